@@ -35,7 +35,7 @@ stored bytes. So a monitor with a corrupt block votes, and is not counted as dam
 **Measured.** Each of nine bit masks on each of the last 60 bytes of a table file: no crash, although Debian's RocksDB has assertions. The undetected ones were in the footer's padding, one in the
 last byte of its index handle, and two in its format version.
 
-**What no scan can cover.** Disks that are all damaged within one interval, while they run. They are then reported, and keep serving the other keys, but a client's read of a damaged block still stops that monitor.
+**What no scan can cover.** Disks that are all damaged within one interval, while they run. They are then reported, and keep serving the other keys, and since [bug 148](bug-148-majority-quarantines-itself.md) a client's read of a damaged block stops no monitor.
 
 **Tests.** `test_latent_corruption.py` was the expected failure, and no longer sleeps between the steps. `DiskVerifierTest.*`, `FileVerificationTest.*`, and
 `test_periodic_verification_reads_past_the_page_cache`, which changes the backing file of a loop device.

@@ -1,6 +1,6 @@
 # Checks that changed between 0.3.0 and 0.4.0
 
-Two reviewers, both models, compared the checks below with those of release 0.3.0. Neither wrote any of these changes. The verdicts come from reading, unless
+Two reviewers, both models, compared the checks of the first two sections with those of release 0.3.0. Neither wrote any of these changes. The verdicts come from reading, unless
 they name a run. The tests of storage, boot and Python are not covered here.
 
 ## Weaker
@@ -80,3 +80,25 @@ These were already loose in 0.3.0. The entries are by the author of the changes,
 
 Each new condition has a mutation. The first form of these checks failed 100 of a million seeds. Five were in the workload of bug 147, and one waited for other clients' turns. The others were errors of the checks, which
 missed a state that exists only inside a step, or a worker whose reply got `unavailable`. Among the default seeds, 900 showed such an error: a call that is deferred and withdrawn in one step.
+
+## Review of the later changes
+
+A third model, which wrote none of these changes, read every removed or changed line in `tests/`, `tools/check/` and `workloads/` after ae25687, and the changes of
+`transmit_queue_test.cc` and `tests/audit/checks.py` since 0.3.0. Its own change, in the first row, has had no second reader.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| Monitor simulator, `unexpected_stop` | Weaker: it accepted any stop once a failure of `fdatasync` was armed | Needless. Tightened: that `fdatasync` must have failed. The default seeds pass. A full disk still excuses any stop in its run, as in 0.3.0 |
+| A closed loop's latency under a sanitizer | Weaker, as described above. Of the open-loop stream, it bounds only the p99 of the admitted writes | Justified: the limit measured the instrumented build's speed, and the release build keeps it. Every other violation still fails the test |
+| Session simulator, `session_timeout` | Weaker: a lost `RESUME` no longer refutes a timeout. Stricter: it no longer supports one | Justified: a sender can act only on the frames that it reads. The end of a handshake is taken from the product |
+| `ClientThatSavedAGivenUpMemberListLearnsLaterLists` | One write precedes the fault, so the kept log is never empty. The assertions are unchanged | Justified: an empty log gets a new log ID, which the client must refuse. That case had occurred only by chance. The fault budget's page now states it |
+| `TimeSliceTest`, `SlowCallerIsBehindForAsLongAsAThreadExists` | Deleted with the behavior that they tested | Justified by the starvation that it caused. The burst test keeps its assertions. No test there checks that bursts are counted for each peer |
+| `FlippedBitInStoreIsNeverServed` | The only monitor must keep running, where it had to exit | Bug 148 requires it. Stricter on values: exactly one key fails, and all others are compared |
+| `DeletesOnlyTheOldestMarkersOfMissingDirectories` | Markers of missing directories stay, up to a bound | Bug 135 requires it. It checks exactly which one is deleted |
+| `ChannelTest` | Only `AlignedChannelTest` aligns its payloads, and it requests credit first | As strict: its assertions are unchanged, and the credit is the recorded cost of [bug 91](bug-091-aligned-payloads.md) |
+| Session simulator: `unavailable`, `evicted`, `PrimaryScenario` | Stricter, as the previous section says. Each condition was added to the old ones, and no bound grew | `mixed_writes` keeps its old bound |
+| `AlignmentTest`, `test_latent_corruption.py`, `test_renamed_original_is_an_earlier_copy` | Stricter: expected failures became normal tests with more cases | |
+| `tests/audit/checks.py` | Stricter: no scenario omits the time limits | |
+| `ReplayLossTest`; mutations `controller_ignores_superseded` and `returned_credit_stays_active` | As strict: the same bounds and seeds, and the same removed statements | |
+
+The other changed lines follow changes of signatures, or add faults and options.

@@ -29,12 +29,12 @@ before it dispatches, and a client has no disk.
 
 | Limit | State |
 | --- | --- |
-| A block of the store is verified only when it is read | It loses data on real processes: [bug 139](bug-139-latent-corruption-of-the-store.md). A background scan was not built |
 | A monitor that has just synced cancels older watchers if it becomes the leader | They get `not_found` and must list again, so none misses a change silently. The sync could also copy the provider's retained log, up to 128 MiB more. Not attempted |
 | A large value on saturated CPUs stops other writes for seconds | The log is ordered, and the value is one entry: [bug 45](bug-045-large-value-on-saturated-cpus.md). Splitting it into several entries needs a version gate. Not attempted |
 
 ## Narrowed, or harmless
 
+- **A block of the store** is now verified after each start and every hour: [bug 139](bug-139-latent-corruption-of-the-store.md).
 - **A truncated log** is now noticed through `LAST_WRITE`, except when that file is lost or rolled back with it: [bug 19](bug-019-lost-end-of-the-log.md). That is a stale disk.
 - **A monitor on an empty disk** now learns the revocations from any member, before its sync: [bug 21](bug-021-revoked-key-through-a-follower.md). Until it hears one, it has no source for them.
 - **A lagging or unproven provider need not refuse a sync.** Its store is still a committed prefix, a sync never lowers an index, and the requester votes only after its own recovery.

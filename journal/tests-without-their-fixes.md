@@ -1,6 +1,6 @@
 # The tests of the last fixes of bugs 19, 21, 25 and 102, with those fixes disabled
 
-These tests were first committed without a run in which they failed. The next fixer, a model, disabled 16 parts of the fixes one at a time, with one run each.
+These tests were first committed without a run in which they failed. Another fixer, a model, disabled 16 parts of the fixes one at a time, with one run each.
 
 | Bug | Disabled part | Test that fails |
 | --- | --- | --- |
