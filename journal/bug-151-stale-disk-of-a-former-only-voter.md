@@ -28,3 +28,10 @@ list then had two voters, the check was skipped, and nothing served for 20 s.
 
 **Open.** That test showed another order. If the stale leader's announcement arrives before a probe has stopped it, and names an index that the intact monitor has just applied, the intact one fails its
 cross-check and keeps its disk. It was seen only with dropped probes in simulated time, and no fix was attempted. `StaleOnlyVoterKnownIssueTest` is the expected failure.
+
+## A regression after a recovery of release 0.2.0
+
+The same tester let a forced recovery of 0.2.0 give up an addition. After the upgrade, a client that had saved that list refused every monitor: 0.2.0 records no fork, so the cluster's version stayed
+lower. Only a version that came with a log ID now refuses a monitor, and the file stores it in a new field. `OnlyASavedListOfAMonitorWithALogIdRefusesAnEarlierOne` failed before.
+
+**Cost.** A list that a client has only from an earlier release does not protect it from a stale only voter.

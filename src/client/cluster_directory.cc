@@ -140,6 +140,7 @@ Result<void> ClusterDirectory::load_file(const std::filesystem::path& path) {
   SEQLINK_RETURN_IF_ERROR(configured);
   SEQLINK_RETURN_IF_ERROR(merge_update(saved.directory()));
   configured_monitors_ = std::move(*configured);
+  ordered_list_version_ = saved.ordered_list_version();
   return {};
 }
 
@@ -150,6 +151,8 @@ Result<bool> ClusterDirectory::apply_message(const std::string& monitor_name, co
   if (update.cluster_id() != cluster_id_) return apply_update(update);
   if (!is_separate_cluster(update)) {
     if (!log_id_ || !update.has_log_id() || update.log_id() == log_id_) {
+      if (update.has_log_id())
+        ordered_list_version_ = std::max(ordered_list_version_, update.member_list_version());
       Result<bool> has_changed = apply_update(update);
       if (has_changed) record_monitor_list(monitor_name, update);
       return has_changed;
@@ -180,7 +183,7 @@ void ClusterDirectory::record_monitor_list(const std::string& monitor_name, cons
   const std::vector<std::string> known_names = list_monitor_names();
   for (auto& [name, list] : monitor_lists_) {
     list.conflict.clear();
-    if (list.version >= member_list_version_ || std::ranges::includes(list.names, known_names)) continue;
+    if (list.version >= ordered_list_version_ || std::ranges::includes(list.names, known_names)) continue;
     list.conflict = fmt::format(
         "its member list [{}] precedes the known one [{}], so it lags or its disk is an earlier copy; to "
         "accept "
@@ -210,6 +213,7 @@ Result<bool> ClusterDirectory::apply_update(const proto::Directory& update) {
   if (file_writer_ && has_changed.value_or(false)) {
     proto::SavedDirectory saved;
     saved.set_format_version(kFileFormatVersion);
+    saved.set_ordered_list_version(ordered_list_version_);
     *saved.mutable_directory() = encode_directory();
     encode_addresses(configured_monitors_, *saved.mutable_configured_addresses());
     file_writer_->start_write(saved.SerializeAsString());

@@ -76,6 +76,8 @@ class ClusterDirectory {
   std::map<std::string, Address> configured_monitors_;
   std::map<std::string, Address> monitors_;
   std::uint64_t member_list_version_ = 0;
+  // The highest version from a monitor of 0.4.0 or later. That of an earlier release may have been given up.
+  std::uint64_t ordered_list_version_ = 0;
   std::uint64_t origin_ = 0;
   std::optional<std::uint64_t> log_id_;
   std::filesystem::path path_;                        // Empty if nothing is saved.

@@ -56,6 +56,24 @@ TEST_F(ClusterDirectoryTest, RefusesAMonitorWhileItsEarlierListOmitsAKnownMember
   EXPECT_FALSE(apply_list("monitor.0", 5, /*has_log_id=*/false));
 }
 
+// A forced recovery of release 0.2.0 lowers the version, and leaves no fork that an upgrade could add.
+TEST_F(ClusterDirectoryTest, OnlyASavedListOfAMonitorWithALogIdRefusesAnEarlierOne) {
+  for (const bool has_log_id : {false, true}) {
+    proto::Directory later = make_update(has_log_id ? 10 : 9, "monitor.0", "a");
+    (*later.mutable_addresses())[has_log_id ? "monitor.2" : "monitor.1"] = "192.0.2.2:7000";
+    if (has_log_id) later.set_log_id(7);
+    EXPECT_TRUE(
+        ClusterDirectory(config).apply_message("monitor.0", encode_message(MessageType::directory, later)));
+    proto::Directory earlier = make_update(5, "monitor.0", "a");
+    earlier.set_log_id(7);
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      ClusterDirectory directory(config);
+      EXPECT_TRUE(directory.apply_message("monitor.0", encode_message(MessageType::directory, earlier)));
+      EXPECT_EQ(directory.find_conflict("monitor.0") != nullptr, has_log_id);
+    }
+  }
+}
+
 TEST_F(ClusterDirectoryTest, ConcurrentWritersAllSucceedAndLeaveOneWholeFile) {
   const std::filesystem::path path = temporary_directory.get_path() / ClusterDirectory::kFileName;
   std::vector<std::jthread> writers;
