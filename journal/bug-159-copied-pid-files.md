@@ -12,4 +12,6 @@
 
 **Test.** `test_down_in_a_copied_directory_stops_no_process_of_the_original` failed before.
 
+**A hole in the first fix,** from a tester, a model: it took the last argument for the configuration file, and a daemon has further ones. The test now has a daemon, and failed with that fix.
+
 **Cost.** One more read in `/proc` for each check of a process.

@@ -180,17 +180,18 @@ def test_wait_of_an_addition_outlasts_an_outage(process_group, tmp_path):
 
 
 def test_down_in_a_copied_directory_stops_no_process_of_the_original(tmp_path):
-    cluster = init_cluster(tmp_path / "cluster")
+    cluster = init_cluster(tmp_path / "cluster", daemon_count=1)
     try:
         run_json(cluster, "cluster", "up", "--timeout=100")
         shutil.copytree(cluster, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
-        run_json(tmp_path / "copy", "cluster", "down")
+        assert "daemon.0" not in json.dumps(run_json(tmp_path / "copy", "cluster", "down"))
         pid = int((cluster / "monitor.0/pid").read_text().split()[0])
         run_json(cluster, "kv", "put", "key", "value", "--timeout=60")
         cluster = cluster.rename(tmp_path / "moved")
     finally:
         output = run_program(SEQLINK, "cluster", "down", "--json", "--directory", cluster)
     assert "monitor.0" in output, f"process {pid} still runs"
+    assert "daemon.0" in output
 
 
 def run_without_threads(*arguments):

@@ -35,13 +35,15 @@ std::optional<std::string> read_process_identity(pid_t pid) {
                      read_file("/proc/sys/kernel/random/boot_id").value_or(""));
 }
 
-// A copy of a directory has the original's pid file. The process's last argument is its configuration file,
+// A copy of a directory has the original's pid file. The process's --config names its configuration file,
 // beside which the original then still is. After a move, it is not.
 bool is_copied_pid_file(const std::filesystem::path& pid_path, pid_t pid, const std::string& identity) {
   std::istringstream arguments(read_file(fmt::format("/proc/{}/cmdline", pid)).value_or(""));
   std::filesystem::path directory;
-  for (std::string argument; std::getline(arguments, argument, '\0');)
-    directory = std::filesystem::path(argument).parent_path();
+  for (std::string argument; std::getline(arguments, argument, '\0');) {
+    if (argument == "--config" && std::getline(arguments, argument, '\0'))
+      directory = std::filesystem::path(argument).parent_path();
+  }
   std::error_code error;
   return directory.is_absolute() && read_file(directory / pid_path.filename()) == identity &&
          !equivalent(directory, pid_path.parent_path(), error);
