@@ -31,6 +31,10 @@ would hide a fault that spares the daemon's own rack, and does nothing for probe
 **Cost.** Above a round-trip time of 310 ms, a daemon that the leader hears is down later for a real fault of its paths, and `stalled` until then. While any path is impaired, each measurement
 reads every session's round-trip time from the kernel.
 
+**A regression, found by the tester of that fix, a model.** Three of five daemons with a round-trip time of 1 s were unplugged, and were down only after 19 s. A leader that hears under half of the daemons needs
+a report of silence, and got one of a slow path. Such silence is now reported as slow and overdue, which that rule accepts and which blames nobody. Test: `UnpluggedMajorityOnSlowPathsIsDownInTime`.
+A first attempt looked for both flags in one `Path`, but each flag has its own. The leader ignores a slow path to a daemon whose last status reported a stalled handler or worker, so that daemon is still down late.
+
 ## A path that the session does not measure
 
 **Found by** a tester of the core, a model.

@@ -222,7 +222,10 @@ void PeerObserver::report_congested_paths_as_slow(TimePoint now) {
     PathHistory& history = histories_.at(name);
     history.record_path_state(peer.session->round_trip_time,
                               peer.entry->state == DaemonState::up && timeout_flags != 0, now);
-    if (history.may_be_congested(now)) peer.flags = (peer.flags ^ timeout_flags) | map::kSlow;
+    if (!history.may_be_congested(now)) continue;
+    // Both flags together tell the leader of the silence, and blame nobody.
+    const PathFlags overdue_flag = (peer.flags & map::kSilent) != 0 ? map::kOverdue : 0;
+    peer.flags = (peer.flags ^ timeout_flags) | map::kSlow | overdue_flag;
   }
 }
 

@@ -163,7 +163,12 @@ std::optional<Verdict> FailureDetector::check_silence(DaemonIndex index, const E
   const ClusterSettings& settings = map_.get_settings();
   // After such a cut, a reporter can return before the daemon and the peers that hear it.
   const auto is_reported_after_return = [&](const Path& path) {
-    return is_reported(path) &&
+    // A reporter whose path may be congested reports silence as both slow and overdue.
+    const auto is_overdue = [&](const Path& other) {
+      return other.peer == path.peer && (other.incoming & kOverdue) != 0;
+    };
+    return (is_reported(path) ||
+            ((path.incoming & kSlow) != 0 && std::ranges::any_of(daemon.paths, is_overdue))) &&
            clock_ - observations_[path.peer].report_start_time >= settings.peer_query_timeout;
   };
   // Its kernel has received a neighbor's query, so no partition explains the silence.

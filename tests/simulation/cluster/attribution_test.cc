@@ -257,6 +257,16 @@ TEST_P(ClusterScenarioTest, FaultOfASlowPathMarksDownOnlyAfterManyRoundTrips) {
   }
 }
 
+TEST_P(ClusterScenarioTest, UnpluggedMajorityOnSlowPathsIsDownInTime) {
+  start_cluster({.host_count = 5, .daemons_per_host = 1});
+  world->run_for(map::kWitnessHoldTime);
+  for (const std::size_t index : make_indexes(3)) {
+    world->get_slot(index).round_trip_time = 2s;
+    world->cut_host(index, Scope::everyone, 2min);
+  }
+  EXPECT_TRUE(world->run_until([&] { return list_down_daemons() == make_indexes(3); }, 10s));
+}
+
 TEST_P(ClusterScenarioTest, PausedDaemonOnASlowPathIsDownInTime) {
   start_cluster();
   world->get_slot(0).round_trip_time = 2s;
