@@ -34,6 +34,10 @@ The cost: beside such events, a peer that reads nothing can hold two thirds of t
 So the attempt fails from about a tenth of the limit for each request. The likely reason is that a program then defers more in each round than its peer can receive, because `receive` returns the next request while the backlog remains.
 Only holding requests back would stop that, which was rejected above and not tried. `test_servers_send_more_replies_to_one_request_than_their_send_limit_holds` is the expected failure.
 
+**A regression, found by the tester of that fix, a model.** The extension bounded each target and not their sum. Beside a third peer's stream on a higher channel, four paused daemons filled the whole send limit,
+and about 290 of a healthy daemon's 400 calls were rejected. It now also ends when all sessions hold three quarters of the limit. `test_several_peers_that_read_nothing_leave_part_of_the_send_limit_free` failed before.
+The cost is one `get_metrics` for each check of an extension.
+
 **What also remains.** With `receive_batch`, each program can already hold more requests than its send limit has room to answer. It receives nothing until it has answered them all, so the library
 can only exceed the limit, confirm messages that the program has not seen, or fail a reply. The sizes of the replies are unknown when the batch is formed. It fails the reply, visibly:
 `test_servers_with_batches_answer_every_request` is the expected failure.

@@ -201,7 +201,8 @@ bool EventQueue::try_grant_overdraft(Channel source_channel, const Session& targ
         send_limit_bytes_ / 256)
       return false;
     const SessionStatus status = target.get_status();
-    return status.queued_bytes + status.deferred_bytes < send_limit_bytes_ / 3 * 2;
+    return status.queued_bytes + status.deferred_bytes < send_limit_bytes_ / 3 * 2 &&
+           target.get_messenger().get_metrics().send_queue_bytes < send_limit_bytes_ / 4 * 3;
   };
   const bool is_extended = is_extension_allowed();
   if (sequence < min_sequence && !is_extended) return false;

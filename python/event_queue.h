@@ -102,7 +102,8 @@ class EventQueue {
   // may be waiting likewise for the program to receive a higher channel. If such events are queued, this
   // moves some to the front and returns true, and the thread defers without waiting. That happens once for
   // each advance of the target's confirmation, so the backlog does not grow. While those events are large
-  // enough to have stopped their senders, it also happens until the target holds 2/3 of the send limit.
+  // enough to have stopped their senders, it also happens until the target holds 2/3 of the send limit, or
+  // all sessions together 3/4.
   [[nodiscard]] bool try_grant_overdraft(Channel source_channel, const Session& target, Channel channel);
 
   [[nodiscard]] WithdrawalHolds& get_withdrawal_holds() { return withdrawal_holds_; }

@@ -131,6 +131,21 @@ def test_large_messages_of_a_third_peer_leave_a_third_of_the_send_limit_free(net
     assert server.get_metrics().send_queue_bytes <= QUEUE_LIMIT_BYTES // 3 * 2 + 2 * len(REPLY)
 
 
+def test_several_peers_that_read_nothing_leave_part_of_the_send_limit_free(network: Network) -> None:
+    server = network.create_messenger("server")
+    requests = []
+    for index in range(4):
+        queue_messages(server, network.create_messenger(f"reader{index}").open_session("server"), 1)
+        requests.append(receive_event(server, seqlink.Delivery))
+    network.create_messenger("other").open_session("server").send(REPLY, channel=1)
+    wait_until(lambda: server.get_metrics().messages_delivered == len(requests) + 1)
+    for request in requests:
+        with pytest.raises((TimeoutError, seqlink.PeerStuckError)):
+            for _ in range(REQUEST_COUNT):
+                request.reply(REPLY, timeout=0)
+    assert server.get_metrics().send_queue_bytes <= QUEUE_LIMIT_BYTES - 2 * len(REPLY)
+
+
 def test_higher_channels_do_not_grow_the_backlog_of_a_peer_that_reads_nothing(network: Network) -> None:
     server = network.create_messenger("server")
     queue_messages(server, network.create_messenger("reader").open_session("server"), 1)
