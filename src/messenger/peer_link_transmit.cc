@@ -97,7 +97,8 @@ std::optional<session::TcpStatus> PeerLink::get_tcp_status(session::ConnectionId
       .unacked_bytes = transport::count_unacked_bytes(socket),
       .retransmission_count = transport::count_retransmissions(socket),
       .min_round_trip_time = peer_.get_min_round_trip_time(),
-      .accepted_bytes = peer_.get_accepted_bytes()};
+      .accepted_bytes = peer_.get_accepted_bytes(),
+      .last_round_trip_time = peer_.get_last_round_trip_time()};
 }
 
 void PeerLink::grant_batch(session::ConnectionId id, std::size_t byte_budget) {

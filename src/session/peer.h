@@ -168,6 +168,7 @@ class Peer {
   [[nodiscard]] Duration get_min_round_trip_time() const {
     return min_round_trip_time_.value_or(Duration::zero());
   }
+  [[nodiscard]] Duration get_last_round_trip_time() const { return last_round_trip_time_; }
 
   // As of the last handshake.
   template <typename FrameType>
@@ -442,6 +443,7 @@ class Peer {
   std::size_t peer_standing_credit_bytes_ = 0;
   Duration peer_dispatch_stall_{};
   std::optional<Duration> min_round_trip_time_;
+  Duration last_round_trip_time_{};
 
   const Duration tick_interval_ = get_tick_interval(settings_);
   TimePoint last_tick_at_;

@@ -180,9 +180,10 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   if (std::exchange(last_established_connection_, active_.id) != active_.id) ++counters_.handshakes;
   counters_.max_handshake_duration =
       std::max(counters_.max_handshake_duration, host_.get_running_time(now) - active_.started_at);
-  if (resume.is_early == 0)
-    min_round_trip_time_ =
-        std::min(min_round_trip_time_.value_or(Duration::max()), now - active_.requested_at);
+  if (resume.is_early == 0) {
+    last_round_trip_time_ = now - active_.requested_at;
+    min_round_trip_time_ = std::min(min_round_trip_time_.value_or(Duration::max()), last_round_trip_time_);
+  }
   ++current_->connection.connection_count;
   current_->connection.established_at = now;
   set_connection_state(current_->is_replaying() ? ConnectionState::replaying : ConnectionState::connected,

@@ -13,6 +13,8 @@ constexpr std::size_t kMaxBatchBytes = 1 << 20;
 constexpr Duration kBatchTimeout = std::chrono::milliseconds(200);
 // A retransmission at this age is the second. Two more losses of that packet would end its connection.
 constexpr Duration kRepeatedLossAge = 3 * kBatchTimeout;
+// The batches of this interval show whether the path has become longer since its shortest handshake.
+constexpr Duration kPathSampleDuration = std::chrono::seconds(3);
 // Every connection makes progress, however small the window is.
 constexpr Duration kMaxBatchWait = std::chrono::seconds(2);
 // The kernel has no event for an acknowledgement, so a batch is polled at an eighth of its age.
@@ -131,6 +133,7 @@ bool ReplayScheduler::check_batch(PacedLink& link, TimePoint now) {
   batch.has_retransmission |= status->retransmission_count != batch.retransmission_count;
   if (!batch.end_offset && !status->has_output) batch.end_offset = status->written_bytes;
   if (batch.end_offset && status->written_bytes - *batch.end_offset >= status->unacked_bytes) {
+    update_round_trip_time(flow, now);
     if (batch.is_late) ++(batch.has_retransmission ? traffic_.lost_count : traffic_.delayed_count);
     if (batch.is_late || !flow.has_request) return true;
     flow.next_batch_bytes = batch.bytes + batch.bytes / (flow.is_in_slow_start ? 1 : kBatchGrowthDivisor);
@@ -140,7 +143,9 @@ bool ReplayScheduler::check_batch(PacedLink& link, TimePoint now) {
   }
   const Duration age = now - *batch.first_check_at;
   batch.next_check_at = now + std::max(kMinCheckInterval, age / kCheckIntervalDivisor);
-  if (age < kBatchTimeout + 2 * status->min_round_trip_time) return false;
+  const Duration round_trip_time =
+      std::max(status->min_round_trip_time, flow.has_longer_path ? flow.round_trip_time : Duration::zero());
+  if (age < kBatchTimeout + 2 * round_trip_time) return false;
   // It leaves the window, so that a dead path does not stop the replay on the others.
   if (!std::exchange(batch.is_late, true)) {
     used_window_bytes_ -= batch.bytes;
@@ -154,6 +159,27 @@ bool ReplayScheduler::check_batch(PacedLink& link, TimePoint now) {
     is_in_slow_start_ = false;
   }
   return false;
+}
+
+// The batch of `flow` has been acknowledged.
+void ReplayScheduler::update_round_trip_time(PacedLink::Flow& flow, TimePoint now) {
+  const PacedLink::Batch& batch = *flow.batch;
+  flow.round_trip_time = std::min(flow.round_trip_time, flow.last_status->last_round_trip_time);
+  const Duration age = now - *batch.first_check_at;
+  // A batch that is acknowledged at its first check may have been empty.
+  if (age > Duration::zero()) flow.round_trip_time = std::min(flow.round_trip_time, age);
+  if (flow.has_longer_path) return;
+  if (!flow.path_sample) flow.path_sample = {.started_at = now};
+  PacedLink::PathSample& sample = *flow.path_sample;
+  ++sample.batch_count;
+  if (age <= flow.round_trip_time * 3 / 2) ++sample.steady_count;
+  sample.has_late_batch |= batch.is_late;
+  if (now < sample.started_at + kPathSampleDuration) return;
+  // The delay of a queue varies, and that of a longer path does not.
+  const bool does_handshake_agree = flow.last_status->last_round_trip_time <= flow.round_trip_time * 5 / 4;
+  if (sample.has_late_batch && does_handshake_agree && 4 * sample.steady_count >= 3 * sample.batch_count)
+    flow.has_longer_path = flow.is_in_slow_start = true;
+  sample = {.started_at = now};
 }
 
 void ReplayScheduler::end_batch(const LinkPointer& link, TimePoint now) {

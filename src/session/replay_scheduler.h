@@ -31,6 +31,7 @@ struct TcpStatus {
   std::uint64_t retransmission_count = 0;
   Duration min_round_trip_time{};
   std::uint64_t accepted_bytes = 0;  // Of all messages that the application has sent to this peer.
+  Duration last_round_trip_time{};   // Of the latest handshake. It can include a queue.
 };
 
 // A Peer's host, as the scheduler sees it. Both functions ignore a connection that is no longer active.
@@ -57,12 +58,24 @@ class PacedLink {
     TimePoint next_check_at;
   };
 
+  // The batches of one interval.
+  struct PathSample {
+    TimePoint started_at;
+    std::size_t batch_count = 0;
+    std::size_t steady_count = 0;  // Those that took little more than Flow::round_trip_time.
+    bool has_late_batch = false;
+  };
+
   struct Flow {
     ConnectionId connection;
     std::size_t next_batch_bytes = 0;
     bool is_in_slow_start = true;
     bool has_request = false;
     TimePoint queued_at;
+    // The lowest round-trip time on this connection: its handshake's, or the age of an acknowledged batch.
+    Duration round_trip_time = Duration::max();
+    std::optional<PathSample> path_sample;
+    bool has_longer_path = false;  // round_trip_time replaces TcpStatus::min_round_trip_time.
     std::optional<TcpStatus> last_status;
     std::optional<Batch> batch;  // Exactly while the link is in ReplayScheduler::sending_.
   };
@@ -108,6 +121,7 @@ class ReplayScheduler {
   void handle_request(const Request& request, TimePoint now);
   // Returns true if the batch has ended.
   [[nodiscard]] bool check_batch(PacedLink& link, TimePoint now);
+  static void update_round_trip_time(PacedLink::Flow& flow, TimePoint now);
   void end_batch(const LinkPointer& link, TimePoint now);
   void start_batch(const LinkPointer& link, std::size_t bytes, TimePoint now);
 

@@ -33,7 +33,7 @@ bool Network::is_reachable(std::size_t source_index, std::size_t target_index) c
 Duration Network::draw_latency() {
   if (has_faults_ && scheduler_.draw_percent(options_.delayed_record_percent))
     return scheduler_.draw_duration(8s, 8);
-  return options_.latency / 4 + scheduler_.draw_duration(options_.latency);
+  return added_latency_ + options_.latency / 4 + scheduler_.draw_duration(options_.latency);
 }
 
 TimePoint* Network::find_link_idle_time(std::size_t source_index, std::size_t target_index) {
@@ -137,7 +137,8 @@ void Network::acknowledge_records(Socket& target) {
   if (!is_reachable(source_index, target_index) || !is_reachable(target_index, source_index)) return;
   const TimePoint now = scheduler_.get_time();
   const TimePoint* idle_at = find_link_idle_time(target_index, source_index);
-  const TimePoint ack_time = std::max(now, idle_at != nullptr ? *idle_at : now) + options_.latency / 2;
+  const TimePoint ack_time =
+      std::max(now, idle_at != nullptr ? *idle_at : now) + added_latency_ + options_.latency / 2;
   for (const Socket::Record& record : target.inbound) {
     if (record.arrival_time > now) break;
     target.received_bytes = record.end_offset;

@@ -84,6 +84,8 @@ class Network {
   void set_drop_rule(DropRule rule) { drop_rule_ = rule; }
   // The limited link loses this part of its records, however empty its queue is.
   void set_loss_percent(unsigned percent) { loss_percent_ = percent; }
+  // Every path takes this much longer in each direction.
+  void set_added_latency(Duration latency) { added_latency_ = latency; }
   [[nodiscard]] std::size_t get_drop_count() const { return drop_count_; }
 
   void send_record(Socket& socket, wire::Bytes frames);
@@ -118,6 +120,7 @@ class Network {
   TimePoint uplink_idle_at_;
   std::map<std::size_t, TimePoint> downlink_idle_times_;  // By node index.
   Duration max_link_delay_{};
+  Duration added_latency_{};
   std::size_t max_record_bytes_ = wire::kMaxRecordFrameBytes;
   std::size_t record_count_ = 0;
   std::size_t drop_count_ = 0;

@@ -157,9 +157,13 @@ std::optional<TcpStatus> Link::get_tcp_status(ConnectionId connection) {
   if (connection != peer.get_active_connection()) return std::nullopt;
   Socket& socket = owner.world.network.get_socket(connection);
   owner.world.network.update_acked_bytes(socket);
-  return TcpStatus{
-      peer.has_output(),           socket.written_bytes,           socket.written_bytes - socket.acked_bytes,
-      socket.retransmission_count, peer.get_min_round_trip_time(), peer.get_accepted_bytes()};
+  return TcpStatus{peer.has_output(),
+                   socket.written_bytes,
+                   socket.written_bytes - socket.acked_bytes,
+                   socket.retransmission_count,
+                   peer.get_min_round_trip_time(),
+                   peer.get_accepted_bytes(),
+                   peer.get_last_round_trip_time()};
 }
 
 void Link::grant_batch(ConnectionId connection, std::size_t byte_budget) {

@@ -239,6 +239,23 @@ TEST(ReplayProgressTest, LongPathDoesNotCountAsCongested) {
   EXPECT_LT(measure_replay_duration(options), 15s);
 }
 
+TEST(ReplayProgressTest, PathThatHasBecomeLongerDoesNotCountAsCongested) {
+  Options options = make_options(Direction::none);
+  options.daemon_count = 2;
+  Simulation simulation(1, options);
+  Process& sender = simulation.get_process(0);
+  simulation.run_for(5s);
+  simulation.set_isolated(0, true);
+  simulation.run_for(7s);
+  const std::size_t backlog_bytes = sender.queued_bytes;
+  sender.world.network.set_added_latency(125ms);
+  simulation.set_isolated(0, false);
+  simulation.run_for(15s);
+  EXPECT_EQ(sender.get_link("daemon.1").current_session->connection.state, ConnectionState::connected);
+  EXPECT_LT(sender.queued_bytes, backlog_bytes / 2);
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+}
+
 TEST(ReplayProgressTest, LinkOnWhichTheSmallestBatchIsLateStillCatchesUp) {
   // The load is about 15 kB/s, and a batch takes at least 500 ms.
   Options options = make_options(Direction::none);
