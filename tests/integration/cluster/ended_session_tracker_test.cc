@@ -1,6 +1,8 @@
 // Which deliveries of a closed session count as a stall of their receiver.
 #include "cluster/ended_session_tracker.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/paused_channel_tracker.h"
 #include "integration/messenger/fixture.h"
 
@@ -138,6 +140,17 @@ TEST_F(PausedChannelTrackerTest, ResumeOfTheFirstOrTheLastEndedSessionEndsTheWai
     (is_first_resumed ? first : last).resume_delivery(0);
     EXPECT_EQ(advance_time(1), 0);
   }
+}
+
+using PausedChannelKnownIssueTest = PausedChannelTrackerTest;
+
+TEST_F(PausedChannelKnownIssueTest, WaitContinuesIfThePeerRetriesEvery12Seconds) {
+  for (int index = 0; index < 3; ++index) {
+    advance_time(12);
+    close_blocked_session(1);
+  }
+  const std::int64_t stall_seconds = advance_time(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(stall_seconds, 10), "stall_seconds");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // The replay after a long outage of a daemon whose link has about twice the capacity of its steady load.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/session/simulation.h"
 
@@ -254,6 +255,22 @@ TEST(ReplayProgressTest, PathThatHasBecomeLongerDoesNotCountAsCongested) {
   EXPECT_EQ(sender.get_link("daemon.1").current_session->connection.state, ConnectionState::connected);
   EXPECT_LT(sender.queued_bytes, backlog_bytes / 2);
   EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+}
+
+TEST(ReplayKnownIssueTest, PathThatBecomesLongerAfterTheHandshakeDoesNotCountAsCongested) {
+  Options options = make_options(Direction::none);
+  options.daemon_count = 2;
+  Simulation simulation(1, options);
+  Process& sender = simulation.get_process(0);
+  simulation.run_for(5s);
+  simulation.set_isolated(0, true);
+  simulation.run_for(7s);
+  simulation.set_isolated(0, false);
+  const ConnectionChange& connection = sender.get_link("daemon.1").current_session->connection;
+  while (connection.state != ConnectionState::replaying) simulation.run_for(100us);
+  sender.world.network.set_added_latency(125ms);
+  simulation.run_for(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(connection.state, ConnectionState::replaying), "connection.state");
 }
 
 TEST(ReplayProgressTest, LinkOnWhichTheSmallestBatchIsLateStillCatchesUp) {
