@@ -83,12 +83,12 @@ missed a state that exists only inside a step, or a worker whose reply got `unav
 
 ## Review of the later changes
 
-A third model, which wrote none of these changes, read every removed or changed line in `tests/`, `tools/check/` and `workloads/` after ae25687, and the changes of
+A third model, which wrote none of these changes, read every removed or changed line in `tests/`, `tools/check/` and `workloads/` from ae25687 to 158c26c, and the changes of
 `transmit_queue_test.cc` and `tests/audit/checks.py` since 0.3.0. Its own change, in the first row, has had no second reader.
 
 | Check | Change | Verdict |
 | --- | --- | --- |
-| Monitor simulator, `unexpected_stop` | Weaker: it accepted any stop once a failure of `fdatasync` was armed | Needless. Tightened: that `fdatasync` must have failed. The default seeds pass. A full disk still excuses any stop in its run, as in 0.3.0 |
+| Monitor simulator, `unexpected_stop` | Weaker: it accepted any stop once a failure of `fdatasync` was armed | Needless. Tightened: that `fdatasync` must have failed. The default seeds and 4,000 further `node` seeds pass. A full disk still excuses any stop in its run, as in 0.3.0 |
 | A closed loop's latency under a sanitizer | Weaker, as described above. Of the open-loop stream, it bounds only the p99 of the admitted writes | Justified: the limit measured the instrumented build's speed, and the release build keeps it. Every other violation still fails the test |
 | Session simulator, `session_timeout` | Weaker: a lost `RESUME` no longer refutes a timeout. Stricter: it no longer supports one | Justified: a sender can act only on the frames that it reads. The end of a handshake is taken from the product |
 | `ClientThatSavedAGivenUpMemberListLearnsLaterLists` | One write precedes the fault, so the kept log is never empty. The assertions are unchanged | Justified: an empty log gets a new log ID, which the client must refuse. That case had occurred only by chance. The fault budget's page now states it |
@@ -98,6 +98,7 @@ A third model, which wrote none of these changes, read every removed or changed 
 | `ChannelTest` | Only `AlignedChannelTest` aligns its payloads, and it requests credit first | As strict: its assertions are unchanged, and the credit is the recorded cost of [bug 91](bug-091-aligned-payloads.md) |
 | Session simulator: `unavailable`, `evicted`, `PrimaryScenario` | Stricter, as the previous section says. Each condition was added to the old ones, and no bound grew | `mixed_writes` keeps its old bound |
 | `AlignmentTest`, `test_latent_corruption.py`, `test_renamed_original_is_an_earlier_copy` | Stricter: expected failures became normal tests with more cases | |
+| `test_down_in_a_copied_directory_stops_no_process_of_the_original` | Stricter: it also has a daemon | |
 | `tests/audit/checks.py` | Stricter: no scenario omits the time limits | |
 | `ReplayLossTest`; mutations `controller_ignores_superseded` and `returned_credit_stays_active` | As strict: the same bounds and seeds, and the same removed statements | |
 
