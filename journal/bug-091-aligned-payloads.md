@@ -24,3 +24,9 @@ Programs built on 0.2.0, 0.3.0 and this release sent 120,000 messages of up to 2
 
 **Cost.** With an alignment, a burst needs a round trip for credit from 109 KiB on, not 218 KiB, and a limited window holds half as much credit. Throughput was not measured.
 A message within one padding of its channel's maximum payload and metadata is charged only that maximum, which is the room that the watermarks keep.
+
+**A regression, found by a tester of that fix, a model.** An announced message reserved one padding, but the guaranteed share had not grown. Beside a full watermark, a new daemon completed no write of 4 KiB
+with a limit of 64 MiB and an alignment of 512, and none of 24 KiB with the default limit and an alignment of 4,096.
+
+Each share above the alignment now has room for one padding. Larger shares alone would exhaust their 1/32 of the limit, and leave the last sessions without one. So an aligned inbox sets 1/48 more aside,
+and its watermarks are lower by that: 21 MiB by default. Nothing changes without an alignment. `AlignedShareTest` failed before, for 5 to 1,280 sessions. The tester's script now completes over 700 writes in both forms, each within 0.01 s.

@@ -17,9 +17,18 @@ constexpr std::size_t kPartsPerSession = 6;
 // 100 stuck accounts that take this fraction of the free pool, one after another, leave a fifth of it.
 constexpr std::size_t kSmallWindowDivisor = 64;
 
-Watermarks derive_watermarks(std::size_t limit_bytes, const wire::MessageLimits& limits) {
+// Only a share above the alignment gets a padding. So the paddings of a session take under 4 more parts: at
+// most 4 paddings of under one part each, or 8 of under a quarter.
+std::size_t get_total_share_bytes(std::size_t limit_bytes, std::size_t alignment_bytes) {
+  constexpr std::size_t kPaddingPartsPerSession = 4;
+  const std::size_t bytes = limit_bytes / kSharesDivisor;
+  return alignment_bytes > 1 ? bytes + bytes / kPartsPerSession * kPaddingPartsPerSession : bytes;
+}
+
+Watermarks derive_watermarks(std::size_t limit_bytes, std::size_t alignment_bytes,
+                             const wire::MessageLimits& limits) {
   Watermarks watermarks;
-  std::size_t bytes = limit_bytes - limit_bytes / kSharesDivisor;
+  std::size_t bytes = limit_bytes - get_total_share_bytes(limit_bytes, alignment_bytes);
   for (Channel channel = kChannelCount; channel-- > 0;) {
     watermarks[channel] = bytes;
     bytes = subtract_saturating(bytes, get_max_message_cost(limits, channel));
@@ -38,9 +47,9 @@ MemoryBudget::MemoryBudget(std::size_t limit_bytes, std::size_t max_message_byte
       stuck_limit_bytes_(kind == BudgetKind::send ? limit_bytes - limit_bytes / 4 : 0),
       alignment_bytes_(alignment_bytes),
       limits_(derive_message_limits(limit_bytes, max_message_bytes, channel_max_bytes)),
-      watermarks_(derive_watermarks(limit_bytes, limits_)),
+      watermarks_(derive_watermarks(limit_bytes, alignment_bytes, limits_)),
       gate_(std::make_shared<DeferralGate>(limit_bytes, stuck_limit_bytes_, limits_, watermarks_)),
-      free_share_bytes_(limit_bytes / kSharesDivisor) {
+      free_share_bytes_(get_total_share_bytes(limit_bytes, alignment_bytes)) {
   for (ChannelPool& channel : channels_) channel.delay_limiter = DelayLimiter(limit_bytes);
 }
 
@@ -58,7 +67,10 @@ std::size_t MemoryBudget::get_share_bytes(Channel channel) const {
   const std::size_t small_share_bytes = get_channel_share(
       std::min(get_message_cost(4096), limit_bytes_ / (kSharesDivisor * kPartsPerSession * session_count)),
       channel);
-  return std::clamp(small_share_bytes, standing_bytes / (kSharesDivisor / kStandingDivisor), standing_bytes);
+  const std::size_t bytes =
+      std::clamp(small_share_bytes, standing_bytes / (kSharesDivisor / kStandingDivisor), standing_bytes);
+  // An announced message that is larger than the alignment also reserves one padding.
+  return bytes > get_message_cost(alignment_bytes_) ? bytes + alignment_bytes_ - 1 : bytes;
 }
 
 std::size_t MemoryBudget::get_max_backlog_bytes() const {

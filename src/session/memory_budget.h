@@ -1,6 +1,7 @@
 // One memory limit, shared by the channels of all sessions. See docs/internals/sessions.md#memory.
 //
-// 1/32 of the limit is divided into guaranteed shares. The rest is a pool, lent under three rules:
+// 1/32 of the limit is divided into guaranteed shares, and an aligned inbox adds 1/48 for their paddings.
+// The rest is a pool, lent under three rules:
 // - Watermarks, against deadlock. A channel leaves room for one maximum-size message of each channel above
 //   it, so the highest channel drains, then the one below it. In a send limit, stuck accounts that hold
 //   less than three quarters never keep a message out: it may pass its watermark, and those above it move up.
@@ -49,7 +50,7 @@ class MemoryBudget {
   void remove_session() { session_count_.fetch_sub(1, std::memory_order_relaxed); }
   // What an account holds without windows or waiting, while the pool is below its channel's watermark.
   [[nodiscard]] std::size_t get_standing_bytes(Channel channel) const;
-  // The part of that which is guaranteed.
+  // The part of that which is guaranteed. An aligned inbox adds one padding.
   [[nodiscard]] std::size_t get_share_bytes(Channel channel) const;
   [[nodiscard]] std::size_t get_alignment_bytes() const { return alignment_bytes_; }
   // The most memory that one byte of credit can take. An aligned payload is larger than its padding.

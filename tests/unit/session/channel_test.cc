@@ -1,6 +1,8 @@
 // A SendChannel and a ReceiveChannel, connected by their frames.
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "session/receive_channel.h"
 #include "session/send_channel.h"
 #include "unit/session/fake_peer.h"
@@ -154,6 +156,42 @@ TEST_F(AlignedChannelTest, CreditForAnAnnouncedMessageReservesOnePaddingAndServe
   const wire::Bytes fragment = wire::Bytes(buffer).first(10);
   EXPECT_FALSE(receiver.handle_data({.sequence = {1}, .payload_size = 4097, .fragment = fragment}));
   EXPECT_TRUE(receiver.handle_data({.sequence = {1}, .payload_size = kMiB - 1, .fragment = fragment}));
+}
+
+// Every channel of every session announces the largest message that an unaligned inbox guarantees.
+TEST(AlignedShareTest, CoversThePaddingBesideAFullPool) {
+  for (const auto& [limit_bytes, alignment_bytes, session_count] : {std::tuple(64 * kMiB, 512U, 60U),
+                                                                    {16 * kMiB, 512U, 5U},
+                                                                    {1024 * kMiB, 4096U, 200U},
+                                                                    {1024 * kMiB, 4096U, 300U},
+                                                                    {1024 * kMiB, 4096U, 1280U}}) {
+    SCOPED_TRACE(testing::Message() << "session_count " << session_count);
+    FakePeer peer;
+    MemoryBudget unaligned_budget(limit_bytes, kMiB);
+    MemoryBudget budget(limit_bytes, kMiB, {}, BudgetKind::inbox, alignment_bytes);
+    for (unsigned count = 0; count < session_count; ++count) {
+      unaligned_budget.add_session();
+      budget.add_session();
+    }
+    MemoryAccount full_account(budget, kChannelCount - 1);
+    full_account.set_flushing_backlog(true);
+    for (std::size_t bytes = limit_bytes; bytes > 0; bytes /= 2) {
+      if (full_account.try_grow_by(bytes, /*is_ready=*/true)) full_account.add_used_bytes(bytes);
+    }
+    std::size_t capacity_bytes = full_account.get_capacity();
+    std::size_t refused_count = 0;
+    std::deque<ReceiveChannel> receivers;
+    for (unsigned index = 0; index < session_count * kChannelCount; ++index) {
+      const auto channel = static_cast<Channel>(index % kChannelCount);
+      const std::size_t cost = unaligned_budget.get_share_bytes(channel);
+      ReceiveChannel& receiver = receivers.emplace_back(budget, channel);
+      receiver.handle_credit_request({channel, cost, 0}, peer.liveness);
+      refused_count += receiver.take_position().credit_bytes < cost ? 1 : 0;
+      capacity_bytes += receiver.get_account().get_capacity();
+    }
+    EXPECT_EQ(refused_count, 0U);
+    EXPECT_LE(capacity_bytes, limit_bytes);
+  }
 }
 
 TEST_F(ReceiveChannelTest, DiscardedPartialMessageIsReplayed) {
