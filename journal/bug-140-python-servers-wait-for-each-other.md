@@ -41,3 +41,6 @@ The cost is one `get_metrics` for each check of an extension.
 **What also remains.** With `receive_batch`, each program can already hold more requests than its send limit has room to answer. It receives nothing until it has answered them all, so the library
 can only exceed the limit, confirm messages that the program has not seen, or fail a reply. The sizes of the replies are unknown when the batch is formed. It fails the reply, visibly:
 `test_servers_with_batches_answer_every_request` is the expected failure.
+
+**Forwarded calls.** The tester of the core, a model, had two such servers forward each of 200 requests to each other, as a `call_or_defer` of 16 MiB. Before these fixes, 27 to 55% ended with `unavailable`, in 3 of 3 runs.
+With all of them, none of the 400 did, in 3 of 3 runs. A control on the earlier build failed again, with 56 and 110 of 200. Which of the changes ended it was not determined, and no test has this workload.

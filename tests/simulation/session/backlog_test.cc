@@ -229,6 +229,31 @@ TEST_F(BacklogKnownIssueTest, ManyReadersThatKeepUpStopNoWrite) {
   EXPECT_EQ(simulation_->finish_run().rejected_calls, 0U);
 }
 
+// The first readers' long backlogs fill the watermark. The last reader's backlog then cannot grow to the size
+// at which its replies are refused, so the worker waits for it.
+TEST_F(BacklogKnownIssueTest, LateSlowReaderStopsNoWrite) {
+  constexpr std::size_t kLateIndex = 5;
+  constexpr Channel kReplyChannel = 3;
+  start_limited_readers(kLateIndex + 1, kReadBytes / 8, /*read_count=*/0, 0);
+  for (std::size_t index = 0; index < kLateIndex; ++index) {
+    for (int count = 0; count < 15; ++count) send_request(index, 0, 0);
+    simulation_->run_for(300ms);
+  }
+  simulation_->run_for(3s);
+  ASSERT_LE(measure_writes(2s, 100, 0) / 1ms, kMaxWait / 1ms);
+  for (int count = 0; count < 15; ++count) send_request(kLateIndex, 0, 0);
+  simulation_->run_for(2s);
+  const Duration max_wait = measure_writes(3s, 100, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_wait / 1ms, kMaxWait / 1ms) << "a write waits for the late reader",
+                          "a write waits for the late reader");
+  Process& primary = get_process(kPrimaryIndex);
+  const SessionRecord& late_session = *primary.get_link(get_process(kLateIndex).name).current_session;
+  EXPECT_EQ(get_calls(kPrimaryIndex).get_worker_wait_time(late_session), primary.world.scheduler.get_time());
+  EXPECT_LT(late_session.streams[kReplyChannel].get_deferred_bytes(), kLimitBytes / 32);
+  simulation_->run_for(120s);
+  simulation_->finish_run();
+}
+
 // The message is within its guaranteed share, on the channel of the deferred replies.
 TEST_F(BacklogKnownIssueTest, SmallSendDoesNotWaitForTheBacklogOfASlowReader) {
   constexpr Channel kReplyChannel = 3;
