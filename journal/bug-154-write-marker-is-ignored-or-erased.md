@@ -13,6 +13,10 @@ values no longer count. A copy brings its own superblock.
 **Failed attempt.** The first version passed its test and failed the tester's script: the replica's first `Ready` also sets the marker to 0, and the test stopped the monitor before that. The only voter now
 stores no marker while its disk is empty.
 
+**Regression,** from the tester of the storage fixes, a model. A start at a new path raised the former path's marker before the disk had a later write. If that start ended first, the next one quarantined the
+only, intact disk. The only voter now raises that marker once a later write is durable (`test_moved_directory_serves_after_its_first_log_write_has_failed`). A monitor with peers still raises it at
+its start, since it compares no other path's marker.
+
 **Rejected on paper.** `reinstate` could clear the markers, but it may run in a container without the monitor's `/dev/shm`. A flag in the superblock would also pass each later copy of the reinstated directory.
 
 **Tests.** `test_earlier_copy_of_the_only_monitor_is_quarantined_at_a_former_path` and `test_write_marker_outlasts_an_empty_directory_and_a_quarantine`.

@@ -535,6 +535,19 @@ def test_only_monitor_follows_its_directory_through_renames(cluster):
     cluster.assert_serves_keys(["a", "b", "data"])
 
 
+def test_moved_directory_serves_after_its_first_log_write_has_failed(cluster):
+    cluster.write_in_one_run("first")
+    cluster.data_directory.rename(cluster.data_directory.with_name("moved"))
+    cluster.select_data_directory("moved")
+    # The store's files fit into this limit, and a new log segment does not.
+    command = ["env", "--ignore-signal=XFSZ", "prlimit", "--fsize=65536", SEQLINK_MONITOR, "run"]
+    config_path = cluster.directory / "monitor.0/seqlink.toml"
+    monitor = cluster.process_group.start_program(*command, "--config", config_path)
+    monitor.assert_exit_status(1)
+    assert "listens on" in monitor.read_errors()
+    cluster.assert_serves_keys(["first"])
+
+
 def test_original_stays_current_if_its_copy_cannot_bind_the_metrics_port(cluster):
     cluster.write_in_one_run("first")
     shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("moved"))
