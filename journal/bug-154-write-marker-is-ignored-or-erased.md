@@ -17,6 +17,9 @@ stores no marker while its disk is empty.
 only, intact disk. The only voter now raises that marker once a later write is durable (`test_moved_directory_serves_after_its_first_log_write_has_failed`). A monitor with peers still raises it at
 its start, since it compares no other path's marker.
 
+**Hole,** from the same tester. A reinstated directory and its given-up copy each took a random step from one write ID, so in half of the trials the copy counted as the later one, and served without confirmed
+writes. The reinstated disk's write IDs now continue above the given-up markers (`test_given_up_copy_is_quarantined_after_the_reinstated_original_has_run`).
+
 **Rejected on paper.** `reinstate` could clear the markers, but it may run in a container without the monitor's `/dev/shm`. A flag in the superblock would also pass each later copy of the reinstated directory.
 
 **Tests.** `test_earlier_copy_of_the_only_monitor_is_quarantined_at_a_former_path` and `test_write_marker_outlasts_an_empty_directory_and_a_quarantine`.

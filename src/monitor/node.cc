@@ -83,7 +83,14 @@ Result<void> Node::load_state() {
   config_.consensus.may_promote_learner = [this](const consensus::Member& learner) {
     return address_verifier_.is_address_reached(learner);
   };
-  const auto filter_marker = [superblock = volume_->get_superblock()](std::uint64_t marker) {
+  const proto::Superblock superblock = volume_->get_superblock();
+  // The next write must be later than those that `reinstate` gave up, so that their disk is an earlier copy.
+  for (const std::uint64_t marker : superblock.quarantine_write_markers()) {
+    std::uint64_t& skipped_count = config_.consensus.skipped_write_id_count;
+    if (is_later_write(*metadata, marker))
+      skipped_count = std::max(skipped_count, marker - get_last_write_id(*metadata));
+  }
+  const auto filter_marker = [&superblock](std::uint64_t marker) {
     return std::ranges::count(superblock.quarantine_write_markers(), marker) > 0 ? 0 : marker;
   };
   const std::uint64_t write_marker = filter_marker(environment_.load_write_marker());

@@ -527,6 +527,23 @@ def test_write_marker_outlasts_an_empty_directory_and_a_quarantine(cluster, tmp_
     cluster.assert_quarantines("earlier copy")
 
 
+def test_given_up_copy_is_quarantined_after_the_reinstated_original_has_run(cluster):
+    cluster.write_in_one_run("first")
+    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("copy"))
+    cluster.select_data_directory("copy")
+    # Each start advances the write ID by a random step, and one step rarely exceeds the sum of five.
+    for _ in range(5):
+        cluster.write_in_one_run("given_up")
+    cluster.select_data_directory("data")
+    cluster.assert_quarantines("earlier copy")
+    assert cluster.run_offline("reinstate").returncode == 0
+    cluster.write_in_one_run("second")
+    cluster.select_data_directory("copy")
+    cluster.assert_quarantines("earlier copy")
+    cluster.select_data_directory("data")
+    cluster.assert_serves_keys(["first", "second"])
+
+
 def test_only_monitor_follows_its_directory_through_renames(cluster):
     for name in ("a", "b", "data", "a"):
         cluster.data_directory.rename(cluster.data_directory.with_name(name))
