@@ -6,10 +6,17 @@
 
 **Cause.** Each history set the floor to 2^48 above the clock or the highest known incarnation. After the first, the clock no longer counted, so the floor depended on how many histories the disk knew.
 
-**Fix.** The floor is the history's first version, which follows the clock, plus the lowest multiple of 2^48 that puts it 2^20 above every known incarnation. With correct clocks that multiple stays 1.
+**Fix.** The floor is the history's first version, which follows the clock, plus the lowest multiple of 2^48, at least 8, that puts it 2^20 above every known incarnation. With correct clocks that multiple stays 8.
 A boot above a floor adds less than 2^16, so incarnations grow more slowly than the clock unless a daemon boots over 15 times a second. If the highest incarnation comes from a daemon's clock instead, the
 floor stays at least 2^47 above it, because the monitor's clock may be the wrong one.
 
-**Test.** `MapStoreTest.IncarnationFloorFollowsTheClockThroughEarlierHistories`.
+**Regression of the first fix,** from the tester of the storage fixes, a model. The multiple started at 1. Release 0.3.0 adds 2^48 for each history, so a backup of its first floor and one later forced recovery
+gave a lower floor, which the old formula had not. A multiple of 8 exceeds the floors of eight such histories, whichever backup is restored, and keeps incarnations below 2^53.
 
-**Cost.** None. Floors that an earlier release raised twice after the backup still need `--min-version`.
+**What remains.** An earlier release can raise the floor beyond that: by a ninth history, or by one that follows a history of this release. A restore of a backup from before it then needs `--min-version` above
+every incarnation. That includes a backup from just before it, which the old formula handled.
+
+**Tests.** `MapStoreTest.IncarnationFloorFollowsTheClockThroughEarlierHistories`, `RestoredFloorExceedsThoseOfEightHistoriesOfAnEarlierRelease` and
+`KnownIssueRestoredFloorExceedsThatOfANinthHistoryOfAnEarlierRelease`.
+
+**Cost.** Incarnations after a restore or forced recovery are near 4e15 instead of 2e15.

@@ -13,6 +13,8 @@ constexpr std::string_view kDaemonKeyPrefix = "daemon/";
 constexpr std::string_view kClusterKey = "cluster";
 // Incarnations follow the wall clock in microseconds, so this covers clocks that are up to 8 years ahead.
 constexpr std::uint64_t kIncarnationMargin = std::uint64_t{1} << 48;
+// Releases before 0.4.0 added one margin for each history, so this covers 8 of theirs that a backup lacks.
+constexpr std::uint64_t kMinMarginCount = 8;
 // Covers the boots that were given up, if the clock has hardly advanced since the last history started.
 constexpr std::uint64_t kMinIncarnationGap = std::uint64_t{1} << 20;
 constexpr std::uint64_t kMaxCountedIncarnationRange = std::uint64_t{1} << 40;  // Over 16 million boots.
@@ -43,7 +45,8 @@ ClusterRecord make_first_cluster_record(const DaemonMap& map, MapEpoch epoch, In
   const bool is_from_clock = highest.value - cluster.incarnation_floor.value > kMaxCountedIncarnationRange;
   const std::uint64_t gap = is_from_clock ? kIncarnationMargin / 2 : kMinIncarnationGap;
   // min_incarnation follows the clock. So must the floor, to exceed those of histories that `map` lacks.
-  const std::uint64_t margin_count = 1 + (highest.value + gap - min_incarnation.value) / kIncarnationMargin;
+  const std::uint64_t margin_count =
+      std::max(kMinMarginCount, 1 + (highest.value + gap - min_incarnation.value) / kIncarnationMargin);
   cluster.incarnation_floor = {min_incarnation.value + margin_count * kIncarnationMargin};
   cluster.changed_epoch = epoch;
   return cluster;

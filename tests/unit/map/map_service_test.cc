@@ -1,5 +1,6 @@
 #include "map/map_service.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -289,7 +290,7 @@ TEST_F(MapServiceTest, RestoredMapExceedsTheOldEpochsAndIncarnations) {
   boot_daemon("daemon.1", 9000);
   boot_daemon("daemon.2", 9000);
   EXPECT_EQ(service.get_summary().epoch.value, 5001);
-  boot_daemon("daemon.1", std::uint64_t{1} << 50);
+  boot_daemon("daemon.1", std::uint64_t{1} << 52);
   EXPECT_EQ(service.get_summary().up_count, 1);
 }
 
@@ -325,7 +326,7 @@ TEST_F(MapServiceTest, HistoryRetiresNoHeldDaemon) {
   commit_proposals();
   ASSERT_EQ(service.get_summary().down_count, 1);
   EXPECT_EQ(count_retired_after_history(1000), 0);
-  boot_daemon("daemon.0", std::uint64_t{1} << 50);
+  boot_daemon("daemon.0", std::uint64_t{1} << 52);
   ASSERT_EQ(service.get_epoch(), MapEpoch{1001});
   EXPECT_EQ(count_retired_after_history(2000), 0);
 }
@@ -381,6 +382,39 @@ TEST(MapStoreTest, IncarnationFloorFollowsTheClockThroughEarlierHistories) {
     EXPECT_GT(get_floor(restore_map(backup, kStartUs + 2 * kMinuteUs)), get_floor(second));
   for (const std::uint64_t earlier_time_us : {std::uint64_t{1}, kStartUs, kStartUs + kMinuteUs})
     EXPECT_GT(get_floor(restore_map(second, earlier_time_us)), get_floor(second) + 1'000'000);
+}
+
+// Release 0.3.0 added this to the floor at each restore or forced recovery.
+constexpr std::uint64_t kEarlierFloorStep = std::uint64_t{1} << 48;
+constexpr std::uint64_t kEarlierHistoryTimeUs = std::uint64_t{1} << 51;
+
+// Restores a backup that has `backup_floor`, one minute after kEarlierHistoryTimeUs.
+std::uint64_t compute_restored_floor(std::uint64_t backup_floor) {
+  ClusterRecord cluster;
+  cluster.incarnation_floor = {backup_floor};
+  const auto scan_backup = [&](const StoreVisitor& visit) -> Result<void> {
+    visit("cluster", encode_cluster_record(cluster));
+    return {};
+  };
+  constexpr std::uint64_t kTimeUs = kEarlierHistoryTimeUs + 60'000'000;
+  const std::vector<StoreWrite> writes = make_restored_map(scan_backup, kTimeUs, {kTimeUs}).value();
+  MapStore store;
+  EXPECT_TRUE(store.load_map([&](const StoreVisitor& visit) -> Result<void> {
+    for (const auto& [key, value] : writes) visit(key, value.value());
+    return {};
+  }));
+  return store.get_map().get_cluster_record().incarnation_floor.value;
+}
+
+TEST(MapStoreTest, RestoredFloorExceedsThoseOfEightHistoriesOfAnEarlierRelease) {
+  for (const std::uint64_t backup_floor : {std::uint64_t{0}, kEarlierHistoryTimeUs + kEarlierFloorStep})
+    EXPECT_GT(compute_restored_floor(backup_floor), kEarlierHistoryTimeUs + 8 * kEarlierFloorStep);
+}
+
+TEST(MapStoreTest, KnownIssueRestoredFloorExceedsThatOfANinthHistoryOfAnEarlierRelease) {
+  const std::uint64_t restored_floor = compute_restored_floor(kEarlierHistoryTimeUs + kEarlierFloorStep);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(restored_floor, kEarlierHistoryTimeUs + 9 * kEarlierFloorStep),
+                          "restored_floor");
 }
 
 }  // namespace
