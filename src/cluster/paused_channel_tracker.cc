@@ -12,6 +12,8 @@ constexpr Duration kMaxUpdateInterval = 2 * map::kStatusInterval;
 constexpr Duration kMaxIdleTime = std::chrono::seconds(10);
 // Below the default stall threshold, so that two short pauses far apart are no stall.
 constexpr Duration kMaxCountedIdleTime = std::chrono::seconds(5);
+// A shorter block shows no hung worker: a rate limiter's pause can coincide with each close.
+constexpr Duration kMinBlockedAge = std::chrono::milliseconds(100);
 // An application that pauses a session and closes it sooner is refusing that peer.
 constexpr Duration kMinAgeAtLocalClose = std::chrono::milliseconds(500);
 
@@ -35,7 +37,8 @@ void PausedChannelTracker::add_session(const Session& session, ResetReason reaso
 void PausedChannelTracker::record_status(const SessionStatus& status, const Session* ended_session) {
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     const bool has_progress = has_channel(status.progressed_channels, channel);
-    const bool is_blocked = has_channel(status.blocked_channels, channel);
+    const bool is_blocked =
+        has_channel(status.blocked_channels, channel) && status.blocked_age >= kMinBlockedAge;
     if (!has_progress && !is_blocked) continue;
     const auto update_wait = [&](std::string_view name) {
       const std::pair key(std::string(name), channel);

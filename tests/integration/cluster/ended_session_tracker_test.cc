@@ -73,6 +73,7 @@ class PausedChannelTrackerTest : public MessengerTest {
     EXPECT_TRUE(wait_until([&] { return remaining_count == 0; }));
     Session session = server.open_session("daemon.1");
     EXPECT_TRUE(wait_until([&] { return session.get_status().blocked_channels == 1; }));
+    EXPECT_TRUE(wait_until([&] { return session.get_status().blocked_age >= min_blocked_age; }));
     return session;
   }
 
@@ -95,6 +96,7 @@ class PausedChannelTrackerTest : public MessengerTest {
 
   std::atomic<std::size_t> remaining_count = 0;
   std::size_t close_count = 0;
+  Duration min_blocked_age = 100ms;
   const TestNode client{make_config(1)};
   const TestNode server{make_config(2), {.on_message = [this](Delivery& delivery) {
                           if (remaining_count == 1) delivery.session.pause_delivery(0);
@@ -128,6 +130,19 @@ TEST_F(PausedChannelTrackerTest, SessionsThatProgressBeforeTheirPauseAreNoStall)
   for (int index = 0; index < 3; ++index) {
     close_blocked_session(2);
     EXPECT_EQ(advance_time(3), 0);
+  }
+}
+
+TEST_F(PausedChannelTrackerTest, SessionsThatEndDuringAShortPauseAreNoStall) {
+  min_blocked_age = {};
+  for (int index = 0; index < 4; ++index) {
+    const Session session = open_blocked_session(1);
+    source.close();
+    ASSERT_TRUE(wait_until(
+        [&] { return std::ssize(server.get_resets()) > index && std::ssize(client.get_resets()) > index; }));
+    // A starved machine can prolong the pause.
+    if (session.get_status().blocked_age < 50ms) tracker.add_session(session, ResetReason::peer_closed);
+    EXPECT_EQ(advance_time(5), 0);
   }
 }
 
