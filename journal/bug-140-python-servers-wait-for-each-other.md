@@ -44,3 +44,7 @@ can only exceed the limit, confirm messages that the program has not seen, or fa
 
 **Forwarded calls.** The tester of the core, a model, had two such servers forward each of 200 requests to each other, as a `call_or_defer` of 16 MiB. Before these fixes, 27 to 55% ended with `unavailable`, in 3 of 3 runs.
 With all of them, none of the 400 did, in 3 of 3 runs. A control on the earlier build failed again, with 56 and 110 of 200. Which of the changes ended it was not determined, and no test has this workload.
+
+**Meshes of four or more (open).** The tester of the bound on all overdrafts, a model, ran four servers in a mesh with replies of 16 MiB. In 6 of 10 runs, 5 to 40 of 800 calls got `unavailable`. Before that bound it was
+0 of 10 with four servers, and 2 of 3 with five. By reading, three healthy targets reach the bound. It stays, because without it four paused daemons had about 290 of a healthy one's 400 calls rejected.
+No test shows this case: it depends on timing, so a strict expected failure would fail now and then.

@@ -24,3 +24,9 @@ Rejected on paper, as false stalls:
 A daemon that pauses every session at its first message looks hung to this rule, if a peer keeps closing before the resume and the daemon never resumes an ended session.
 
 **Limits.** A peer that retries less often than every 10 s begins a new wait each time. A session that delivers two messages before its pause counts as progress.
+
+**A regression.** The tester of this fix, a model, showed a healthy daemon as `stalled`: it paused for 100 ms after each message, and every 5 s a client closed 10 ms into such a pause. Each block counted as the 5 s
+before it. A session now counts only from a `blocked_age` of 100 ms, which takes about 350 ms because ages are sampled. `SessionsThatEndDuringAShortPauseAreNoStall` failed before, the fixture's other sessions now
+stay blocked that long, and both testers' scripts pass. In exchange, a peer that closes sooner hides a hung worker again.
+
+That tester also found a third limit, which is not fixed: if the closing client restarts each time, an idle session of the same certificate that once made progress ends the wait.

@@ -23,6 +23,6 @@ The run violated no safety property. [History identity](history-identity.md#seed
 
 ## Two conflicts after a forced recovery (open in the simulator)
 
-`node` seed 44085, the only violation in 60,000 seeds of release 0.4.0, and `core` seed 70784 report `no_progress`. In both, two monitors stop for a conflict with a forced recovery's history at the same time.
+`node` seed 44085, the only violation in 60,000 seeds of release 0.4.0, and `core` seeds 70784 and 176033, the only ones in 200,000, report `no_progress`. The last was not traced. In the others, two monitors stop for a conflict with a forced recovery's history at the same time.
 The simulated operator wipes both, which leaves a majority of empty disks, and does not run `monitor recover` again. The monitors then wait, as the fault budget says. No safety check fails.
 Whether both stops were necessary was not analyzed, and the simulator is unchanged.

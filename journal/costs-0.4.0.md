@@ -32,3 +32,18 @@
 | Reads/s, 256 in flight | 149,211 | 128,906 | 155,028 | 131,348 | 138,669 | 118,239 |
 
 Single writes are 5% slower in the median, and pipelined reads 14%, both in every pair. The storms and the time of a failover were not measured again.
+
+## The last fixes
+
+85e7132 and e790951 alternated on the same kind of guest, with `storm.toml` and seed 9401, then the monitors' benchmark with `--duration 3`. No storm had a violation or a refusal.
+
+| Measure | 0.3.0 | 0.4.0 | 0.3.0 | 0.4.0 | 0.3.0 | 0.4.0 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Time that the vCPUs waited for the host, s | 179 | 157 | 131 | 116 | 5 | 6 |
+| `storm`, `replication`, worst second's p99, ms | 29 | 21 | 58 | 21 | 4.9 | 8.7 |
+| `storm`, CPU time for each message, µs | 54 | 57 | 63 | 62 | 66 | 64 |
+| Writes/s, 1 in flight | 638 | 567 | 552 | 520 | 752 | 666 |
+| Writes/s, 256 in flight | 40,879 | 38,830 | 43,871 | 38,704 | 51,922 | 46,809 |
+| Reads/s, 256 in flight | 126,788 | 106,868 | 116,523 | 100,685 | 177,109 | 119,985 |
+
+In the median pair, single writes are 11% slower, pipelined writes 10% and pipelined reads 16%. All three are slower in every pair, and pipelined reads by 32% in the quietest one. No fix's share was isolated.
