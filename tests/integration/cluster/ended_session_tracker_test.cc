@@ -168,5 +168,76 @@ TEST_F(PausedChannelKnownIssueTest, WaitContinuesIfThePeerRetriesEvery12Seconds)
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(stall_seconds, 10), "stall_seconds");
 }
 
+TEST_F(PausedChannelKnownIssueTest, WaitContinuesIfThePeerClosesEachSessionAtOnce) {
+  min_blocked_age = {};
+  for (int index = 0; index < 4; ++index) {
+    const Session session = open_blocked_session(1);
+    source.close();
+    ++close_count;
+    ASSERT_TRUE(wait_until([&] {
+      return server.get_resets().size() == close_count && client.get_resets().size() == close_count;
+    }));
+    ASSERT_EQ(session.get_status().blocked_channels, 1);
+    // A CPU shortage can delay the close.
+    if (session.get_status().blocked_age < 50ms) tracker.add_session(session, ResetReason::peer_closed);
+    advance_time(5);
+  }
+  const std::int64_t stall_seconds = advance_time(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(stall_seconds, 10), "stall_seconds");
+}
+
+TEST_F(PausedChannelKnownIssueTest, WaitContinuesIfEachSessionDispatchesTwoMessages) {
+  const auto measure_stall_seconds = [&](std::size_t delivery_count) {
+    for (int index = 0; index < 3; ++index) {
+      advance_time(5);
+      close_blocked_session(delivery_count);
+    }
+    return advance_time(1);
+  };
+  ASSERT_GE(measure_stall_seconds(1), 10);
+  const std::int64_t stall_seconds = measure_stall_seconds(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(stall_seconds, 10), "stall_seconds");
+}
+
+TEST_F(PausedChannelKnownIssueTest, WaitOfARestartingClientContinuesBesideAnIdleOneWithItsCertificate) {
+  const MessengerConfig config = environment.make_client_config("client.app");
+  const auto measure_stall_seconds = [&] {
+    for (int index = 0; index < 3; ++index) {
+      advance_time(5);
+      remaining_count = 1;
+      const TestNode restarted_client(config);
+      const Session client_session = restarted_client.connect_to(server);
+      send_messages(client_session, 0, 2);
+      EXPECT_TRUE(wait_until([&] { return remaining_count == 0; }));
+      const Session session = server.get_deliveries().back().session;
+      EXPECT_TRUE(wait_until([&] { return session.get_status().blocked_age >= min_blocked_age; }));
+      client_session.close();
+      ++close_count;
+      EXPECT_TRUE(wait_until([&] { return server.get_resets().size() == close_count; }));
+      tracker.add_session(session, ResetReason::peer_closed);
+    }
+    return advance_time(1);
+  };
+  ASSERT_GE(measure_stall_seconds(), 10);
+  remaining_count = 2;  // The first message pauses nothing.
+  const TestNode idle_client(config);
+  const Session idle_session = establish_session(idle_client, server);
+  const std::int64_t stall_seconds = measure_stall_seconds();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(stall_seconds, 10), "stall_seconds");
+}
+
+// The daemon is healthy: it resumes each session that is still open after its pause.
+TEST_F(PausedChannelKnownIssueTest, EndedSessionsThatAHealthyDaemonNeverResumesAreNoStall) {
+  for (int index = 0; index < 3; ++index) {
+    advance_time(5);
+    close_blocked_session(1);
+  }
+  const std::int64_t stall_seconds = advance_time(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_seconds, 10), "stall_seconds");
+  open_blocked_session(1).resume_delivery(0);
+  ASSERT_TRUE(source.flush(kTestTimeout));
+  EXPECT_EQ(advance_time(1), 0);
+}
+
 }  // namespace
 }  // namespace seqlink::test

@@ -57,6 +57,21 @@ TEST_P(DetectorKnownIssueTest, ClientAddressThatHasNeverWorkedShowsWithoutSessio
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unhealthy) << "healthy for 15 s", "healthy for 15 s");
 }
 
+TEST_P(DetectorKnownIssueTest, UnpluggedDaemonThatHadReportedAStallIsDownInTimeOnASlowPath) {
+  start_cluster({.host_count = 5, .daemons_per_host = 1});
+  world->run_for(map::kWitnessHoldTime);
+  world->get_process(0).set_handler_blocked(true);
+  ASSERT_TRUE(world->run_until([&] { return world->get_entry(0).is_stalled; }, 15s));
+  for (const std::size_t index : make_indexes(3)) {
+    world->get_slot(index).round_trip_time = 2s;
+    world->cut_host(index, Scope::everyone, 2min);
+  }
+  const bool is_down = wait_until_state(0, DaemonState::down, 10s);
+  for (const std::size_t index : {1, 2}) EXPECT_EQ(world->get_entry(index).state, DaemonState::down);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_down) << "up after 10 s", "up after 10 s");
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down, 30s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DetectorKnownIssueTest, testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace

@@ -273,6 +273,66 @@ TEST(ReplayKnownIssueTest, PathThatBecomesLongerAfterTheHandshakeDoesNotCountAsC
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(connection.state, ConnectionState::replaying), "connection.state");
 }
 
+// Each direction takes `handshake_latency` longer for the reconnect after a partition, and then each of
+// `replay_latencies` in turn for 500 ms. Returns the connection's state after 15 s of replay.
+ConnectionState run_replay_on_longer_path(Duration handshake_latency,
+                                          const std::vector<Duration>& replay_latencies) {
+  Options options = make_options(Direction::none);
+  options.daemon_count = 2;
+  Simulation simulation(1, options);
+  Process& sender = simulation.get_process(0);
+  simulation.run_for(5s);
+  simulation.set_isolated(0, true);
+  simulation.run_for(7s);
+  sender.world.network.set_added_latency(handshake_latency);
+  simulation.set_isolated(0, false);
+  const ConnectionChange& connection = sender.get_link("daemon.1").current_session->connection;
+  for (Duration time{}; connection.state != ConnectionState::replaying && time < 10s; time += 1ms)
+    simulation.run_for(1ms);
+  EXPECT_EQ(connection.state, ConnectionState::replaying);
+  const std::uint64_t connection_count = connection.connection_count;
+  for (std::size_t index = 0; index < 30; ++index) {
+    sender.world.network.set_added_latency(replay_latencies[index % replay_latencies.size()]);
+    simulation.run_for(500ms);
+  }
+  EXPECT_EQ(connection.connection_count, connection_count);
+  const ConnectionState state = connection.state;
+  EXPECT_NE(state, ConnectionState::disconnected);
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+  return state;
+}
+
+TEST(ReplayKnownIssueTest, LongerPathWithADelayedHandshakeDoesNotCountAsCongested) {
+  ASSERT_EQ(run_replay_on_longer_path(125ms, {125ms}), ConnectionState::connected);
+  const ConnectionState state = run_replay_on_longer_path(400ms, {125ms});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, ConnectionState::connected), "ConnectionState::connected");
+}
+
+TEST(ReplayKnownIssueTest, LongerPathWithAVaryingDelayDoesNotCountAsCongested) {
+  ASSERT_EQ(run_replay_on_longer_path(250ms, {250ms}), ConnectionState::connected);
+  const ConnectionState state = run_replay_on_longer_path(110ms, {110ms, 250ms, 250ms});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, ConnectionState::connected), "ConnectionState::connected");
+}
+
+// The link's queue is unlimited, so handshakes time out in it.
+TEST(OverloadedLinkKnownIssueTest, SessionsReconnectWithin10Seconds) {
+  const auto count_late_reconnects = [](std::size_t uplink_bytes_per_second) {
+    Options options = make_options(Direction::uplink);
+    options.uplink_bytes_per_second = uplink_bytes_per_second;
+    Simulation simulation(1, options);
+    simulation.run_for(20s);
+    EXPECT_EQ(count_disconnected_sessions(simulation.get_process(0)), 0U);
+    simulation.cut_all_connections();
+    simulation.run_for(10s);
+    const std::size_t session_count = count_disconnected_sessions(simulation.get_process(0));
+    EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+    return session_count;
+  };
+  ASSERT_EQ(count_late_reconnects(kLinkBytesPerSecond), 0U);
+  const std::size_t late_count = count_late_reconnects(kLinkBytesPerSecond / 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0U), "late_count");
+}
+
 TEST(ReplayProgressTest, LinkOnWhichTheSmallestBatchIsLateStillCatchesUp) {
   // The load is about 15 kB/s, and a batch takes at least 500 ms.
   Options options = make_options(Direction::none);
