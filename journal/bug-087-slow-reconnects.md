@@ -23,4 +23,7 @@ The rest is CPU time. In the run with 1,307, the connectors had 16.4% of the cor
 ## Test
 
 `test_restarted_daemons_connect_within_10_s` is the expected failure, with 128 busy loops. It still fails with the earlier 48, but a faster core could pass that.
-`DialThrottleTest.IntervalNeedsBothAnOwnWaitAndLateAnswers` and `ConnectorTest.AnswerDelayExcludesTheTimeForWhichTheAnswerIsUnread` test the fix. The overloaded link and `storm-full` have none.
+`DialThrottleTest.IntervalNeedsBothAnOwnWaitAndLateAnswers` and `ConnectorTest.AnswerDelayExcludesTheTimeForWhichTheAnswerIsUnread` test the fix. `storm-full` has none.
+
+`OverloadedLinkKnownIssueTest` is the expected failure for a link with 200 kB/s and a load of 300 kB/s. Its queue is unlimited, and all 23 sessions are still disconnected after 10 s.
+With a queue of 500 ms, all reconnected within 5 s (one seed).

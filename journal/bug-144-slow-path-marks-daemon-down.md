@@ -34,6 +34,7 @@ reads every session's round-trip time from the kernel.
 **A regression, found by the tester of that fix, a model.** Three of five daemons with a round-trip time of 1 s were unplugged, and were down only after 19 s. A leader that hears under half of the daemons needs
 a report of silence, and got one of a slow path. Such silence is now reported as slow and overdue, which that rule accepts and which blames nobody. Test: `UnpluggedMajorityOnSlowPathsIsDownInTime`.
 A first attempt looked for both flags in one `Path`, but each flag has its own. The leader ignores a slow path to a daemon whose last status reported a stalled handler or worker, so that daemon is still down late.
+`UnpluggedDaemonThatHadReportedAStallIsDownInTimeOnASlowPath` is the expected failure.
 
 ## A path that the session does not measure
 

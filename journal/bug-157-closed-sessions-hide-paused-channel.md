@@ -30,3 +30,5 @@ before it. A session now counts only from a `blocked_age` of 100 ms, which takes
 stay blocked that long, and both testers' scripts pass. In exchange, a peer that closes sooner hides a hung worker again.
 
 That tester also found a third limit, which is not fixed: if the closing client restarts each time, an idle session of the same certificate that once made progress ends the wait.
+
+`PausedChannelKnownIssueTest` has an expected failure for each limit and for the false stall. They drive the tracker without a worker, so a fix that needs a new signal from the worker must add it to them.

@@ -27,4 +27,5 @@ The rule was chosen on those 120 cases, so they do not validate it independently
 
 **Test.** `ReplayProgressTest.PathThatHasBecomeLongerDoesNotCountAsCongested` failed before.
 
-**Limits.** The replay is slow for its first 3 s or more: at 600 ms it took over 10 s. By reading, it stays slow if the path becomes longer after the handshake, if the handshake was delayed, or if the delay varies widely.
+**Limits.** The replay is slow for its first 3 s or more: at 600 ms it took over 10 s. It stays slow if the path becomes longer after the handshake, if the handshake was delayed, or if the delay varies widely.
+`ReplayKnownIssueTest` has an expected failure for each.
