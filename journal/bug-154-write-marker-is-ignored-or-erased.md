@@ -14,8 +14,11 @@ values no longer count. A copy brings its own superblock.
 stores no marker while its disk is empty.
 
 **Regression,** from the tester of the storage fixes, a model. A start at a new path raised the former path's marker before the disk had a later write. If that start ended first, the next one quarantined the
-only, intact disk. The only voter now raises that marker once a later write is durable (`test_moved_directory_serves_after_its_first_log_write_has_failed`). A monitor with peers still raises it at
-its start, since it compares no other path's marker.
+only, intact disk, until `reinstate`. **This is open,** and `test_moved_directory_serves_after_its_first_log_write_has_failed` is its expected failure.
+
+A fix raised that marker only once a later write was durable, and was undone. Its tester, a model, killed a copy's first start between its first log write and the end of recovery, about 3 ms. Both directories then took
+a random step from one write ID, and the copy could later serve without the original's confirmed write (4 of 4 runs, within 9 trials). That is rarer, but a wrong answer is worse than a quarantine.
+Not tried: a first step that grows with `CLOCK_BOOTTIME`, so that the later start has the later ID.
 
 **Hole,** from the same tester. A reinstated directory and its given-up copy each took a random step from one write ID, so in half of the trials the copy counted as the later one, and served without confirmed
 writes. The reinstated disk's write IDs now continue above the given-up markers (`test_given_up_copy_is_quarantined_after_the_reinstated_original_has_run`).

@@ -32,3 +32,5 @@ stay blocked that long, and both testers' scripts pass. In exchange, a peer that
 That tester also found a third limit, which is not fixed: if the closing client restarts each time, an idle session of the same certificate that once made progress ends the wait.
 
 `PausedChannelKnownIssueTest` has an expected failure for each limit and for the false stall. They drive the tracker without a worker, so a fix that needs a new signal from the worker must add it to them.
+
+Each gap between sessions counts for at most 5 s. So with retries every 9 s, a later tester, a model, saw the stall only after 18.7 s, not within 15 s.

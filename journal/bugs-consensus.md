@@ -26,3 +26,7 @@ The run violated no safety property. [History identity](history-identity.md#seed
 `node` seed 44085, the only violation in 60,000 seeds of release 0.4.0, and `core` seeds 70784 and 176033, the only ones in 200,000, report `no_progress`. The last was not traced. In the others, two monitors stop for a conflict with a forced recovery's history at the same time.
 The simulated operator wipes both, which leaves a majority of empty disks, and does not run `monitor recover` again. The monitors then wait, as the fault budget says. No safety check fails.
 Whether both stops were necessary was not analyzed, and the simulator is unchanged.
+
+The final sweep, of 30,000 further `node` and 50,000 `core` seeds, had two more `no_progress`. In `core` seed 202707, a monitor stops for a conflict, and the simulated operator never wipes it.
+In `node` seed 63546, a second forced recovery gives up the first one's history. The simulator's model then computes a version about 2^40 above the cluster's, and its watches from that version get `INVALID_ARGUMENT`
+without end. That points to the model, but was not confirmed.
