@@ -103,3 +103,11 @@ A third model, which wrote none of these changes, read every removed or changed 
 | `ReplayLossTest`; mutations `controller_ignores_superseded` and `returned_credit_stays_active` | As strict: the same bounds and seeds, and the same removed statements | |
 
 The other changed lines follow changes of signatures, or add faults and options.
+
+A fourth model, the tester of the last histories, read the changes after that.
+
+| Commit | Verdict |
+| --- | --- |
+| e283833 | Stricter |
+| 9fbfbef, e4cd80d | As strict |
+| 2ef3dce | Narrower: the fixture first waits until the channel has been blocked for 100 ms, as [bug 157](bug-157-closed-sessions-hide-paused-channel.md) now requires. Its new test omits `add_session` on a starved machine |
