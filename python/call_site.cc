@@ -52,6 +52,19 @@ bool is_returning_result(const py::object& frame) {
   return get_opcode(get_next_offset(offset)) == RETURN_VALUE;
 }
 
+bool is_executor_frame(const py::object& frame) {
+  PyObject* name = reinterpret_cast<PyCodeObject*>(get_code(frame).ptr())->co_qualname;
+  return PyUnicode_CompareWithASCIIString(name, "_WorkItem.run") == 0;
+}
+
+// Precondition: is_executor_frame(frame). Returns null for another class of that name.
+py::object get_executor_future(const py::object& frame) {
+  const py::object variables = frame.attr("f_locals");
+  // A dict is a copy that the frame keeps. It would form a reference cycle with the job's exception.
+  const py::object job = PyDict_Check(variables.ptr()) ? variables.attr("pop")("self") : variables["self"];
+  return py::getattr(job, "future", py::handle());
+}
+
 // The future by which asyncio awaits an executor's job, or null. asyncio adds its callback only after the job
 // is submitted.
 py::object find_awaiting_future(const py::object& executor_future) {
@@ -91,9 +104,8 @@ CallSite::CallSite(Callee callee) : frame_(get_current_frame()) {
   protected_results = {};
   if (frame_ && callee == Callee::wrapped) frame_ = get_calling_frame(frame_);
   for (py::object frame = frame_; frame; frame = get_calling_frame(frame)) {
-    PyObject* name = reinterpret_cast<PyCodeObject*>(get_code(frame).ptr())->co_qualname;
-    if (PyUnicode_CompareWithASCIIString(name, "_WorkItem.run") == 0) {
-      executor_future_ = py::getattr(frame.attr("f_locals")["self"], "future", py::handle());
+    if (is_executor_frame(frame)) {
+      executor_future_ = get_executor_future(frame);
       break;
     }
     is_result_of_job_ = is_result_of_job_ && is_returning_result(frame);
@@ -132,6 +144,15 @@ void CallSite::protect_results(std::vector<const PyObject*> objects,
   if (!frame_) return;
   protected_results = {frame_.ptr(), get_code(frame_).ptr(), PyFrame_GetLasti(to_frame(frame_)),
                        std::move(objects), std::move(restore_result)};
+}
+
+py::object find_future_awaiting_caller() {
+  for (py::object frame = get_current_frame(); frame; frame = get_calling_frame(frame)) {
+    if (!is_executor_frame(frame)) continue;
+    const py::object executor_future = get_executor_future(frame);
+    return executor_future ? find_awaiting_future(executor_future) : py::object();
+  }
+  return {};
 }
 
 py::custom_type_setup detect_discarded_results() {

@@ -38,6 +38,9 @@ class CallSite {
   bool is_result_of_job_ = true;
 };
 
+// The future by which asyncio awaits the executor's job that is calling, or null.
+[[nodiscard]] py::object find_future_awaiting_caller();
+
 // An option of py::class_.
 [[nodiscard]] py::custom_type_setup detect_discarded_results();
 

@@ -289,6 +289,8 @@ void QueueMessenger::flush_before_exit(const py::object& exception) {
 
 void QueueMessenger::finish_exit(const py::object& exception, bool is_interrupted) {
   if (fork_detector_.is_in_child()) return;
+  // Closing ends the waits of other threads, whose errors the program may never read.
+  queue_->get_unreported_sends().ignore_later_reports();
   close();
   has_exited_context_ = true;
   const std::string losses = describe_losses();

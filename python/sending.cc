@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "call_site.h"
 #include "messenger/overdraft_scope.h"
 #include "messenger/pending_flush.h"
 #include "receive_tickets.h"
@@ -17,17 +18,32 @@ Error describe_error(const char* operation, const QueueSession& session, ErrorCo
           fmt::format("{} on the session with {}: {}", operation, session.get_peer_name(), to_string(code))};
 }
 
-// Returns the error that the caller is about to raise. `code` is of `session` itself, not a peer's rejection.
-Error report_error(const char* operation, const QueueSession& session, ErrorCode code) {
-  if (const auto queue = session.queue.lock(); queue && code == ErrorCode::session_reset)
-    queue->get_unreported_sends().erase_session(session);
-  return describe_error(operation, session, code);
-}
-
 void record_send(const QueueSession& session, Channel channel,
                  SequenceNumber sequence = UnreportedSends::kUnknownSequence) {
   if (const auto queue = session.queue.lock())
     queue->get_unreported_sends().record_send(session, channel, sequence);
+}
+
+// Calls record_report(unreported_sends) for an error that the caller is about to raise. asyncio discards the
+// exception of an executor's job whose await is cancelled, so a cancellation prevents or undoes that record.
+void record_reported_failure(const QueueSession& session, const auto& record_report) {
+  const auto queue = session.queue.lock();
+  if (!queue) return;
+  if (const py::object future = find_future_awaiting_caller()) {
+    const py::cpp_function undo_record([session](py::handle done_future) {
+      if (done_future.attr("cancelled")().cast<bool>()) record_send(session, 0);
+    });
+    if (future.attr("done")().cast<bool>()) return;
+    future.attr("add_done_callback")(undo_record);
+  }
+  record_report(queue->get_unreported_sends());
+}
+
+// Returns the error that the caller is about to raise. `code` is of `session` itself, not a peer's rejection.
+Error report_error(const char* operation, const QueueSession& session, ErrorCode code) {
+  if (code == ErrorCode::session_reset)
+    record_reported_failure(session, [&](UnreportedSends& sends) { sends.record_reset_error(session); });
+  return describe_error(operation, session, code);
 }
 
 void raise_if_error(const char* operation, const QueueSession& session, const auto& result) {
@@ -210,7 +226,12 @@ void flush_session(const QueueSession& session, std::optional<double> timeout) {
   const auto result = wait_for_result("flush", session, std::nullopt, timeout, [&](Duration wait_timeout) {
     return flush.wait_for_confirmation(wait_timeout);
   });
-  if (queue) queue->get_unreported_sends().record_outcome(session, send_count);
+  const auto record_outcome = [&](UnreportedSends& sends) { sends.record_outcome(session, send_count); };
+  if (!result) {
+    record_reported_failure(session, record_outcome);
+  } else if (queue) {
+    record_outcome(queue->get_unreported_sends());
+  }
   raise_if_error("flush", session, result);
 }
 

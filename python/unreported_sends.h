@@ -19,7 +19,11 @@ class UnreportedSends {
   [[nodiscard]] std::uint64_t get_send_count(const Session& session);
   // The application has got the outcome of the first `send_count` messages. Has no effect if there are more.
   void record_outcome(const Session& session, std::uint64_t send_count);
-  // The application knows of the session's reset.
+  // The application has got a SessionResetError.
+  void record_reset_error(const Session& session);
+  // From now on, record_outcome and record_reset_error have no effect.
+  void ignore_later_reports();
+  // The application has received the session's reset notice.
   void erase_session(const Session& session);
   [[nodiscard]] bool may_have_unconfirmed(const Session& session);
 
@@ -31,6 +35,7 @@ class UnreportedSends {
 
   std::mutex mutex_;
   std::unordered_map<std::uint64_t, Record> records_;  // By session ID.
+  bool ignores_reports_ = false;
 };
 
 }  // namespace seqlink::python

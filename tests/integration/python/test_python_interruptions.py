@@ -356,3 +356,61 @@ def test_watch_yields_during_an_outage(process_group: ProcessGroup, tmp_path: Pa
         for monitor in monitors:
             monitor.child.send_signal(signal.SIGSTOP)
         asyncio.run(read_during_outage(watches[0]))
+
+
+@pytest.mark.parametrize("is_cancelled_first", [True, False])
+@pytest.mark.parametrize("failure", ["flush_timeout", "flush_reset", "send_reset", "call_reset"])
+def test_error_of_a_cancelled_job_does_not_count_as_a_report(
+    network: Network, failure: str, is_cancelled_first: bool
+) -> None:
+    has_started, may_fail = threading.Event(), threading.Event()
+
+    def fail_operation(session: seqlink.Session) -> None:
+        has_started.set()
+        assert may_fail.wait(TIMEOUT_SECONDS)
+        if failure != "flush_timeout":
+            session.close()
+        if failure == "send_reset":
+            session.send(b"")
+        elif failure == "call_reset":
+            session.call(b"", timeout=TIMEOUT_SECONDS)
+        else:
+            session.flush(0)
+
+    async def cancel_job(executor: ThreadPoolExecutor) -> None:
+        async with create_client(network, flush_timeout=0) as client:
+            session = client.open_session("absent")
+            session.send(b"")
+            job = asyncio.get_running_loop().run_in_executor(executor, fail_operation, session)
+            assert has_started.wait(TIMEOUT_SECONDS)
+            if is_cancelled_first:
+                job.cancel()
+            may_fail.set()
+            executor.shutdown()
+            job.cancel()
+
+    with pytest.raises(seqlink.UnconfirmedMessagesError, match="1 unconfirmed messages"):
+        asyncio.run(cancel_job(ThreadPoolExecutor()))
+
+
+def test_error_of_an_awaited_job_counts_as_a_report(network: Network) -> None:
+    async def await_job() -> None:
+        async with create_client(network, flush_timeout=0) as client:
+            session = client.open_session("absent")
+            session.send(b"")
+            with pytest.raises(seqlink.TimedOutError):
+                await asyncio.to_thread(session.flush, 0.1)
+
+    asyncio.run(await_job())
+
+
+def test_flush_that_the_exit_ends_does_not_count_as_a_report(network: Network) -> None:
+    for _ in range(10):
+        with (
+            ThreadPoolExecutor() as executor,
+            pytest.raises(seqlink.UnconfirmedMessagesError),
+            create_client(network, flush_timeout=0.02) as client,
+        ):
+            session = client.open_session("absent")
+            session.send(b"")
+            executor.submit(session.flush)
