@@ -41,6 +41,14 @@ const Session* get_client_session(const Event& event) {
   return get_certificate_name(peer_name).size() < peer_name.size() ? &delivery->session : nullptr;
 }
 
+// Returns null unless `event` is a reset notice, or a delivery, which precedes its session's notice. The
+// result of a call can follow that notice.
+const Session* get_session_until_notice(const Event& event) {
+  if (const auto* delivery = get_event_if<QueuedDelivery>(event)) return &delivery->session;
+  const auto* reset = get_event_if<SessionReset>(event);
+  return reset != nullptr ? &reset->session : nullptr;
+}
+
 }  // namespace
 
 QueuedCallResult::QueuedCallResult(QueueSession target, Channel request_channel)
@@ -352,7 +360,13 @@ Result<Session> EventQueue::open_session(Messenger& messenger, const std::string
   const std::lock_guard lock(mutex_);
   if (const auto entry = known_sessions_.find(peer_name); entry != known_sessions_.end())
     return entry->second;
-  Result<Session> session = messenger.open_session(peer_name);
+  // The peer may have opened a session of which the application has received nothing yet.
+  const Event* first_event = events_.find_first_value(peer_name, [&](const Event& event) {
+    const Session* queued_session = get_session_until_notice(event);
+    return queued_session != nullptr && queued_session->get_peer_name() == peer_name;
+  });
+  Result<Session> session = first_event != nullptr && !is_closed_ ? *get_session_until_notice(*first_event)
+                                                                  : messenger.open_session(peer_name);
   if (session) known_sessions_.emplace(peer_name, *session);
   return session;
 }

@@ -129,7 +129,7 @@ class EventQueue {
   // Waits up to `timeout` for the count to exceed `previous_count`.
   void wait_for_writable(std::uint64_t previous_count, Duration timeout);
 
-  // Returns the session with `peer_name` that the application has a handle to and no reset notice for, or
+  // Returns the oldest session with `peer_name` whose reset notice the application has not received, or
   // else opens one. The messenger alone would open a new session while the notice is still queued, and let
   // the application send before it knows of the gap.
   [[nodiscard]] Result<Session> open_session(Messenger& messenger, const std::string& peer_name);

@@ -114,6 +114,19 @@ class FairQueue {
     }
   }
 
+  // The first value of the peer, in the order of pop_front, that satisfies `predicate`, or null. `predicate`
+  // must reject the values of other peers.
+  [[nodiscard]] const Value* find_first_value(const std::string& peer_name, const auto& predicate) const {
+    if (const auto value = std::ranges::find_if(front_values_, predicate); value != front_values_.end())
+      return &*value;
+    const auto peer = peers_.find(peer_name);
+    if (peer == peers_.end()) return nullptr;
+    for (const auto& [time, entry] : peer->second.values) {
+      if (predicate(entry.value)) return &entry.value;
+    }
+    return nullptr;
+  }
+
  private:
   static constexpr Channel kBarrierChannel = kChannelCount;
 

@@ -98,3 +98,26 @@ def test_large_reset_notice_gives_its_backlog_no_priority_while_memory_is_free(n
     wait_until(lambda: server.get_metrics().returned_bytes >= QUEUE_LIMIT_BYTES // 4)
     queue_messages(server, network.create_messenger("other").open_session("server"), 1)
     assert "other" in [receive_event(server, seqlink.Delivery).session.peer_name for _ in range(20)]
+
+
+def test_open_session_does_not_skip_an_unreceived_session_of_the_peer(network: Network) -> None:
+    server = network.create_messenger("server")
+    peer = network.create_messenger("peer")
+    for message_count in (1, 2, 3):
+        peer_session = peer.open_session("server")
+        peer_session.send(b"")
+        while server.get_metrics().messages_delivered < message_count:
+            assert peer.receive(0.01) is None
+        if message_count < 3:
+            peer_session.close()
+            receive_event(peer, seqlink.ResetNotice)
+
+    for _ in range(2):
+        session = server.open_session("peer")
+        assert session.is_reset
+        assert receive_event(server, seqlink.Delivery).session == session
+        assert server.open_session("peer") == session
+        assert receive_event(server, seqlink.ResetNotice).session == session
+    session = server.open_session("peer")
+    assert not session.is_reset
+    assert receive_event(server, seqlink.Delivery).session == session
