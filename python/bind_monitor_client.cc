@@ -162,7 +162,7 @@ void bind_watch(py::module_& module) {
 }
 
 void bind_results(py::module_& module) {
-  py::class_<KeyValue> entry_class(module, "KeyValue", py::dynamic_attr());
+  py::class_<KeyValue> entry_class(module, "KeyValue", py::dynamic_attr(), untrack_before_destruction());
   add_bytes_property(entry_class, "key", &KeyValue::key);
   add_bytes_property(entry_class, "value", &KeyValue::value);
   entry_class.def_readonly("version", &KeyValue::version);
@@ -173,11 +173,12 @@ void bind_results(py::module_& module) {
       .def_readonly("previous_version", &WriteResult::previous_version)
       .def("__bool__", [](const WriteResult& self) { return self.is_applied; });
 
-  py::class_<ListPage> page_class(module, "ListPage", py::dynamic_attr());
+  py::class_<ListPage> page_class(module, "ListPage", py::dynamic_attr(), untrack_before_destruction());
   add_cached_property(page_class, "entries", &ListPage::entries);
   page_class.def_readonly("has_more", &ListPage::has_more).def_readonly("index", &ListPage::index);
 
-  py::class_<MonitorStatus> status_class(module, "MonitorStatus", py::dynamic_attr());
+  py::class_<MonitorStatus> status_class(module, "MonitorStatus", py::dynamic_attr(),
+                                         untrack_before_destruction());
   status_class.def_readonly("name", &MonitorStatus::name)
       .def_property_readonly("address", [](const MonitorStatus& self) { return to_string(self.address); })
       .def_readonly("state", &MonitorStatus::state)
@@ -190,7 +191,7 @@ void bind_results(py::module_& module) {
       .def_readonly("is_rollback_reported", &MonitorStatus::is_rollback_reported);
   add_cached_property(status_class, "member_names", &MonitorStatus::member_names);
 
-  py::class_<DaemonInfo> daemon_class(module, "DaemonInfo", py::dynamic_attr());
+  py::class_<DaemonInfo> daemon_class(module, "DaemonInfo", py::dynamic_attr(), untrack_before_destruction());
   daemon_class.def_readonly("name", &DaemonInfo::name)
       .def_readonly("host", &DaemonInfo::host)
       .def_property_readonly("address", [](const DaemonInfo& self) { return to_string(self.address); })

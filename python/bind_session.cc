@@ -75,7 +75,8 @@ void bind_events(py::module_& module) {
            "timeout"_a = py::none())
       .def("reject", &reject_call, "error"_a = "unavailable");
 
-  add_message_properties(py::class_<UnconfirmedMessage>(module, "UnconfirmedMessage", py::dynamic_attr()))
+  add_message_properties(py::class_<UnconfirmedMessage>(module, "UnconfirmedMessage", py::dynamic_attr(),
+                                                        untrack_before_destruction()))
       .def_property_readonly("is_maybe_delivered", [](const UnconfirmedMessage& self) {
         return self.state == DeliveryState::maybe_delivered;
       });

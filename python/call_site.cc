@@ -85,6 +85,12 @@ bool is_unwinding_protected_call(PyObject* traceback) {
          entry->tb_lasti == protected_results.instruction_offset;
 }
 
+void destroy_object(PyObject* object) {
+  if (PyObject_IS_GC(object) != 0) PyObject_GC_UnTrack(object);
+  // The base of every class of pybind11. A subclass in Python has its own tp_dealloc, which ends here too.
+  reinterpret_cast<PyTypeObject*>(py::detail::get_internals().instance_base)->tp_dealloc(object);
+}
+
 void destroy_result(PyObject* object) {
   if (PyErr_Occurred() != nullptr && std::erase(protected_results.objects, object) > 0) {
     const py::error_scope pending_exception;
@@ -94,8 +100,7 @@ void destroy_result(PyObject* object) {
       Py_SET_REFCNT(object, 0);
     }
   }
-  // The base of every class of pybind11. A subclass in Python has its own tp_dealloc, which ends here too.
-  reinterpret_cast<PyTypeObject*>(py::detail::get_internals().instance_base)->tp_dealloc(object);
+  destroy_object(object);
 }
 
 }  // namespace
@@ -153,6 +158,10 @@ py::object find_future_awaiting_caller() {
     return executor_future ? find_awaiting_future(executor_future) : py::object();
   }
   return {};
+}
+
+py::custom_type_setup untrack_before_destruction() {
+  return py::custom_type_setup([](PyHeapTypeObject* type) { type->ht_type.tp_dealloc = destroy_object; });
 }
 
 py::custom_type_setup detect_discarded_results() {

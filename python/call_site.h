@@ -41,7 +41,10 @@ class CallSite {
 // The future by which asyncio awaits the executor's job that is calling, or null.
 [[nodiscard]] py::object find_future_awaiting_caller();
 
-// An option of py::class_.
+// An option that every py::class_ with py::dynamic_attr needs. pybind11 2.10 runs the callbacks of weak
+// references while the garbage collector still tracks the object, so a collection there destroys it again.
+[[nodiscard]] py::custom_type_setup untrack_before_destruction();
+// An option of py::class_. Includes untrack_before_destruction.
 [[nodiscard]] py::custom_type_setup detect_discarded_results();
 
 }  // namespace seqlink::python

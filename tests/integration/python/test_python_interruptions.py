@@ -414,3 +414,45 @@ def test_flush_that_the_exit_ends_does_not_count_as_a_report(network: Network) -
             session = client.open_session("absent")
             session.send(b"")
             executor.submit(session.flush)
+
+
+COLLECTION_PROGRAM = """
+import gc, weakref
+def check_untracked(address):
+    assert address not in map(id, gc.get_objects())
+    gc.collect()
+    checked_addresses.append(address)
+checked_addresses = []
+expected_addresses = [id(value) for value in objects]
+while objects:
+    weakref.finalize(objects[0], check_untracked, id(objects[0]))
+    del objects[0]
+assert checked_addresses == expected_addresses
+"""
+
+
+def test_collection_during_the_destruction_of_an_event(process_group: ProcessGroup, tmp_path: Path) -> None:
+    program = """
+client = seqlink.Messenger("client", credentials, peer_addresses=addresses)
+session = client.open_session("absent")
+session.start_call(b"", timeout=120)
+session.close()
+objects = [client.receive(), client.receive()]
+client.open_session("server").send(b"")
+objects += [objects[0].unconfirmed[0], server.receive()]
+"""
+    run_python(process_group, PAIR_PROGRAM + program + COLLECTION_PROGRAM, tmp_path)
+
+
+def test_collection_during_the_destruction_of_a_monitor_result(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    program = """
+import seqlink, sys
+client = seqlink.MonitorClient(sys.argv[1], request_timeout=120)
+watch = client.watch_prefix()
+client.put_value("key", "")
+objects = [client.get_value("key"), client.list_keys(), client.get_monitor_statuses()[0], next(watch)]
+"""
+    run_python(process_group, program + COLLECTION_PROGRAM, tmp_path / "cluster/admin.0/seqlink.toml")
