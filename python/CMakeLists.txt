@@ -18,7 +18,8 @@ target_link_options(seqlink_python PRIVATE LINKER:--exclude-libs,ALL LINKER:--wr
 set_target_properties(seqlink_python PROPERTIES OUTPUT_NAME __init__ CXX_VISIBILITY_PRESET hidden
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/seqlink)
 configure_file(seqlink/_asyncio.py seqlink/_asyncio.py COPYONLY)
+configure_file(seqlink/_multiprocessing.py seqlink/_multiprocessing.py COPYONLY)
 
 install(TARGETS seqlink_python DESTINATION ${SEQLINK_INSTALL_PYTHONDIR}/seqlink)
-install(FILES seqlink/__init__.pyi seqlink/_asyncio.py seqlink/py.typed
+install(FILES seqlink/__init__.pyi seqlink/_asyncio.py seqlink/_multiprocessing.py seqlink/py.typed
         DESTINATION ${SEQLINK_INSTALL_PYTHONDIR}/seqlink)

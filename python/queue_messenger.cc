@@ -24,8 +24,15 @@ void check_max_count(std::size_t max_count) {
   if (max_count == 0) raise_error({ErrorCode::invalid_argument, "max_count 0 must be at least 1"});
 }
 
-// Without a registry, so that a repeated loss with the same text is shown again.
+void print_losses(const std::string& text) { std::fputs(fmt::format("seqlink: {}\n", text).c_str(), stderr); }
+
 void emit_warning(const std::string& text) {
+  // During finalization, sys.stderr may be None, and the interpreter then discards a warning.
+  if (Py_IsInitialized() == 0) {
+    print_losses(text);
+    return;
+  }
+  // Without a registry, so that a repeated loss with the same text is shown again.
   if (PyErr_WarnExplicit(PyExc_RuntimeWarning, text.c_str(), "seqlink", 0, "seqlink", nullptr) != 0)
     PyErr_WriteUnraisable(nullptr);
 }
@@ -53,6 +60,13 @@ bool is_cancellation(const py::object& exception) {
   return modules.contains("asyncio") && py::isinstance(exception, modules["asyncio"].attr("CancelledError"));
 }
 
+void register_worker_exit_handler() {
+  PyObject* modules = PySys_GetObject("modules");
+  if (modules == nullptr || !py::handle(modules).contains("multiprocessing.util")) return;
+  py::module_::import("seqlink._multiprocessing")
+      .attr("register_exit_handler")(py::cpp_function(&QueueMessenger::close_remaining_messengers));
+}
+
 }  // namespace
 
 QueueMessenger::QueueMessenger(MessengerConfig config, bool confirm_on_receive,
@@ -61,6 +75,7 @@ QueueMessenger::QueueMessenger(MessengerConfig config, bool confirm_on_receive,
       flush_timeout_seconds_(flush_timeout_seconds),
       queue_(std::make_shared<EventQueue>(config)) {
   if (flush_timeout_seconds) std::ignore = convert_seconds("flush_timeout", *flush_timeout_seconds);
+  register_worker_exit_handler();
   Handlers handlers = make_handlers(queue_);
   messenger_ = get_value_or_raise(
       call_without_gil([&] { return Messenger::create(std::move(config), std::move(handlers)); }));
@@ -82,8 +97,7 @@ void QueueMessenger::close_remaining_messengers() {
   for (const QueueMessenger* self : get_existing_messengers()) {
     if (self->fork_detector_.is_in_child() || self->has_exited_context_) continue;
     self->messenger_->shutdown();
-    if (const std::string losses = self->describe_losses(); !losses.empty())
-      std::fputs(fmt::format("seqlink: {}\n", losses).c_str(), stderr);
+    if (const std::string losses = self->describe_losses(); !losses.empty()) print_losses(losses);
   }
 }
 

@@ -239,8 +239,9 @@ def test_cancellation_ends_the_closing_flush_and_warns(network: Network) -> None
         "with messenger:\n  signal.setitimer(signal.ITIMER_REAL, 0.5)",
         "try:\n  with messenger:\n    raise KeyboardInterrupt\nexcept KeyboardInterrupt:\n  pass",
         "threading.Thread(target=messenger.receive, daemon=True).start()",
+        "sys.excepthook = lambda *_: None",
     ],
-    ids=["exit_during_flush", "caught_exception", "never_destroyed"],
+    ids=["exit_during_flush", "caught_exception", "never_destroyed", "destroyed_after_stderr"],
 )
 def test_exit_without_an_error_reports_unconfirmed_messages(
     process_group: ProcessGroup, program: str
@@ -456,3 +457,36 @@ client.put_value("key", "")
 objects = [client.get_value("key"), client.list_keys(), client.get_monitor_statuses()[0], next(watch)]
 """
     run_python(process_group, program + COLLECTION_PROGRAM, tmp_path / "cluster/admin.0/seqlink.toml")
+
+
+@pytest.mark.parametrize("start_method", ["fork", "forkserver", "spawn"])
+def test_worker_process_reports_unconfirmed_messages_after_its_last_send(
+    process_group: ProcessGroup, tmp_path: Path, start_method: str
+) -> None:
+    program = """
+import atexit, multiprocessing, seqlink, sys, threading
+def send_after_main_thread(session):
+    threading.main_thread().join()
+    session.send(b"")
+def run_worker():
+    global client
+    client = seqlink.Messenger("client", seqlink.CertificateAuthority("test").issue_credentials("client"))
+    session = client.open_session("absent")
+    child = multiprocessing.get_context("fork").Process()
+    child.start()
+    child.join()
+    threading.Thread(target=send_after_main_thread, args=[session]).start()
+    if sys.argv[1] == "spawn":
+        atexit.register(session.send, b"")
+    else:
+        session.send(b"")
+if __name__ == "__main__":
+    worker = multiprocessing.get_context(sys.argv[1]).Process(target=run_worker)
+    worker.start()
+    worker.join()
+    sys.exit(worker.exitcode)
+"""
+    (tmp_path / "program.py").write_text(program)
+    process = process_group.start_program(sys.executable, tmp_path / "program.py", start_method)
+    process.assert_exit_status(0)
+    assert process.read_errors().count("closed with 2 unconfirmed messages") == 1

@@ -1,0 +1,31 @@
+"""An exit handler for forked workers of multiprocessing, which end by os._exit and run no destructor."""
+
+import inspect
+import multiprocessing.util
+import traceback
+from collections.abc import Callable
+from typing import Any
+
+FORKING_MODULES = {"multiprocessing.popen_fork", "multiprocessing.forkserver"}
+
+
+def register_exit_handler(handle_exit: Callable[[], None]) -> None:
+    """Calls `handle_exit` just before a forked worker's os._exit. A second registration has no effect."""
+    # A fork server's worker has `_inheriting`, and no parent_process yet, while it imports the main module.
+    is_importing = hasattr(multiprocessing.current_process(), "_inheriting")
+    if multiprocessing.parent_process() is None and not is_importing:
+        return
+    # This is a worker's last call. util.Finalize runs earlier, while the worker's threads may still send.
+    util: Any = multiprocessing.util
+    flush_streams = util._flush_std_streams
+    if flush_streams.__module__ == __name__:
+        return
+
+    def flush_and_handle_exit() -> None:
+        flush_streams()
+        callers = [frame for frame, _ in traceback.walk_stack(inspect.currentframe())][1:]
+        is_forked = any(frame.f_globals.get("__name__") in FORKING_MODULES for frame in callers)
+        if is_forked and callers[0].f_code.co_name == "_bootstrap":
+            handle_exit()
+
+    util._flush_std_streams = flush_and_handle_exit
