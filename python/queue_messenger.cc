@@ -115,6 +115,7 @@ std::string QueueMessenger::describe_losses() const {
 
 QueueSession QueueMessenger::open_session(const std::string& peer_name) {
   get_value_or_raise(fork_detector_.check_process("open_session"));
+  revoke_popped_events();
   return {get_value_or_raise(queue_->open_session(*messenger_, peer_name)), queue_};
 }
 
@@ -154,23 +155,37 @@ py::list QueueMessenger::wait_for_events(const char* operation, std::size_t max_
   get_value_or_raise(fork_detector_.check_process(operation));
   check_max_count(max_count);
   const CallSite call_site(CallSite::Callee::wrapped);
-  const ReceiveTicket ticket = renew_ticket();
-  std::vector<Event> events;
+  ReceiveTicket ticket = renew_ticket();
+  py::list objects;
   // Events are popped with the GIL held, so no other thread takes a later one before these are restored.
-  const auto try_pop = [&] {
-    call_site.check_not_awaited(operation);
-    return queue_->pop_events(events, queue_->limit_returned_bytes(*messenger_, max_count), ticket);
+  const auto try_take = [&] {
+    for (;; ticket = renew_ticket()) {  // A signal handler's receive has replaced the ticket.
+      call_site.check_not_awaited(operation);
+      std::vector<Event> events;
+      if (!pop_events(events, max_count, ticket)) return false;
+      objects = take_events(call_site, {ticket, {}}, std::move(events));
+      if (!objects.empty()) return true;
+    }
   };
-  if (!try_pop() &&
-      (timeout == 0.0 ||
-       !retry_until_timeout(
-           timeout, [&](Duration wait_timeout) { queue_->wait_for_event(wait_timeout); }, try_pop))) {
-    return py::list();
-  }
-  return take_events(call_site, {ticket, {}}, std::move(events));
+  if (!try_take() && timeout != 0.0)
+    retry_until_timeout(
+        timeout, [&](Duration wait_timeout) { queue_->wait_for_event(wait_timeout); }, try_take);
+  return objects;
+}
+
+bool QueueMessenger::pop_events(std::vector<Event>& events, std::size_t max_count,
+                                const ReceiveTicket& ticket) {
+  revoke_popped_events();
+  return queue_->pop_events(events, queue_->limit_returned_bytes(*messenger_, max_count), ticket);
+}
+
+void QueueMessenger::revoke_popped_events() {
+  if (std::vector<Event>* events = std::exchange(revocable_events_, nullptr))
+    queue_->restore_events(std::exchange(*events, {}));
 }
 
 ReceiveTicket QueueMessenger::renew_ticket() {
+  revoke_popped_events();  // Otherwise this would end the hold of a result that no receive has returned.
   WithdrawalHolds& holds = queue_->get_withdrawal_holds();
   // `done` may let another thread run, which changes hold_owners_.
   for (const HoldOwner& owner : std::vector(hold_owners_)) {
@@ -222,8 +237,7 @@ py::list QueueMessenger::try_receive_events(std::size_t max_count, const py::cap
   const CallSite call_site(CallSite::Callee::wrapped);
   std::vector<Event> events;
   const auto& caller = get_capsule_value<Caller>(caller_capsule);
-  if (!queue_->pop_events(events, queue_->limit_returned_bytes(*messenger_, max_count), caller.ticket))
-    return py::list();
+  if (!pop_events(events, max_count, caller.ticket)) return py::list();
   return take_events(call_site, caller, std::move(events));
 }
 
@@ -242,7 +256,12 @@ py::list QueueMessenger::take_events(const CallSite& call_site, const Caller& ca
     if (result != nullptr && (*result)->is_withdrawn)
       record_hold_owner(call_site, caller, (*result)->call_id);
     // A confirmation cannot be undone, so no signal handler may run after this.
-    run_signal_handlers();
+    revoke_popped_events();
+    revocable_events_ = &events;
+    const int signal_status = PyErr_CheckSignals();
+    revocable_events_ = nullptr;  // Only the main thread runs handlers, so no other call has it set now.
+    if (signal_status != 0) throw py::error_already_set();
+    if (events.empty()) return py::list();
     // A list destroys its last item first, which keeps the order.
     call_site.protect_results(std::move(addresses), [weak_queue = std::weak_ptr(queue_)](py::handle object) {
       if (const auto queue = weak_queue.lock()) queue->restore_events({object.cast<Event>()});

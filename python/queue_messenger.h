@@ -67,7 +67,11 @@ class QueueMessenger {
   ReceiveTicket renew_ticket();
   void record_hold_owner(const CallSite& call_site, const Caller& caller, std::uint64_t call_id);
   py::list wait_for_events(const char* operation, std::size_t max_count, std::optional<double> timeout);
+  // Returns an empty list if revoke_popped_events has restored `events` meanwhile.
   py::list take_events(const CallSite& call_site, const Caller& caller, std::vector<Event> events);
+  bool pop_events(std::vector<Event>& events, std::size_t max_count, const ReceiveTicket& ticket);
+  // Restores the events of a receive that is running signal handlers, so that no other call skips them.
+  void revoke_popped_events();
   // Returns an empty string if nothing is lost. Precondition: the messenger has shut down.
   [[nodiscard]] std::string describe_losses() const;
 
@@ -75,6 +79,7 @@ class QueueMessenger {
   std::optional<double> flush_timeout_seconds_;
   bool has_exited_context_ = false;
   std::vector<HoldOwner> hold_owners_;
+  std::vector<Event>* revocable_events_ = nullptr;  // See revoke_popped_events.
   ForkDetector fork_detector_;
   std::shared_ptr<EventQueue> queue_;
   std::unique_ptr<Messenger> messenger_;  // Destroyed first, because its handlers use queue_.

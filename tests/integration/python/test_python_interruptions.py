@@ -490,3 +490,27 @@ if __name__ == "__main__":
     process = process_group.start_program(sys.executable, tmp_path / "program.py", start_method)
     process.assert_exit_status(0)
     assert process.read_errors().count("closed with 2 unconfirmed messages") == 1
+
+
+@pytest.mark.parametrize("receive_call", ["server.receive()", "executor.submit(server.receive).result()"])
+def test_receive_during_a_signal_handler_keeps_the_order(
+    process_group: ProcessGroup, tmp_path: Path, receive_call: str
+) -> None:
+    program = f"""
+import concurrent.futures, signal, time
+client = seqlink.Messenger("client", credentials, peer_addresses=addresses)
+session = client.open_session("server")
+sequences = []
+signal.signal(signal.SIGUSR1, lambda *_: sequences.append({receive_call}.sequence))
+def signal_and_send():
+    time.sleep(0.02)
+    signal.raise_signal(signal.SIGUSR1)  # The handler stays pending while the main thread waits.
+    session.send(b"")
+    session.send(b"")
+with concurrent.futures.ThreadPoolExecutor(1) as executor:
+    for _ in range(10):
+        threading.Thread(target=signal_and_send).start()
+        sequences.append(server.receive().sequence)
+assert sequences == list(range(1, 21)), sequences
+"""
+    run_python(process_group, PAIR_PROGRAM + program, tmp_path)
