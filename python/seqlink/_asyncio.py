@@ -44,12 +44,16 @@ async def receive_batch_async(messenger: Any, max_count: int, caller: object) ->
 
 async def wait_for_change_async(watch: Any) -> Any:
     await asyncio.sleep(0)
+    # The default executor may be full of waits for a paused peer. This one starts a thread only if needed.
+    executor = ThreadPoolExecutor(1)
     try:
         while (change := watch.wait_for_change(0)) is None:
-            await asyncio.to_thread(watch._fetch_change, WATCH_POLL_SECONDS)
+            await asyncio.wrap_future(executor.submit(watch._fetch_change, WATCH_POLL_SECONDS))
     except UnavailableError:
         await asyncio.sleep(WATCH_POLL_SECONDS)  # During an outage, every call raises at once.
         raise
+    finally:
+        executor.shutdown(wait=False)
     return change
 
 

@@ -514,3 +514,23 @@ with concurrent.futures.ThreadPoolExecutor(1) as executor:
 assert sequences == list(range(1, 21)), sequences
 """
     run_python(process_group, PAIR_PROGRAM + program, tmp_path)
+
+
+def test_watch_does_not_need_the_default_executor(process_group: ProcessGroup, tmp_path: Path) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+
+    async def read_beside_a_blocked_job(client: seqlink.MonitorClient) -> None:
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        may_end = threading.Event()
+        loop.run_in_executor(None, may_end.wait)
+        try:
+            change = asyncio.create_task(client.watch_prefix().wait_for_change_async())
+            await asyncio.sleep(0.1)
+            client.put_value("key", "")
+            assert (await asyncio.wait_for(change, TIMEOUT_SECONDS / 4)).key == b"key"
+        finally:
+            may_end.set()
+
+    with seqlink.MonitorClient(tmp_path / "cluster/admin.0/seqlink.toml", request_timeout=120) as client:
+        asyncio.run(read_beside_a_blocked_job(client))
