@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <opcode.h>
 
+#include <thread>
+
 namespace seqlink::python {
 namespace {
 
@@ -74,6 +76,14 @@ py::object find_awaiting_future(const py::object& executor_future) {
     return callback.attr("__closure__")[index].attr("cell_contents");
   }
   return {};
+}
+
+bool is_in_default_executor() {
+  constexpr std::string_view kPrefix = "asyncio_";
+  const auto name =
+      py::module_::import("threading").attr("current_thread")().attr("name").cast<std::string>();
+  return name.starts_with(kPrefix) &&
+         name.find_first_not_of("0123456789", kPrefix.size()) == std::string::npos;
 }
 
 // A C function that fails on the result destroys it before the interpreter adds the frame to the traceback.
@@ -155,7 +165,18 @@ py::object find_future_awaiting_caller() {
   for (py::object frame = get_current_frame(); frame; frame = get_calling_frame(frame)) {
     if (!is_executor_frame(frame)) continue;
     const py::object executor_future = get_executor_future(frame);
-    return executor_future ? find_awaiting_future(executor_future) : py::object();
+    if (!executor_future) return {};
+    py::object future = find_awaiting_future(executor_future);
+    if (future || !is_in_default_executor()) return future;
+    constexpr double kCallbackTimeoutSeconds = 1;  // The event loop adds it as soon as it has the GIL.
+    retry_until_timeout(
+        kCallbackTimeoutSeconds,
+        [](Duration) { std::this_thread::sleep_for(std::chrono::microseconds(100)); },
+        [&] {
+          future = find_awaiting_future(executor_future);
+          return static_cast<bool>(future);
+        });
+    return future;
   }
   return {};
 }

@@ -38,7 +38,7 @@ class CallSite {
   bool is_result_of_job_ = true;
 };
 
-// The future by which asyncio awaits the executor's job that is calling, or null.
+// The future by which asyncio awaits the executor's job that is calling, or null. May release the GIL.
 [[nodiscard]] py::object find_future_awaiting_caller();
 
 // An option that every py::class_ with py::dynamic_attr needs. pybind11 2.10 runs the callbacks of weak

@@ -329,8 +329,12 @@ void QueueMessenger::finish_exit(const py::object& exception, bool is_interrupte
   const std::string losses = describe_losses();
   if (losses.empty()) return;
   const auto resets = queue_->list_unreported_resets();
-  if (!resets.empty() && !is_interrupted && is_normal_exit(exception))
+  if (!resets.empty() && !is_interrupted && is_normal_exit(exception)) {
+    // asyncio discards the exception of a job whose await is cancelled.
+    const py::object future = find_future_awaiting_caller();
+    if (future && future.attr("cancelled")().cast<bool>()) emit_warning(losses);
     raise_unconfirmed_messages_error(losses, py::cast(resets));
+  }
   // The note alone is invisible on SystemExit, on CancelledError and on an exception that is caught.
   emit_warning(losses);
   if (py::hasattr(exception, "add_note")) exception.attr("add_note")(losses);

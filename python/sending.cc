@@ -33,6 +33,9 @@ void record_reported_failure(const QueueSession& session, const auto& record_rep
     const py::cpp_function undo_record([session](py::handle done_future) {
       if (done_future.attr("cancelled")().cast<bool>()) record_send(session, 0);
     });
+    // The job has caught its earlier errors, and a long one must not accumulate callbacks.
+    future.attr("remove_done_callback")(py::getattr(future, "_seqlink_undo_record", py::none()));
+    future.attr("_seqlink_undo_record") = undo_record;
     if (future.attr("done")().cast<bool>()) return;
     future.attr("add_done_callback")(undo_record);
   }

@@ -239,7 +239,7 @@ def test_cancellation_ends_the_closing_flush_and_warns(network: Network) -> None
         "with messenger:\n  signal.setitimer(signal.ITIMER_REAL, 0.5)",
         "try:\n  with messenger:\n    raise KeyboardInterrupt\nexcept KeyboardInterrupt:\n  pass",
         "threading.Thread(target=messenger.receive, daemon=True).start()",
-        "sys.excepthook = lambda *_: None",
+        "import logging\nsys.excepthook = lambda *_: logging.critical('uncaught')",
     ],
     ids=["exit_during_flush", "caught_exception", "never_destroyed", "destroyed_after_stderr"],
 )
@@ -392,6 +392,39 @@ def test_error_of_a_cancelled_job_does_not_count_as_a_report(
 
     with pytest.raises(seqlink.UnconfirmedMessagesError, match="1 unconfirmed messages"):
         asyncio.run(cancel_job(ThreadPoolExecutor()))
+
+
+def test_job_that_fails_at_its_start_and_is_cancelled_does_not_count_as_a_report(network: Network) -> None:
+    async def cancel_job() -> None:
+        async with create_client(network) as client:
+            session = client.open_session("absent")
+            session.send(b"")
+            session.close()
+            job = asyncio.get_running_loop().run_in_executor(None, session.send, b"")
+            job.cancel()
+
+    for _ in range(10):
+        with pytest.raises(seqlink.UnconfirmedMessagesError):
+            asyncio.run(cancel_job())
+
+
+def test_block_in_a_cancelled_job_warns(network: Network) -> None:
+    has_started, may_exit = threading.Event(), threading.Event()
+
+    def send_and_exit() -> None:
+        with create_client(network, flush_timeout=0) as client:
+            client.open_session("absent").send(b"")
+            has_started.set()
+            assert may_exit.wait(TIMEOUT_SECONDS)
+
+    async def cancel_job() -> None:
+        job = asyncio.get_running_loop().run_in_executor(None, send_and_exit)
+        assert has_started.wait(TIMEOUT_SECONDS)
+        job.cancel()
+        may_exit.set()
+
+    with pytest.warns(RuntimeWarning, match="1 unconfirmed messages"):
+        asyncio.run(cancel_job())
 
 
 def test_error_of_an_awaited_job_counts_as_a_report(network: Network) -> None:
