@@ -14,6 +14,7 @@ from typing import Any
 
 import pytest
 import seqlink
+from known_issues import check_promise, known_issue
 from processes import TIMEOUT_SECONDS, ProcessGroup, wait_until
 from test_python_calls import AUTHORITY, Network, network, receive_event  # noqa: F401
 from test_python_messenger import CHILD_PROGRAM, PAIR_PROGRAM
@@ -239,7 +240,10 @@ def test_cancellation_ends_the_closing_flush_and_warns(network: Network) -> None
         "with messenger:\n  signal.setitimer(signal.ITIMER_REAL, 0.5)",
         "try:\n  with messenger:\n    raise KeyboardInterrupt\nexcept KeyboardInterrupt:\n  pass",
         "threading.Thread(target=messenger.receive, daemon=True).start()",
-        "import logging\nsys.excepthook = lambda *_: logging.critical('uncaught')",
+        "import logging\n"
+        "class Formatter(logging.Formatter):\n  def format(self, record): return ''\n"
+        "logging.basicConfig()\n"
+        "logging.root.handlers[0].setFormatter(Formatter())",
     ],
     ids=["exit_during_flush", "caught_exception", "never_destroyed", "destroyed_after_stderr"],
 )
@@ -425,6 +429,25 @@ def test_block_in_a_cancelled_job_warns(network: Network) -> None:
 
     with pytest.warns(RuntimeWarning, match="1 unconfirmed messages"):
         asyncio.run(cancel_job())
+
+
+@known_issue
+def test_error_that_a_cancellation_replaces_in_its_task_does_not_count_as_a_report(network: Network) -> None:
+    async def cancel_before_wakeup() -> None:
+        task = asyncio.current_task()
+        assert task
+        async with create_client(network, flush_timeout=0) as client:
+            session = client.open_session("absent")
+            session.send(b"")
+            job = asyncio.get_running_loop().run_in_executor(None, session.flush, 0)
+            cancel_task = task.cancel
+            job.add_done_callback(lambda _: cancel_task())
+            with pytest.raises(asyncio.CancelledError):
+                await job
+
+    with contextlib.suppress(seqlink.UnconfirmedMessagesError):
+        asyncio.run(cancel_before_wakeup())
+        check_promise(False, "the block ended without a report of 1 unconfirmed message")
 
 
 def test_error_of_an_awaited_job_counts_as_a_report(network: Network) -> None:
