@@ -18,5 +18,20 @@ each unreachable monitor counts as a possible voter. Test: `MissedAdditionsTest`
 
 **Cost.** With two of three voters running and two learners down, the operator must start one more monitor.
 
-**Open.** A command that has not seen the later list takes the reachable log's, as in release 0.3.0, even if its configuration file lists more monitors. Trusting that file was not tried: it can as well
-list removed ones. `MissedAdditionsKnownIssueTest` is the expected failure.
+## Additions that the command has not seen
+
+A command without a saved later list replaced its configured monitors by the reachable log's list, and so recovered with 2 of 5 voters, although every configuration file listed five.
+
+It now also counts as unreachable each monitor that the known list omits and a `[[monitors]]` table names, in its own file or in that of a monitor that answers. A status has `configured_names` for that.
+A file can as well list removed monitors, so the error names the files and the tables to delete. `seqlink status` prints the same instead of advising the command.
+
+Tests: `MissedAdditionsTest.RecoveryIsRefusedUntilTheCommandsConfigurationOmitsTheAdditions`, which also follows the error's advice, and `RecoveryIsRefusedIfOnlyTheSurvivorsConfigurationListsTheAdditions`.
+Before the fix, the command offered the recovery in both.
+
+**Cost.** With two of three voters running and two removed monitors still in a file, the operator must correct that file first.
+
+**Open, and undecidable.** Suppose that no saved list, no reachable log and no reachable file has the additions. Every input of the command is then the same as in a cluster that never grew,
+and that has lost two of its three disks. That is the case for which the command exists, so no rule can refuse one and accept the other. Only the addition could prevent it, by waiting until every member has
+stored it. That would forbid adding a monitor while one is down, and would not cover a survivor whose disk was rolled back. `MissedAdditionsKnownIssueTest` is the expected failure.
+
+The count also assumes that the monitors that answer are still voters. If they were removed while they were down, fewer missing monitors are a quorum, and their disks are again the same.

@@ -162,6 +162,7 @@ struct MonitorStatus {
       false;  // In the last 5 minutes, a client had seen writes that the cluster lacks.
   bool needs_list_confirmation = false;  // No disk stores a member list, so it waits for an operator.
   std::vector<std::string> voter_names;  // Of the last member list in its log. Empty before release 0.4.0.
+  std::vector<std::string> configured_names;  // Of its [[monitors]] tables. Empty before release 0.4.0.
   bool is_disk_unverified = false;  // Until the first verification of its files after its start has a result.
   std::string disk_damage;          // Empty, or what a verification or a read found.
   bool has_intact_peer = false;     // Another voter has verified its disk since that damage was found.

@@ -73,6 +73,7 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .is_rollback_reported = status.is_rollback_reported(),
           .needs_list_confirmation = status.needs_list_confirmation(),
           .voter_names = {status.voter_names().begin(), status.voter_names().end()},
+          .configured_names = {status.configured_names().begin(), status.configured_names().end()},
           .is_disk_unverified = status.is_disk_unverified(),
           .disk_damage = status.disk_damage(),
           .has_intact_peer = status.has_intact_peer()};

@@ -188,6 +188,7 @@ client::proto::MonitorStatus Node::get_status() const {
   for (const auto& [id, member] : replica_->get_membership().members) {
     if (member.is_voter) status.add_voter_names(member.name);
   }
+  for (std::string& name : directory_->list_configured_names()) status.add_configured_names(std::move(name));
   for (const auto& [id, registration] : replica_->get_metadata().registrations) {
     if (registration.is_confirmed)
       (*status.mutable_confirmed_generations())[id] = registration.generation.value;

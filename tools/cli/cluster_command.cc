@@ -160,7 +160,7 @@ class ClusterStarter {
   Result<ClusterStatus> wait_until_ready(const std::vector<std::string>& names,
                                          const std::map<std::string, Incarnation>& old_incarnations) {
     while (true) {
-      auto status = collect_cluster_status(client_, std::chrono::milliseconds(500));
+      auto status = collect_cluster_status(client_, std::chrono::milliseconds(500), {});
       SEQLINK_RETURN_IF_ERROR(status);
       SEQLINK_RETURN_IF_ERROR(stop_.check_not_stopped());
       SEQLINK_RETURN_IF_ERROR(check_processes_running(layout_, names));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cli/daemon_report.h"
 #include "common/result.h"
@@ -125,6 +126,27 @@ bool has_monitor_waiting_for_disks(const std::vector<MonitorStatus>& monitors) {
   });
 }
 
+// The monitors that a configuration file lists, and the known member list does not. Each was either removed
+// before that list or added after it.
+struct UnlistedMonitors {
+  std::set<std::string> names;
+  std::set<std::string> file_owners;
+};
+
+UnlistedMonitors find_unlisted_monitors(const ClusterStatus& status) {
+  UnlistedMonitors unlisted;
+  const auto add_names = [&](const std::string& file_owner, const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      if (std::ranges::count(status.monitors, name, &MonitorStatus::name) > 0) continue;
+      unlisted.names.insert(name);
+      unlisted.file_owners.insert(file_owner);
+    }
+  };
+  add_names("this command", status.configured_names);
+  for (const MonitorStatus& monitor : status.monitors) add_names(monitor.name, monitor.configured_names);
+  return unlisted;
+}
+
 // A damaged monitor repairs itself only if the intact voters are a majority.
 void append_damage_advice(Report& report, const ClusterStatus& status) {
   const std::vector<std::string> voter_names = list_voter_names(status.monitors);
@@ -228,6 +250,18 @@ Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
   if (!has_monitor_waiting_for_disks(status.monitors)) {
     return make_error(ErrorCode::unavailable, "no monitor waits for a missing disk");
   }
+  if (const UnlistedMonitors unlisted = find_unlisted_monitors(status);
+      unreachable_count + std::ssize(unlisted.names) > reachable_count) {
+    return make_error(
+        ErrorCode::unavailable,
+        fmt::format(
+            "the configuration files of {} also list {}; if those were added after the log of {} ends, "
+            "the missing monitors could form a quorum. Start a monitor whose disk has the later "
+            "member list. If they were removed, or every missing disk is erased, delete their "
+            "[[monitors]] tables from those files, restart each monitor whose file changed, and "
+            "repeat the command",
+            fmt::join(unlisted.file_owners, ", "), fmt::join(unlisted.names, ", "), source->name));
+  }
   plan.source_name = source->name;
   if (std::ranges::any_of(status.monitors, &MonitorStatus::needs_list_confirmation)) {
     plan.description = fmt::format(
@@ -254,7 +288,8 @@ Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
   return plan;
 }
 
-Result<ClusterStatus> collect_cluster_status(MonitorClient& client, Duration timeout) {
+Result<ClusterStatus> collect_cluster_status(MonitorClient& client, Duration timeout,
+                                             const std::map<std::string, Address>& configured_monitors) {
   auto monitors = client.get_monitor_statuses(timeout);
   SEQLINK_RETURN_IF_ERROR(monitors);
   // The answers may have taught the client a member list that differs from its configuration file's.
@@ -269,6 +304,7 @@ Result<ClusterStatus> collect_cluster_status(MonitorClient& client, Duration tim
   SEQLINK_RETURN_IF_ERROR(monitors);
   ClusterStatus status{.monitors = std::move(*monitors),
                        .members = make_error(ErrorCode::unavailable, "no monitor leads")};
+  for (const auto& [name, address] : configured_monitors) status.configured_names.push_back(name);
   if (has_leader(status.monitors)) status.members = MonitorAdmin(client).list_members();
   status.daemons = status.members.and_then([&](const MonitorMemberList&) { return client.list_daemons(); });
   return status;

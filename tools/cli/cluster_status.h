@@ -1,6 +1,7 @@
 // What `seqlink status` collects and prints.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "cli/output.h"
@@ -17,8 +18,9 @@ inline constexpr Duration kStatusTimeout = std::chrono::seconds(2);
 
 struct ClusterStatus {
   std::vector<MonitorStatus> monitors;
-  Result<MonitorMemberList> members;  // Has a value only if the leader committed a write for it.
-  Result<DaemonList> daemons;         // Has a value only if `members` has.
+  Result<MonitorMemberList> members;          // Has a value only if the leader committed a write for it.
+  Result<DaemonList> daemons;                 // Has a value only if `members` has.
+  std::vector<std::string> configured_names;  // Of the command's own [[monitors]] tables.
 
   // It votes, it answered, and it stored that write.
   [[nodiscard]] bool is_following(const std::string& monitor_name) const;
@@ -40,8 +42,9 @@ struct RecoveryPlan {
 // The error says why the command cannot help.
 [[nodiscard]] Result<RecoveryPlan> plan_recovery(const ClusterStatus& status);
 
-// Waits up to `timeout` for monitors that do not answer.
-[[nodiscard]] Result<ClusterStatus> collect_cluster_status(MonitorClient& client, Duration timeout);
+// Waits up to `timeout` for monitors that do not answer. Only plan_recovery depends on `configured_monitors`.
+[[nodiscard]] Result<ClusterStatus> collect_cluster_status(
+    MonitorClient& client, Duration timeout, const std::map<std::string, Address>& configured_monitors);
 
 [[nodiscard]] Report make_status_report(const ClusterStatus& status);
 

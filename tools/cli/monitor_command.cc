@@ -103,8 +103,8 @@ Result<Report> run_remove(const ClientContext& context, const MonitorArguments& 
 }
 
 Result<Report> run_recover(const ClientContext& context, const MonitorArguments& arguments) {
-  const Result<ClusterStatus> status =
-      collect_cluster_status(context.client, std::min(context.timeout, kStatusTimeout));
+  const Result<ClusterStatus> status = collect_cluster_status(
+      context.client, std::min(context.timeout, kStatusTimeout), context.config.messenger.peer_addresses);
   SEQLINK_RETURN_IF_ERROR(status);
   const Result<RecoveryPlan> plan = plan_recovery(*status);
   SEQLINK_RETURN_IF_ERROR(plan);

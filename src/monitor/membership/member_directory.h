@@ -34,6 +34,7 @@ class MemberDirectory {
   [[nodiscard]] bool is_member(const std::string& name) const;
   // The other members, and the monitors that may have to learn that they are none.
   [[nodiscard]] std::set<std::string> list_contacts() const;
+  [[nodiscard]] std::vector<std::string> list_configured_names() const { return configured_.list_names(); }
 
   // Closes the sessions of the known monitors that are no contacts.
   void close_unused_sessions();

@@ -59,26 +59,65 @@ class MissedAdditionsTest : public RecoverCommandTest {
     for (const char* name : {"monitor.0", "monitor.2"}) start_process(name);
   }
 
+  void remove_saved_member_list() {
+    ASSERT_TRUE(
+        std::filesystem::remove(get_layout().directory / "admin.0" / client::ClusterDirectory::kFileName));
+  }
+
+  // Deletes the tables of the added monitors from the configuration files of `names`.
+  void remove_configured_additions(const std::vector<std::string>& names) {
+    const std::regex table(R"(\[\[monitors\]\]\s+name = .monitor\.[34].\s+address = .*)");
+    for (const std::string& name : names) {
+      const std::filesystem::path path = get_layout().get_config_path(name);
+      unwrap_result(
+          write_file_atomically(path, std::regex_replace(unwrap_result(read_file(path)), table, "")));
+      ASSERT_EQ(unwrap_result(load_process_config(path)).messenger.peer_addresses.size(), 3);
+      if (name == "admin.0") continue;
+      kill_process(name);
+      start_process(name);
+    }
+  }
+
   // Returns whether the command offers a recovery, once both monitors answer it.
   bool is_recovery_offered() {
-    std::string errors;
     wait_until("the command decides", [&] {
       errors = run_seqlink({"monitor", "recover"}).standard_error;
       return std::regex_search(errors, std::regex("repeat with --yes|could form a quorum"));
     });
     return testing::Value(errors, HasSubstr("repeat with --yes"));
   }
+
+  std::string errors;  // Of the last command of is_recovery_offered.
 };
 
 TEST_F(MissedAdditionsTest, RecoveryIsRefusedWhileTheMissingMonitorsCouldFormAQuorum) {
   EXPECT_FALSE(is_recovery_offered());
 }
 
+TEST_F(MissedAdditionsTest, RecoveryIsRefusedUntilTheCommandsConfigurationOmitsTheAdditions) {
+  remove_saved_member_list();
+  remove_configured_additions({"monitor.0", "monitor.2"});
+  ASSERT_FALSE(is_recovery_offered());
+  EXPECT_THAT(errors, HasSubstr("files of this command also list monitor.3, monitor.4"));
+  EXPECT_FALSE(run_json({"status"}, 3).contains("recovery_command"));
+  remove_configured_additions({"admin.0"});
+  wait_for_recovery_plan();
+  run_json({"monitor", "recover", "--yes", "--timeout", "60"});
+  EXPECT_EQ(run_json({"kv", "get", "key", "--timeout", "60"}).at("value"), "value");
+}
+
+TEST_F(MissedAdditionsTest, RecoveryIsRefusedIfOnlyTheSurvivorsConfigurationListsTheAdditions) {
+  remove_saved_member_list();
+  remove_configured_additions({"admin.0", "monitor.0"});
+  EXPECT_FALSE(is_recovery_offered());
+  EXPECT_THAT(errors, HasSubstr("files of monitor.2 also list monitor.3, monitor.4"));
+}
+
 using MissedAdditionsKnownIssueTest = MissedAdditionsTest;
 
-TEST_F(MissedAdditionsKnownIssueTest, RecoveryIsRefusedAlthoughTheCommandHasNotSeenTheAdditions) {
-  ASSERT_TRUE(
-      std::filesystem::remove(get_layout().directory / "admin.0" / client::ClusterDirectory::kFileName));
+TEST_F(MissedAdditionsKnownIssueTest, RecoveryIsRefusedAlthoughNoReachableFileListsTheAdditions) {
+  remove_saved_member_list();
+  remove_configured_additions({"admin.0", "monitor.0", "monitor.2"});
   const bool is_offered = is_recovery_offered();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_offered) << "2 of 5 voters", "2 of 5 voters");
 }
