@@ -122,8 +122,7 @@ Result<void> Node::load_state() {
       directory_->list_contacts(), environment_.get_time() + (was_retaining ? config_.sync.retention_timeout
                                                                             : config_.sync.progress_timeout));
   update_log_retention();
-  stored_rollback_report_time_us_ = volume_->get_superblock().rollback_report_time_us();
-  adopt_rollback_report(stored_rollback_report_time_us_);
+  load_rollback_report();
   divergence_ = volume_->get_superblock().divergence();
   // This reason is not stored, because a corrected configuration file removes it.
   if (divergence_.empty()) divergence_ = directory_->describe_wrong_initialization();

@@ -198,7 +198,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void log_wait_reason();
   void record_rollback_reports();
   // The monitors announce and store the last report, so that it outlasts the one that received it.
-  void adopt_rollback_report(std::int64_t time_us);
+  void adopt_rollback_report(std::uint64_t report_id, Duration remaining);
+  void load_rollback_report();
   void store_rollback_report_if_due();
   [[nodiscard]] std::vector<std::string> list_awaited_monitors(const consensus::ReplicaStatus& status) const;
   [[nodiscard]] std::string_view describe_state(const consensus::ReplicaStatus& status) const;
@@ -254,7 +255,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::string logged_peer_conflict_;
   std::uint64_t rollback_report_count_ = 0;
   TimePoint rollback_expiry_time_;
-  std::int64_t rollback_report_time_us_ = 0;
+  std::uint64_t rollback_report_id_ = 0;
+  std::int64_t rollback_report_time_us_ = 0;  // On this monitor's wall clock.
   std::int64_t stored_rollback_report_time_us_ = 0;
   TimePoint next_rollback_store_time_;
   TimePoint next_wait_log_time_;

@@ -142,18 +142,34 @@ std::string_view Node::describe_state(const consensus::ReplicaStatus& status) co
 void Node::record_rollback_reports() {
   const std::uint64_t count = client_service_->get_counters().cluster_behind_count;
   if (std::exchange(rollback_report_count_, count) == count) return;
-  rollback_expiry_time_ = environment_.get_time() + kRollbackReportLifetime;
-  adopt_rollback_report(environment_.get_wall_time().time_since_epoch().count());
+  const auto wall_time_us = static_cast<std::uint64_t>(
+      std::max<std::int64_t>(environment_.get_wall_time().time_since_epoch().count(), 0));
+  adopt_rollback_report(std::max(rollback_report_id_ + 1, wall_time_us), kRollbackReportLifetime);
 }
 
-void Node::adopt_rollback_report(std::int64_t time_us) {
-  if (time_us <= rollback_report_time_us_) return;
-  rollback_report_time_us_ = time_us;
+// Each report_id counts once, because every exchange would otherwise add the link's delay to `remaining`.
+void Node::adopt_rollback_report(std::uint64_t report_id, Duration remaining) {
+  if (report_id <= rollback_report_id_) return;
+  rollback_report_id_ = report_id;
+  remaining = std::min<Duration>(remaining, kRollbackReportLifetime);
+  const TimePoint expiry_time = environment_.get_time() + remaining;
+  // The sender has a higher ID for an earlier report, and so would ignore this monitor's.
+  if (expiry_time + kRollbackStoreInterval < rollback_expiry_time_) ++rollback_report_id_;
+  if (remaining == Duration::zero() || expiry_time <= rollback_expiry_time_) return;
+  rollback_expiry_time_ = expiry_time;
+  rollback_report_time_us_ =
+      environment_.get_wall_time().time_since_epoch().count() -
+      std::chrono::floor<std::chrono::microseconds>(kRollbackReportLifetime - remaining).count();
+}
+
+void Node::load_rollback_report() {
+  const std::int64_t time_us = volume_->get_superblock().rollback_report_time_us();
+  if (time_us <= 0) return;
   const Duration age = std::clamp<std::chrono::microseconds>(
       environment_.get_wall_time().time_since_epoch() - std::chrono::microseconds(time_us), {},
       kRollbackReportLifetime);
-  rollback_expiry_time_ =
-      std::max(rollback_expiry_time_, environment_.get_time() + kRollbackReportLifetime - age);
+  adopt_rollback_report(static_cast<std::uint64_t>(time_us), kRollbackReportLifetime - age);
+  rollback_report_time_us_ = stored_rollback_report_time_us_ = time_us;
 }
 
 void Node::store_rollback_report_if_due() {

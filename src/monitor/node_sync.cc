@@ -124,7 +124,12 @@ void Node::send_announcements() {
   announcement.set_origin(replica_->get_metadata().initial_membership.compute_fingerprint());
   announcement.set_is_leader(is_leader());
   announcement.set_serves_forwarded_requests(true);
-  announcement.set_rollback_report_time_us(rollback_report_time_us_);
+  announcement.set_rollback_report_id(rollback_report_id_);
+  if (const Duration remaining = rollback_expiry_time_ - environment_.get_time();
+      remaining > Duration::zero()) {
+    announcement.set_rollback_remaining_ms(
+        static_cast<std::uint32_t>(std::chrono::floor<std::chrono::milliseconds>(remaining).count()));
+  }
   announcement.set_revoked_keys_digest(revocations_.get_digest());
   announcement.set_has_leader(handled_status_.leader.has_value());
   disk_verifier_.fill_announcement(announcement, announcement.can_provide() && !latency_.is_disk_stalled());
@@ -153,7 +158,8 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
   if (is_foreign) return;
   if (is_waiting_for_repair()) peers_[name] = {announcement, environment_.get_time()};
   if (is_stopped()) return;
-  adopt_rollback_report(announcement.rollback_report_time_us());
+  adopt_rollback_report(announcement.rollback_report_id(),
+                        std::chrono::milliseconds(announcement.rollback_remaining_ms()));
   peers_[name] = {announcement, environment_.get_time()};
   if (directory_->is_member(name)) disk_verifier_.handle_announcement(name, announcement);
   log_retention_.handle_announcement(name, announcement,

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "monitor/offline/offline.h"
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
@@ -189,18 +187,60 @@ TEST(NodeTest, ConfirmsTheAddressOfAMemberOfAnEarlierReleaseWhileItAnswers) {
               testing::ElementsAre("monitor.1", "monitor.2"));
 }
 
-TEST(NodeKnownIssueTest, ReportOfALostWriteReachesAMonitorWhoseClockIsAhead) {
+// One follower's wall clock is an hour ahead.
+class RollbackReportTest : public testing::Test {
+ protected:
+  RollbackReportTest() {
+    for (std::size_t id = 0; id < 3; ++id) cluster.wall_times[id] = consensus::kEarliestWallTime;
+    cluster.wall_times[ahead_id] += 1h;
+  }
+
+  void advance_clocks(std::chrono::seconds duration) {
+    for (; duration > 0s; --duration) {
+      cluster.run_for(1s);
+      for (auto& [id, wall_time] : cluster.wall_times) wall_time += 1s;
+    }
+  }
+
+  void report_lost_write() {
+    client::proto::Request probe;
+    probe.mutable_find_leader()->mutable_seen_position()->set_index(1000);
+    ASSERT_EQ(cluster.execute_request(leader_id, probe).code(), client::proto::CLUSTER_BEHIND);
+    advance_clocks(3s);
+  }
+
+  bool is_reported(std::size_t id) { return cluster.get_node(id).get_status().is_rollback_reported(); }
+
   NodeCluster cluster;
-  const std::size_t leader = cluster.wait_for_leader();
-  for (std::size_t id = 0; id < 3; ++id) cluster.wall_times[id] = consensus::kEarliestWallTime;
-  cluster.wall_times[(leader + 1) % 3] += 6min;
-  client::proto::Request probe;
-  probe.mutable_find_leader()->mutable_seen_position()->set_index(1000);
-  ASSERT_EQ(cluster.execute_request(leader, probe).code(), client::proto::CLUSTER_BEHIND);
-  cluster.run_for(3s);
-  ASSERT_TRUE(cluster.get_node((leader + 2) % 3).get_status().is_rollback_reported());
-  const bool is_reported = cluster.get_node((leader + 1) % 3).get_status().is_rollback_reported();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported) << "the report has expired", "the report has expired");
+  const std::size_t leader_id = cluster.wait_for_leader();
+  const std::size_t ahead_id = (leader_id + 1) % 3;
+};
+
+TEST_F(RollbackReportTest, LastsFiveMinutesOnAMonitorWhoseClockIsAhead) {
+  report_lost_write();
+  EXPECT_TRUE(is_reported(ahead_id));
+  for (std::size_t id = 0; id < 3; ++id) cluster.stop_monitor(id);
+  for (const std::size_t id : {ahead_id, leader_id}) {
+    cluster.start_monitor(id);
+    EXPECT_TRUE(is_reported(id)) << id;
+  }
+  advance_clocks(293s);
+  for (const std::size_t id : {ahead_id, leader_id}) EXPECT_TRUE(is_reported(id)) << id;
+  advance_clocks(7s);
+  for (const std::size_t id : {ahead_id, leader_id}) EXPECT_FALSE(is_reported(id)) << id;
+  cluster.start_monitor(leader_id);
+  advance_clocks(3s);
+  EXPECT_FALSE(is_reported(leader_id));
+}
+
+TEST_F(RollbackReportTest, ReachesAMonitorThatStoredAnEarlierReportWithALaterWallTime) {
+  report_lost_write();
+  cluster.stop_monitor(ahead_id);
+  advance_clocks(301s);
+  report_lost_write();
+  cluster.start_monitor(ahead_id);
+  advance_clocks(3s);
+  EXPECT_TRUE(is_reported(ahead_id));
 }
 
 TEST(NodeTest, KeepsNoNameOfADisconnectedClient) {
