@@ -40,6 +40,21 @@ The simulator's `false_conflict` check accepts a stop only for data that the for
 
 A monitor that returns with unconfirmed writes beyond the fork now needs its directory deleted too.
 
-The monitors that take part in the recovery still adopt the most recent log, as the command says, because they are needed for the majority. So does a less recent one that
-returns before the fork has committed.
-`HistoryKnownIssueTest.LessRecentLogThatReturnsBeforeTheForkCommitsKeepsItsWrite` is the expected failure.
+The monitors that take part in the recovery still adopt the most recent log, as the command says, because they are needed for the majority.
+
+## A less recent log that returns before the fork commits
+
+Such a monitor rejoined and discarded its write, because a copy reply carries only committed forks. Recovery now checks the copy against all forks of the provider's probe reply.
+
+Before the new history's first election, no fork exists. The replies then have a term of a later history than their logs, and the monitor checks against the fork that its provider would append.
+If that one gives up its data, it copies nothing and probes again, until the real fork decides or the command reaches it. After 10 s it stops as `failed`.
+
+| Option | Outcome |
+| --- | --- |
+| Stop at once (argued) | Stops a monitor of the command whose request is still in flight, and which the majority needs |
+| Wait without a limit (argued) | If the election needs this monitor and every disk answers, `monitor recover` refuses, and no status says why nothing serves |
+
+Tests: `HistoryScenarioTest.LessRecentLogThatReturnsBefore*` and `PendingForkTest`. Without the fix, both scenarios failed, and so did the two unit tests whose replacement is uncommitted.
+No message and no check of the simulator changed.
+
+**Cost.** A monitor of the command that restarts before its copy ends has lost the command. If its log has such data, it stops like a returning one.

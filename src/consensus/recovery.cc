@@ -9,6 +9,9 @@
 namespace seqlink::consensus {
 namespace {
 
+// How long a monitor whose data a copy would replace waits for the first leader of a new history.
+constexpr Duration kPendingForkTimeout = std::chrono::seconds(10);
+
 // Whether clients have written to a disk that stores no member list. The log of a restore starts at its time.
 bool is_used_without_list(const Reply& reply) {
   return reply.position != Position{} &&
@@ -99,13 +102,13 @@ const Fork* find_discarding_fork(const State& state, const Forks& forks) {
   return has_data_after(log, shared_index) ? fork : nullptr;
 }
 
-const Fork* find_replacing_fork(const State& state, const PeerMessage& message) {
+const Fork* find_replacing_fork(const State& state, const PeerMessage& message, const Forks& forks) {
   const bool has_log_part = message.type == MessageType::append || message.type == MessageType::copy_reply;
-  if (!has_log_part || !is_history_current(state, message.forks)) return nullptr;
+  if (!has_log_part || !is_history_current(state, forks)) return nullptr;
   const Log& log = state.log;
   const Term last_term = log.get_last_position().term;
-  const auto fork = std::ranges::upper_bound(message.forks, last_term, {}, &Fork::term);
-  if (fork == message.forks.end() || last_term >= fork->parent.term ||
+  const auto fork = std::ranges::upper_bound(forks, last_term, {}, &Fork::term);
+  if (fork == forks.end() || last_term >= fork->parent.term ||
       get_history_id(last_term) != get_history_id(fork->parent.term))
     return nullptr;
   const LogIndex decided_index = std::max(fork->get_commit_index(), state.get_commit_index());
@@ -239,10 +242,14 @@ void Recovery::evaluate_round(const Round& round) {
     command_.deadline = TimePoint::max();
   }
   // Only an append would show a fork that has yet to commit, and the copy would come first.
-  if (const Fork* fork = find_discarding_fork(state_, round.counted.at(copy.provider).lists->latest.forks)) {
+  const Reply& provider = round.counted.at(copy.provider);
+  copy.forks = provider.lists->latest.forks;
+  if (const Fork* fork = find_discarding_fork(state_, copy.forks)) {
     excluding_fork_ = *fork;
     return;
   }
+  copy.is_fork_pending = get_history_id(copy.term) > get_history_id(copy.target.term);
+  if (copy.is_fork_pending) copy.forks.push_back({copy.target, copy.term, provider.settled_index});
   for (const auto& [id, reply] : round.counted) {
     if (id != copy.provider && id != state_.config.id && reply.position.term == copy.target.term &&
         reply.log_identity.id == copy.log_id) {
@@ -306,10 +313,25 @@ bool Recovery::merge_staged_entries(LogIndex index) {
   return true;
 }
 
+void Recovery::handle_replacing_fork(const Fork& fork) {
+  // The first leader may keep another log, and the command may still reach this monitor. The wait is bounded,
+  // because the election may need this monitor.
+  if (copy_->is_fork_pending && fork == copy_->forks.back()) {
+    if (!pending_fork_deadline_) pending_fork_deadline_ = state_.now + kPendingForkTimeout;
+    if (state_.now < *pending_fork_deadline_) return restart_probing();
+  }
+  excluding_fork_ = fork;
+}
+
 void Recovery::handle_copy_reply(MonitorId sender, const PeerMessage& reply) {
   if (!copy_ || sender != copy_->provider || copy_->request != reply.round) return;
   copy_->request.reset();
   if (!reply.is_accepted) return handle_failed_copy();
+  // The monitors of the command adopt the most recent log, because the majority needs them.
+  if (command_.monitors.empty()) {
+    if (const Fork* fork = find_replacing_fork(state_, reply, copy_->forks))
+      return handle_replacing_fork(*fork);
+  }
   state_.raise_term(reply.term);
   if (reply.is_trimmed) {
     copy_->staged_entries.clear();

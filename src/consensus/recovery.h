@@ -28,7 +28,8 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
 
 // The same for a log that is less recent than the kept one. A lost leader of a still later term may have
 // committed the entries that `message` would replace, unless the kept log had committed their replacements.
-[[nodiscard]] const Fork* find_replacing_fork(const State& state, const PeerMessage& message);
+[[nodiscard]] const Fork* find_replacing_fork(const State& state, const PeerMessage& message,
+                                              const Forks& forks);
 
 class Recovery {
  public:
@@ -79,6 +80,9 @@ class Recovery {
     Position target;
     Term term;     // The highest in the counted replies.
     LogId log_id;  // The provider's.
+    Forks forks;   // The provider's, committed or not. A copy reply has only the committed ones.
+    // `term` is of a history without a leader so far. The last of `forks` is what the provider would append.
+    bool is_fork_pending = false;
     std::vector<Entry> staged_entries;
     std::optional<std::uint64_t> request;  // The round number of the unanswered request.
     bool is_request_lost = false;          // The provider has answered a probe that followed the request.
@@ -109,6 +113,8 @@ class Recovery {
   // Avoids a sync if the provider's log is trimmed, and another is not. Ends with the first provider again.
   [[nodiscard]] bool try_next_provider();
   void handle_failed_copy();
+  // The copy would replace data of this log that `fork` gives up.
+  void handle_replacing_fork(const Fork& fork);
   void advance_copy();
   // Moves the staged entries up to `index` to the log. Returns false if one contradicts a committed entry.
   [[nodiscard]] bool merge_staged_entries(LogIndex index);
@@ -128,6 +134,7 @@ class Recovery {
   std::map<MonitorId, TimePoint> reply_times_;
   std::vector<MonitorId> reinitialized_voters_;
   std::optional<Fork> excluding_fork_;
+  std::optional<TimePoint> pending_fork_deadline_;
   bool has_new_reply_ = false;
   Confirmation confirmation_;
   std::optional<Copy> copy_;

@@ -413,7 +413,7 @@ class RaftReplica final : public Replica {
     if (const Fork* fork = state_.find_conflict(message)) return fork;
     if (message.type == MessageType::append && message.term < state_.get_term()) return nullptr;
     const Fork* fork = find_discarding_fork(state_, message.forks);
-    if (fork == nullptr) fork = find_replacing_fork(state_, message);
+    if (fork == nullptr) fork = find_replacing_fork(state_, message, message.forks);
     // A leader that is still in office has the same entries, and stops if it has confirmed one.
     if (fork != nullptr && is_leader_in_office()) is_suffix_unconfirmed_ = true;
     return is_suffix_unconfirmed_ ? nullptr : fork;

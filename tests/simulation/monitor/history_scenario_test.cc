@@ -102,6 +102,16 @@ class HistoryScenarioTest : public ScenarioTest {
     force_recovery({ids[2]}, {ids[3], ids[4]});
   }
 
+  void start_recovery_without_less_recent_log() {
+    prepare_write_of_less_recent_log();
+    cluster->checker.allow_loss();
+    const std::vector<MonitorId> reachable{ids[2], ids[3], ids[4]};
+    for (const MonitorId id : reachable)
+      cluster->restart_monitor(id, id == ids[2] ? Damage::none : Damage::empty);
+    cluster->network.drop_held_packets();
+    for (const MonitorId id : reachable) workload->get_process(id).force_recovery(reachable);
+  }
+
   void expect_stop_with_write() {
     cluster->restart_monitor(ids[1]);
     wait_for_conflict(ids[1], "gave up");
@@ -293,19 +303,18 @@ TEST_F(HistoryKnownIssueTest, NoVersionIsReusedAfterADowngradeThatTheSurvivorHas
                           "a reused version");
 }
 
-TEST_F(HistoryKnownIssueTest, LessRecentLogThatReturnsBeforeTheForkCommitsKeepsItsWrite) {
-  prepare_write_of_less_recent_log();
-  cluster->checker.allow_loss();
-  const std::vector<MonitorId> reachable{ids[2], ids[3], ids[4]};
-  for (const MonitorId id : reachable)
-    cluster->restart_monitor(id, id == ids[2] ? Damage::none : Damage::empty);
-  cluster->network.drop_held_packets();
-  for (const MonitorId id : reachable) workload->get_process(id).force_recovery(reachable);
+TEST_F(HistoryScenarioTest, LessRecentLogThatReturnsBeforeTheForkCommitsKeepsItsWrite) {
+  start_recovery_without_less_recent_log();
   wait_until([&] { return cluster->find_leader().has_value(); });
-  cluster->restart_monitor(ids[1]);
-  cluster->scheduler.run_for(10s);
-  ASSERT_EQ(cluster->scheduler.get_violation(), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_node(ids[1]).is_stopped()) << "it has rejoined", "it has rejoined");
+  expect_stop_with_write();
+}
+
+TEST_F(HistoryScenarioTest, LessRecentLogThatReturnsBeforeTheElectionKeepsItsWrite) {
+  start_recovery_without_less_recent_log();
+  cluster->network.held_kinds.set(get_kind(consensus::MessageType::pre_vote));
+  cluster->scheduler.run_for(1s);
+  cluster->scheduler.schedule_after(2s, [&] { cluster->network.held_kinds.reset(); });
+  expect_stop_with_write();
 }
 
 TEST_F(HistoryScenarioTest, LeaderListsNoMapOfTheGivenUpHistory) {

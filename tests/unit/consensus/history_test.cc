@@ -86,6 +86,60 @@ TEST_F(HistoryReplicaTest, MonitorWithAGivenUpEntryStops) {
   EXPECT_TRUE(sent.empty());
 }
 
+// The peers have a term of a new history and no fork yet. Their log would replace the data at index 2.
+class PendingForkTest : public ReplicaFixture {
+ protected:
+  PendingForkTest() {
+    write_log({1, 1});
+    start_replica();
+  }
+
+  void offer_copy(std::uint64_t settled_index = 1) {
+    advance_time(2 * config.heartbeat_interval);
+    answer_probe_with({1, 2, 3}, {.is_initialized = true,
+                                  .is_disk_current = true,
+                                  .term = {kForkTerm},
+                                  .position = make_position(2, 2),
+                                  .index = {settled_index}});
+    advance_time(config.heartbeat_interval);
+    answer_confirm({1, 2, 3});
+    const Position previous = get_last_sent(1, MessageType::copy).position;
+    std::vector<Entry> entries = make_entries(0, {1, 2});
+    std::erase_if(entries, [&](const Entry& entry) { return entry.index <= previous.index; });
+    answer_request({1}, {.type = MessageType::copy_reply,
+                         .is_accepted = true,
+                         .term = {kForkTerm},
+                         .position = previous,
+                         .index = {settled_index},
+                         .entries = entries});
+  }
+};
+
+TEST_F(PendingForkTest, MonitorKeepsItsDataAndStopsIfNoForkFollows) {
+  offer_copy();
+  EXPECT_EQ(get_status().role, Role::recovering);
+  EXPECT_FALSE(get_status().excluding_fork);
+  advance_time(10s);
+  offer_copy();
+  EXPECT_TRUE(get_status().excluding_fork);
+  EXPECT_EQ(get_status().last_position, make_position(1, 2));
+}
+
+TEST_F(PendingForkTest, MonitorAdoptsTheLogOnceItGetsTheCommand) {
+  offer_copy();
+  EXPECT_EQ(get_status().last_position, make_position(1, 2));
+  replica->force_recovery({{0, 1, 2, 3}, kEarliestWallTime});
+  offer_copy();
+  EXPECT_EQ(get_status().role, Role::follower);
+  EXPECT_EQ(get_status().last_position, make_position(2, 2));
+}
+
+TEST_F(PendingForkTest, MonitorAdoptsACommittedReplacement) {
+  offer_copy(2);
+  EXPECT_EQ(get_status().role, Role::follower);
+  EXPECT_EQ(get_status().last_position, make_position(2, 2));
+}
+
 TEST_F(HistoryReplicaTest, ForkOfAnAbandonedHistoryOrOfADeposedLeaderStopsNoMonitor) {
   write_log(std::vector<std::uint64_t>(11, 3));
   start_follower(make_position(3, 11));
