@@ -21,12 +21,17 @@ The cause, from the trace and the code:
 
 The run violated no safety property. [History identity](history-identity.md#seed-137456) has the fix.
 
-## Two conflicts after a forced recovery (open in the simulator)
+## Fixed in the simulator: `no_progress` after a forced recovery
 
-`node` seed 44085, the only violation in 60,000 seeds of release 0.4.0, and `core` seeds 70784 and 176033, the only ones in 200,000, report `no_progress`. The last was not traced. In the others, two monitors stop for a conflict with a forced recovery's history at the same time.
-The simulated operator wipes both, which leaves a majority of empty disks, and does not run `monitor recover` again. The monitors then wait, as the fault budget says. No safety check fails.
-Whether both stops were necessary was not analyzed, and the simulator is unchanged.
+Five of 90,000 `node` and 250,000 `core` seeds of release 0.4.0 reported `no_progress`. A model traced each. The product followed its documented rules in all of them.
 
-The final sweep, of 30,000 further `node` and 50,000 `core` seeds, had two more `no_progress`. In `core` seed 202707, a monitor stops for a conflict, and the simulated operator never wipes it.
-In `node` seed 63546, a second forced recovery gives up the first one's history. The simulator's model then computes a version about 2^40 above the cluster's, and its watches from that version get `INVALID_ARGUMENT`
-without end. That points to the model, but was not confirmed.
+| Seeds | Trace | Fix |
+| --- | --- | --- |
+| `node` 44085, `core` 70784 and 176033 | A monitor with a more recent log returns before the first election, and wins it. Two monitors that had adopted the less recent log stop. The simulated operator wipes both, which leaves a majority of empty disks | If more than F disks are still empty 1 s after such a wipe, the operator forces another recovery. It permits no further loss |
+| `core` 202707 | A follower with a less recent log keeps running through a recovery without loss, and stops at the first append. The operator wiped such monitors only after recoveries with loss | It wipes them after both kinds |
+| `node` 63546 | A second recovery gives up the first one's committed fork. The checker kept that fork, so the clients' versions were 2^40 too high, and their watches got `INVALID_ARGUMENT` | The checker drops the forks that are given up |
+
+The stops are those of [bug 10](bug-010-returning-monitor-discards-lost-write.md): each monitor had data that the kept log would replace by uncommitted entries. None of that data was confirmed in these runs,
+but in `LessRecentLogKeepsAWriteThatALostLeaderConfirmed` such data was, and a monitor cannot tell the two apart. `false_conflict` still judges every stop, and the deadline of `no_progress` is unchanged.
+
+Three `MonitorRegressionTest`s run the five seeds, and failed before.

@@ -164,6 +164,7 @@ void Checker::check_commit(MonitorId id, const ReplicaStatus& status, MonitorSet
       digests_.erase(committed_.index);
       committed_ = find_ancestor(committed_, {committed_.index.value - 1});
     }
+    std::erase_if(forks_, [this](const consensus::Fork& fork) { return fork.term > committed_.term; });
     for (auto& [term, record] : terms_) record.committed = {};
     for (MonitorView& monitor : monitors_) {
       monitor.committed_at_start = {};

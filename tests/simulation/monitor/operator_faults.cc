@@ -48,6 +48,7 @@ bool FaultInjector::force_recovery() {
     cluster_.deliver_input(
         machine, [this, machine, command] { cluster_.get_process(machine).force_recovery(command); });
   }
+  schedule_conflict_wipes();
   return true;
 }
 
@@ -81,9 +82,30 @@ bool FaultInjector::have_recovered(MonitorSet machines) const {
   return true;
 }
 
+void FaultInjector::wipe_if_conflicting(MonitorId id) {
+  if (!cluster_.get_process(id).has_conflict()) return;
+  cluster_.restart_monitor(id, Damage::empty);
+  if (std::exchange(is_second_recovery_scheduled_, true)) return;
+  random_.schedule_after(1s, [this] {
+    is_second_recovery_scheduled_ = false;
+    if (is_progress_expected({})) return;
+    // The wipes have left more empty disks than the fault budget tolerates.
+    force_recovery_of(get_voting_machines());
+    schedule_conflict_wipes();
+  });
+}
+
+void FaultInjector::schedule_conflict_wipes() {
+  for (const Duration delay : {1s, 2s, 4s}) {
+    random_.schedule_after(delay, [this] {
+      for (MonitorId id = 0; id < machine_count_; ++id) wipe_if_conflicting(id);
+    });
+  }
+}
+
 void FaultInjector::repair_conflicts() {
   for (MonitorId id = 0; id < machine_count_; ++id) {
-    if (cluster_.get_process(id).has_conflict()) cluster_.restart_monitor(id, Damage::empty);
+    wipe_if_conflicting(id);
     // Only a monitor that returns may know that a second machine had replaced this one.
     const MonitorId second = cluster_.get_monitor_id(id) + name_count_;
     if (second < machine_count_ && cluster_.has_started(second) && cluster_.is_running(id) &&

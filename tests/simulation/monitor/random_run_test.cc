@@ -52,6 +52,18 @@ TEST(MonitorRegressionTest, SlowLeadersCommit) {
   for (const std::uint64_t seed : {3032, 3096, 4502}) EXPECT_EQ(run_seed("node", seed).violation, "") << seed;
 }
 
+// A returning monitor leads the new history, and those that had adopted a less recent log stop.
+TEST(MonitorRegressionTest, SecondRecoveryFollowsTheConflictsOfAMajority) {
+  EXPECT_EQ(run_seed("node", 44085).violation, "");
+  for (const std::uint64_t seed : {70784, 176033}) EXPECT_EQ(run_seed("core", seed).violation, "") << seed;
+}
+
+TEST(MonitorRegressionTest, ConflictAfterARecoveryWithoutLossIsRepaired) {
+  EXPECT_EQ(run_seed("core", 202707).violation, "");
+}
+
+TEST(MonitorRegressionTest, GivenUpForkRaisesNoVersion) { EXPECT_EQ(run_seed("node", 63546).violation, ""); }
+
 TEST(MonitorReplayTest, OneSeedReproducesEveryPacket) {
   for (const std::string subject : {"core", "node"}) {
     for (std::uint64_t seed = 1; seed <= 20; ++seed) {
