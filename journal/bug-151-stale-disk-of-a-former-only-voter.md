@@ -26,8 +26,18 @@ list then had two voters, the check was skipped, and nothing served for 20 s.
 **Fix.** Once the leader has committed an entry of its term, the check uses its committed list. Before that, its commit index may lag behind a peer's without any fault.
 `StaleOnlyVoterTest` failed before, and the tester's script passed 24 of 24 attempts.
 
-**Open.** That test showed another order. If the stale leader's announcement arrives before a probe has stopped it, and names an index that the intact monitor has just applied, the intact one fails its
-cross-check and keeps its disk. It was seen only with dropped probes in simulated time, and no fix was attempted. `StaleOnlyVoterKnownIssueTest` is the expected failure.
+That test showed another order. If the stale leader's announcement arrives before a probe has stopped it, and names an index that the intact monitor has just applied, the intact one fails its
+cross-check. It was seen only with dropped probes in simulated time.
+
+| Attempt | Outcome |
+| --- | --- |
+| Skip the cross-check against such a leader, tried by dropping its announcements | Worse. Both sides had elected a leader in term 2, so the former learner accepted and applied the copy's entries. Without the check, it went on as a follower with a diverged store, the promotion committed, and no probe stopped the copy |
+| An only voter's appends carry the index of its list, and a monitor that has committed a later list ignores them | Landed. A current leader has every committed list, so none is ignored. Earlier releases skip the field |
+
+`StaleOnlyVoterImageTest.FormerLearnerAcceptsNoEntryOfItInTheSameTerm` failed before: the monitor accepted an entry and stopped. `StaleOnlyVoterTest` now removes the field, so that its learner still acknowledges.
+
+**Open.** The learner still follows the copy if either runs release 0.3.0, or if it knows no later committed list. In that case its own list shows the sender as the only voter, which leads again after each legitimate
+reboot, so it must follow. The cross-check then has to stop it, as the first attempt shows. `StaleOnlyVoterKnownIssueTest` is the expected failure.
 
 ## A regression after a recovery of release 0.2.0
 

@@ -137,6 +137,8 @@ Result<std::size_t> decode_member_state(const Payload& payload, std::size_t star
     proto::MessageExtension extension;
     if (!extension.ParseFromArray(lists.data() + tag_bytes, static_cast<int>(size - tag_bytes)))
       return make_decode_error("the initial member list is malformed");
+    if (extension.has_only_voter_list_index())
+      message.only_voter_list_index = LogIndex{extension.only_voter_list_index()};
     if (extension.has_padded_term()) message.padded_term = Term{extension.padded_term()};
     for (int number = 0; number < extension.undecided_counts_size(); ++number) {
       if (number >= std::ssize(message.forks) ||
@@ -191,6 +193,8 @@ Payload encode_message(const PeerMessage& message) {
   std::string initial_list = message.lists ? encode_membership(message.lists->initial) : "";
   if (!message.is_from_release_0_2) {
     proto::MessageExtension extension;
+    if (message.only_voter_list_index)
+      extension.set_only_voter_list_index(message.only_voter_list_index->value);
     if (message.padded_term) extension.set_padded_term(message.padded_term->value);
     for (const Fork& fork : message.forks) extension.add_undecided_counts(fork.undecided_count);
     initial_list += extension.SerializeAsString();

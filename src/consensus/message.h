@@ -63,6 +63,8 @@ struct PeerMessage {
   LogIdentity log_identity;                  // The sender's.
   bool is_from_release_0_2 = false;  // Set by decode_message. Such a monitor knows no fork and no log ID.
   std::optional<Term> padded_term;   // The sender's. Absent if it runs release 0.3.0 or earlier.
+  // In an append of a leader that is the only voter: the index of its last member list.
+  std::optional<LogIndex> only_voter_list_index;
 };
 
 [[nodiscard]] Payload encode_message(const PeerMessage& message);

@@ -95,7 +95,7 @@ class RaftReplica final : public Replica {
       if (auto* leader = std::get_if<Leader>(&role_)) leader->handle_earlier_release(sender);
     }
     if (message.type < MessageType::pre_vote) return handle_restart_message(sender, message);
-    if (get_role() == Role::recovering) return;
+    if (get_role() == Role::recovering || is_from_stale_only_voter(message)) return;
     if (message.term > state_.get_term()) {
       state_.raise_term(message.term);
       become_follower();
@@ -311,6 +311,13 @@ class RaftReplica final : public Replica {
   [[nodiscard]] bool is_leader_silent() const {
     return state_.now - leader_contact_time_ >= state_.config.election_timeout &&
            state_.now >= congestion_expiry_time_;
+  }
+
+  // A current leader has every committed list. Only an earlier copy of an only voter's disk, which elects
+  // itself, can lack one. It can repeat a term, so log matching would not reject its entries.
+  [[nodiscard]] bool is_from_stale_only_voter(const PeerMessage& message) const {
+    return message.only_voter_list_index && message.term >= state_.get_term() &&
+           *message.only_voter_list_index < get_committed_membership().index;
   }
 
   [[nodiscard]] bool is_writing_vote() const { return !state_.is_write_completed(vote_write_); }

@@ -221,6 +221,8 @@ void State::describe_sender(PeerMessage& message) const {
   if (config.window_entries > 0) message.padded_term = metadata_.padded_term;
   message.forks =
       get_membership_at(message.type == MessageType::append ? log.get_last_index() : commit_index_).forks;
+  if (message.type == MessageType::append && get_membership().count_voters() == 1)
+    message.only_voter_list_index = get_membership().index;
   if (message.type < MessageType::pre_vote) message.registrations = metadata_.registrations;
 }
 

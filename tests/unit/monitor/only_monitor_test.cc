@@ -73,44 +73,87 @@ TEST_F(FormerOnlyMonitorTest, StopsAtTheFirstProbeWithALaterMemberList) {
   EXPECT_THAT(cluster.get_node(stale_id).get_status().wait_reason(), HasSubstr("later member list"));
 }
 
-// A copy of the only voter's disk has a learner, which is a voter by now. The copy leads, and has proposed
-// the learner's promotion before any probe or announcement has passed.
-class StaleOnlyVoterTest : public testing::Test {
+// A copy of the only voter's disk has a learner, which is a voter by now.
+class StaleOnlyVoterImageTest : public testing::Test {
  protected:
-  void SetUp() override {
+  // The monitor at `learner_offset` 1 from the stale one is the first candidate to succeed it.
+  explicit StaleOnlyVoterImageTest(std::size_t learner_offset = 2)
+      : learner_id((stale_id + learner_offset) % 3), third_id((stale_id + 3 - learner_offset) % 3) {
     using client::proto::MembershipRequest;
-    const auto get_voter_count = [&] {
-      return cluster.get_node(stale_id).get_replica().get_membership().count_voters();
-    };
     for (const std::size_t id : {learner_id, third_id})
       change_member(cluster, stale_id, MembershipRequest::REMOVE, id);
     cluster.stop_monitor(learner_id);
     change_member(cluster, stale_id, MembershipRequest::ADD, learner_id);
-    const MemoryDiskImage image = cluster.get_disk(stale_id).get_durable_image();
+    image = cluster.get_disk(stale_id).get_durable_image();
     cluster.start_monitor(learner_id);
     change_member(cluster, stale_id, MembershipRequest::ADD, third_id);
     cluster.run_until([&] { return get_voter_count() == 3; });
     cluster.execute_request(stale_id, make_write(1, "key", "new"));
     cluster.wait_for_convergence();
+  }
 
-    cluster.filter_packet = [](NodeCluster::Packet&) { return false; };
-    cluster.start_monitor(stale_id, image);
-    cluster.run_for(std::chrono::seconds(2));
-    // The learner acknowledges its own commit index, which must look like the end of the leader's log.
-    const auto get_status = [&](std::size_t id) { return cluster.get_node(id).get_replica().get_status(); };
-    while (get_status(stale_id).last_position.index < get_status(learner_id).commit_index)
-      cluster.write_keys(1);
-    ASSERT_EQ(get_status(stale_id).last_position.index, get_status(learner_id).commit_index);
-    cluster.filter_packet = [](NodeCluster::Packet& packet) {
-      return !packet.has_kind(PeerMessageKind::peer_probe) && !packet.has_kind(PeerMessageKind::announcement);
-    };
-    cluster.run_until([&] { return get_voter_count() == 2; });
+  consensus::ReplicaStatus get_status(std::size_t id) {
+    return cluster.get_node(id).get_replica().get_status();
+  }
+  std::size_t get_voter_count() {
+    return cluster.get_node(stale_id).get_replica().get_membership().count_voters();
   }
 
   NodeCluster cluster;
   const std::size_t stale_id = cluster.wait_for_leader();
-  const std::size_t learner_id = (stale_id + 1) % 3;
-  const std::size_t third_id = (stale_id + 2) % 3;
+  const std::size_t learner_id;
+  const std::size_t third_id;
+  MemoryDiskImage image;
+};
+
+TEST_F(StaleOnlyVoterImageTest, FormerLearnerAcceptsNoEntryOfItInTheSameTerm) {
+  cluster.stop_monitor(stale_id);
+  cluster.run_for(std::chrono::seconds(5));
+  cluster.filter_packet = [&](NodeCluster::Packet& packet) {
+    return packet.sender != stale_id && packet.recipient != stale_id;
+  };
+  cluster.start_monitor(stale_id, image);
+  cluster.run_for(std::chrono::seconds(2));
+  const consensus::ReplicaStatus expected = get_status(learner_id);
+  ASSERT_EQ(expected.role, consensus::Role::follower);
+  ASSERT_EQ(expected.term, get_status(stale_id).term);
+  for (std::uint64_t number = 2; get_status(stale_id).last_position <= expected.last_position; ++number)
+    cluster.execute_request(stale_id, make_write(number, "key", "stale"));
+  cluster.filter_packet = [](NodeCluster::Packet& packet) {
+    return !packet.has_kind(PeerMessageKind::peer_probe);
+  };
+  cluster.run_for(std::chrono::seconds(2));
+  EXPECT_EQ(get_status(learner_id).last_position, expected.last_position);
+  EXPECT_EQ(cluster.get_node(learner_id).get_status().state(), "follower");
+  cluster.filter_packet = [](NodeCluster::Packet&) { return true; };
+  cluster.run_for(std::chrono::seconds(2));
+  EXPECT_EQ(cluster.get_node(stale_id).get_status().state(), "failed");
+}
+
+// The copy leads, and has proposed the learner's promotion before any probe or announcement has passed. The
+// learner sees no only_voter_list_index, as on release 0.3.0.
+class StaleOnlyVoterTest : public StaleOnlyVoterImageTest {
+ protected:
+  StaleOnlyVoterTest() : StaleOnlyVoterImageTest(1) {}
+
+  void SetUp() override {
+    cluster.filter_packet = [](NodeCluster::Packet&) { return false; };
+    cluster.start_monitor(stale_id, image);
+    cluster.run_for(std::chrono::seconds(2));
+    // The learner acknowledges its own commit index, which must look like the end of the leader's log.
+    while (get_status(stale_id).last_position.index < get_status(learner_id).commit_index)
+      cluster.write_keys(1);
+    ASSERT_EQ(get_status(stale_id).last_position.index, get_status(learner_id).commit_index);
+    cluster.filter_packet = [](NodeCluster::Packet& packet) {
+      if (packet.has_kind(PeerMessageKind::consensus)) {
+        consensus::PeerMessage message = require_value(consensus::decode_message(packet.message.payload));
+        message.only_voter_list_index.reset();
+        packet.message = make_consensus_message(kClusterId, message);
+      }
+      return !packet.has_kind(PeerMessageKind::peer_probe) && !packet.has_kind(PeerMessageKind::announcement);
+    };
+    cluster.run_until([&] { return get_voter_count() == 2; });
+  }
 };
 
 TEST_F(StaleOnlyVoterTest, StopsAlthoughItHasProposedThePromotionOfItsLearner) {
