@@ -13,6 +13,7 @@
 #include "cli/command_line.h"
 #include "cli/standard_streams.h"
 #include "common/address.h"
+#include "common/file.h"
 #include "common/result.h"
 #include "monitor/directory_owner.h"
 #include "monitor/offline/backup.h"
@@ -114,12 +115,34 @@ Result<consensus::Membership> parse_membership(const Arguments& arguments) {
   return consensus::make_initial_membership(addresses);
 }
 
+// Calls `write_disk` with the locked disk in `data_directory`, after it deletes what an interrupted call has
+// left there. The marker file distinguishes that from a monitor's disk that has lost its superblock.
+Result<void> create_disk(const std::filesystem::path& data_directory,
+                         const std::function<Result<void>(Disk&)>& write_disk) {
+  const auto disk = open_rocksdb_disk(data_directory, OpenMode::create);
+  SEQLINK_RETURN_IF_ERROR(disk);
+  const auto superblock = (*disk)->read_superblock();
+  SEQLINK_RETURN_IF_ERROR(superblock);
+  const auto ids = (*disk)->list_databases();
+  SEQLINK_RETURN_IF_ERROR(ids);
+  const std::filesystem::path marker_path = data_directory / "unfinished";
+  std::error_code error;
+  // A monitor that has run here since the interruption has created the file `incarnation`.
+  const bool is_unfinished =
+      exists(marker_path, error) && !exists(data_directory / "incarnation", error) && !error;
+  if (*superblock || (!ids->empty() && !is_unfinished)) return write_disk(**disk);  // It refuses the disk.
+  for (const DatabaseId id : *ids) SEQLINK_RETURN_IF_ERROR((*disk)->remove_database(id));
+  SEQLINK_RETURN_IF_ERROR(write_file_atomically(marker_path, "", 0600));
+  Result<void> result = write_disk(**disk);
+  std::filesystem::remove(marker_path, error);  // Beside a superblock, the marker has no effect.
+  return result;
+}
+
 Result<void> run_init(const Arguments& arguments) {
   const Result<consensus::Membership> membership = parse_membership(arguments);
   SEQLINK_RETURN_IF_ERROR(membership);
-  return open_rocksdb_disk(arguments.data_directory, OpenMode::create).and_then([&](const auto& disk) {
-    return initialize_disk(*disk, arguments.owner, *membership);
-  });
+  return create_disk(arguments.data_directory,
+                     [&](Disk& disk) { return initialize_disk(disk, arguments.owner, *membership); });
 }
 
 Result<void> run_dump(const Arguments& arguments) {
@@ -198,8 +221,8 @@ Result<void> run_backup(const Arguments& arguments) {
 Result<void> run_restore(const Arguments& arguments) {
   const Result<consensus::Membership> membership = parse_membership(arguments);
   SEQLINK_RETURN_IF_ERROR(membership);
-  return open_rocksdb_disk(arguments.data_directory, OpenMode::create).and_then([&](const auto& disk) {
-    return restore_backup(*disk, arguments.owner, arguments.backup_path,
+  return create_disk(arguments.data_directory, [&](Disk& disk) {
+    return restore_backup(disk, arguments.owner, arguments.backup_path,
                           {consensus::WallTime(std::chrono::microseconds(arguments.restore_time_us)),
                            arguments.min_version, *membership})
         .and_then([](const StoreState& state) -> Result<void> {

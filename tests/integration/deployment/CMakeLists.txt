@@ -1,6 +1,7 @@
 seqlink_add_pytest(test_configuration.py integration)
 seqlink_add_pytest(test_deployment.py integration)
 seqlink_add_pytest(test_host_names.py integration)
+seqlink_add_pytest(test_interrupted_commands.py integration)
 if(SEQLINK_BUILD_PYTHON)
   seqlink_add_pytest(test_revocation_after_renewal.py python)
 endif()

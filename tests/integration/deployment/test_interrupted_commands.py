@@ -1,0 +1,68 @@
+"""A command that was interrupted can be repeated."""
+
+import os
+import subprocess
+
+import pytest
+from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
+
+SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
+
+
+def read_error(*arguments):
+    result = subprocess.run(arguments, capture_output=True, text=True)
+    assert result.returncode != 0, result.stdout
+    return result.stderr
+
+
+def make_restore_command(data_directory, input_path):
+    options = ["--cluster-id=restored", "--name=monitor.0", "--data-directory", data_directory]
+    return [SEQLINK_MONITOR, "restore", *options, "--input", input_path]
+
+
+@pytest.fixture
+def backup_path(tmp_path):
+    run_program(SEQLINK, "cluster", "init", "-d", tmp_path / "cluster", "--monitors=1", "--daemons=0")
+    data_directory = tmp_path / "cluster/monitor.0/data"
+    run_program(
+        SEQLINK_MONITOR, "backup", "--data-directory", data_directory, "--output", tmp_path / "backup"
+    )
+    return tmp_path / "backup"
+
+
+def interrupt_restore(process_group, data_directory, backup_path):
+    """Kills a restore that waits for the last byte of its input."""
+    fifo_path = backup_path.with_suffix(".fifo")
+    os.mkfifo(fifo_path)
+    with fifo_path.open("r+b", buffering=0) as fifo:
+        fifo.write(backup_path.read_bytes()[:-1])
+        restore = process_group.start_program(*make_restore_command(data_directory, fifo_path))
+        wait_until(lambda: list(data_directory.glob("db-*/CURRENT")))
+        restore.kill_process()
+    assert not (data_directory / "superblock").exists()
+
+
+def test_killed_restore_can_be_repeated(process_group, backup_path, tmp_path):
+    data_directory = tmp_path / "data"
+    interrupt_restore(process_group, data_directory, backup_path)
+    run_program(*make_restore_command(data_directory, backup_path))
+    run_program(SEQLINK_MONITOR, "dump", "--data-directory", data_directory)
+    assert len(list(data_directory.glob("db-*"))) == 2
+    assert "already holds" in read_error(*make_restore_command(data_directory, backup_path))
+    (data_directory / "superblock").unlink()
+    assert "already holds" in read_error(*make_restore_command(data_directory, backup_path))
+
+
+def test_restore_refuses_a_disk_that_has_run_since_the_interruption(process_group, backup_path, tmp_path):
+    data_directory = tmp_path / "cluster/monitor.0/data"
+    data_directory.rename(tmp_path / "old_data")
+    interrupt_restore(process_group, data_directory, backup_path)
+    monitor = process_group.start_program(
+        SEQLINK_MONITOR, "run", "--config", data_directory.with_name("seqlink.toml")
+    )
+    wait_until(lambda: all((data_directory / name).exists() for name in ("incarnation", "superblock")))
+    monitor.kill_process()
+    (data_directory / "superblock").unlink()
+    expected_paths = set(data_directory.rglob("*"))
+    assert "already holds" in read_error(*make_restore_command(data_directory, backup_path))
+    assert set(data_directory.rglob("*")) == expected_paths
