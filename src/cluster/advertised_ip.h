@@ -17,10 +17,4 @@ namespace seqlink::cluster {
                                                        const std::string& current_ip,
                                                        const std::vector<Address>& monitors);
 
-// Returns the source address of a daemon's connections to `monitors`: `listen_ip` if it is a loopback address
-// or belongs to the interface of a route to a monitor, and otherwise a wildcard. A replication network need
-// not reach the monitors.
-[[nodiscard]] std::string choose_monitor_source_ip(const std::string& listen_ip,
-                                                   const std::vector<Address>& monitors);
-
 }  // namespace seqlink::cluster

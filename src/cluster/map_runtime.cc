@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <random>
 
-#include "cluster/advertised_ip.h"
 #include "common/address.h"
 #include "common/log.h"
 #include "common/result.h"
@@ -60,13 +59,10 @@ Result<void> MapRuntime::start_application_messenger(MessengerConfig config, Han
 
 Result<void> MapRuntime::start_monitor_messenger() {
   const MessengerConfig& base = process_config_.messenger;
-  const std::string& listen_ip = base.listen_address.ip;
-  const Address source{
-      base.is_client ? listen_ip : choose_monitor_source_ip(listen_ip, list_monitor_addresses()), 0};
   auto messenger = Messenger::create(
       {.name = base.name,
        .credentials = base.credentials,
-       .listen_address = source,
+       .listen_address = {base.listen_address.ip, 0},
        .is_client = true,
        .security = base.security},
       {.on_message = [this](Delivery& delivery) { handle_monitor_message(delivery); },

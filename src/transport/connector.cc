@@ -63,6 +63,7 @@ Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator
     : authenticator_(std::move(authenticator)),
       name_(config.name),
       source_ip_(config.listen_address.ip),
+      is_client_of_daemon_(config.is_client && get_peer_role(config.name) == PeerRole::daemon),
       peer_prefix_before_join_(config.peer_prefix_before_join),
       handshake_timeout_(config.handshake_timeout),
       max_accept_count_(get_max_accept_count()),
@@ -130,7 +131,7 @@ void Connector::start_dial(const std::string& peer_name, const Address& address,
 std::optional<EstablishedConnection> Connector::dial_now(const std::string& peer_name,
                                                          const Address& address) {
   if (authenticator_->has_secret(peer_name)) {
-    auto socket = start_connect(source_ip_, address);
+    auto socket = connect_to_peer(peer_name, address);
     if (!socket || !is_connected(socket->get())) {
       post_task([=, this, connecting = std::make_shared<Result<FileDescriptor>>(std::move(socket))] {
         dial_queue_.remove_dial(peer_name);
@@ -228,7 +229,7 @@ void Connector::begin_due_dials(TimePoint now) {
       const bool may_yield = !has_yielded && dial_class != DialClass::resumption;
       if (may_yield && yield_dial(peer_name, address, dial_class, now)) continue;
       // Of two running dials, the follower's stays, because its session handshake has one flight less.
-      add_dial(peer_name, address, start_connect(source_ip_, address),
+      add_dial(peer_name, address, connect_to_peer(peer_name, address),
                may_yield && name_ < peer_name ? std::optional(dial_class) : std::nullopt);
       if (dial_class != DialClass::resumption) dial_throttle_.record_dial(delay_reader_->read_delay(), now);
     }
@@ -241,6 +242,14 @@ bool Connector::yield_dial(const std::string& peer_name, const Address& address,
   // With its new attempt, the dial ends within twice handshake_timeout of `started_at`.
   dial_queue_.add_dial({peer_name, address, true}, dial_class, started_at + handshake_timeout_ / 4 * 3);
   return true;
+}
+
+Result<FileDescriptor> Connector::connect_to_peer(const std::string& peer_name, const Address& address) {
+  if (!is_client_of_daemon_ || get_peer_role(peer_name) != PeerRole::monitor)
+    return start_connect(source_ip_, address);
+  auto socket = start_connect(source_selector_.choose_source_ip(address), address);
+  if (!socket) source_selector_.record_connect_error(address, socket.error());
+  return socket;
 }
 
 void Connector::add_dial(const std::string& peer_name, const Address& address, Result<FileDescriptor> socket,
@@ -390,8 +399,9 @@ void Connector::handle_socket_event(Attempt& attempt) {
   if (attempt.cancelled_at) {
     remove_attempt(attempt);
   } else if (attempt.stage == Stage::connecting) {
-    handle_setup_state(attempt,
-                       get_connect_result(attempt.socket).map([&] { return attempt.setup.begin_dial(); }));
+    const Result<void> result = get_connect_result(attempt.socket);
+    if (is_client_of_daemon_) source_selector_.record_connect_result(attempt.address, attempt.socket, result);
+    handle_setup_state(attempt, result.map([&] { return attempt.setup.begin_dial(); }));
   } else if (attempt.stage == Stage::awaiting_input) {
     handle_setup_state(attempt, attempt.setup.receive_input(is_joined_));
   } else if (attempt.stage == Stage::refused) {

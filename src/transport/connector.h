@@ -27,6 +27,7 @@
 #include "transport/dial_throttle.h"
 #include "transport/handshake_workers.h"
 #include "transport/listeners.h"
+#include "transport/source_selector.h"
 
 namespace seqlink::transport {
 
@@ -40,7 +41,7 @@ class Connector {
     std::function<void(EstablishedConnection)> on_accepted;
   };
 
-  // Uses name, listen_address.ip, handshake_timeout and peer_prefix_before_join of `config`.
+  // Uses name, is_client, listen_address.ip, handshake_timeout and peer_prefix_before_join of `config`.
   Connector(Poller poller, std::shared_ptr<Authenticator> authenticator, const MessengerConfig& config,
             Callbacks callbacks);
   Connector(const Connector&) = delete;
@@ -121,6 +122,7 @@ class Connector {
 
   [[nodiscard]] TimePoint get_next_start(DialClass dial_class) const;
   void begin_due_dials(TimePoint now);
+  [[nodiscard]] Result<FileDescriptor> connect_to_peer(const std::string& peer_name, const Address& address);
   void add_dial(const std::string& peer_name, const Address& address, Result<FileDescriptor> socket,
                 std::optional<DialClass> yield_class = std::nullopt);
   // Queues the dial until the handshake from its peer has ended. Returns false if there is none.
@@ -147,10 +149,12 @@ class Connector {
   const std::shared_ptr<Authenticator> authenticator_;
   const std::string name_;
   const std::string source_ip_;
+  const bool is_client_of_daemon_;
   const std::string peer_prefix_before_join_;
   const Duration handshake_timeout_;
   const std::size_t max_accept_count_;
   const Callbacks callbacks_;
+  SourceSelector source_selector_{source_ip_};
   Poller poller_;
   Listeners listeners_{poller_};
   std::thread thread_;

@@ -2,6 +2,7 @@ find_package(nlohmann_json REQUIRED)
 
 seqlink_add_pytest(test_ambiguous_faults.py integration)
 seqlink_add_pytest(test_missing_evidence.py integration)
+seqlink_add_pytest(test_monitor_source_address.py integration)
 seqlink_add_pytest(test_network_faults.py integration)
 seqlink_add_pytest(test_two_networks.py integration)
 seqlink_add_test(cluster_member_test LABEL integration PROCESSORS 2
