@@ -88,13 +88,16 @@ Result<Report> run_remove(const ClientContext& context, const MonitorArguments& 
   MonitorAdmin admin(context.client);
   Result<MonitorMemberList> list = admin.list_members();
   SEQLINK_RETURN_IF_ERROR(list);
+  const auto layout = find_layout(context);
+  // After an interrupted removal, any of the files may still list the monitor.
   if (list->find_member(arguments.name) == nullptr &&
-      !context.config.messenger.peer_addresses.contains(arguments.name)) {
+      !context.config.messenger.peer_addresses.contains(arguments.name) &&
+      (!layout || !is_monitor_configured(*layout, arguments.name))) {
     return make_error(ErrorCode::not_found, arguments.name + " is not in the member list");
   }
   list = admin.remove_member(arguments.name);
   SEQLINK_RETURN_IF_ERROR(list);
-  if (const auto layout = find_layout(context)) {
+  if (layout) {
     SEQLINK_RETURN_IF_ERROR(explain_file_error(remove_monitor_address(*layout, arguments.name)));
   }
   Report report = make_member_report(*list);

@@ -66,3 +66,29 @@ def test_restore_refuses_a_disk_that_has_run_since_the_interruption(process_grou
     expected_paths = set(data_directory.rglob("*"))
     assert "already holds" in read_error(*make_restore_command(data_directory, backup_path))
     assert set(data_directory.rglob("*")) == expected_paths
+
+
+def test_interrupted_removal_can_be_repeated(process_group, tmp_path):
+    directory = tmp_path / "cluster"
+    process_group.start_monitors(directory)
+    run_program(SEQLINK, "cluster", "issue", "client.0", "-d", directory)
+    run_program(SEQLINK, "status", "--wait=100", "-d", directory)
+    config_path = directory / "client.0/seqlink.toml"
+    old_text = config_path.read_text()
+    command = [SEQLINK, "monitor", "remove", "monitor.2", "--timeout=100", "-d", directory]
+    run_program(*command)
+    config_path.write_text(old_text)  # The state after an interruption before this file's edit.
+    run_program(*command)
+    assert "monitor.2" not in config_path.read_text()
+    assert "not in the member list" in read_error(*command)
+
+
+def test_duplicate_address_in_any_file_is_refused(tmp_path):
+    run_program(SEQLINK, "cluster", "init", "-d", tmp_path, "--monitors=1", "--daemons=1")
+    config_path = tmp_path / "daemon.0/seqlink.toml"
+    expected_text = config_path.read_text() + '\n[[monitors]]\nname = "monitor.9"\naddress = "127.0.0.1:1"\n'
+    config_path.write_text(expected_text)
+    error = read_error(SEQLINK, "cluster", "set-address", "monitor.0", "127.0.0.1:1", "-d", tmp_path)
+    assert "daemon.0" in error
+    assert "monitor.9" in error
+    assert config_path.read_text() == expected_text

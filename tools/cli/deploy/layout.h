@@ -84,6 +84,9 @@ struct ClusterLayout {
 [[nodiscard]] Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name,
                                                const Address& address);
 
+// Whether a valid configuration file of the layout, other than the monitor's own, has its [[monitors]] table.
+[[nodiscard]] bool is_monitor_configured(const ClusterLayout& layout, std::string_view name);
+
 // Removes the monitor's [[monitors]] table from every configuration file of the layout but its own.
 [[nodiscard]] Result<void> remove_monitor_address(const ClusterLayout& layout, std::string_view name);
 

@@ -1,6 +1,7 @@
 // Edits the [[monitors]] tables of a layout's configuration files.
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 
 #include "cli/deploy/layout.h"
@@ -31,6 +32,19 @@ Result<void> replace_address(std::string& text, const config::TomlTable& table, 
                       fmt::format("{}: expected a string without escape sequences", key));
   }
   text.replace(offset, old_value.size(), to_string(address));
+  return {};
+}
+
+// A removed monitor's own file keeps its table, and its successor may take that address.
+Result<void> check_address_is_unused(const config::TomlTable& root, std::string_view name,
+                                     const Address& address) {
+  for (const config::TomlTable& table : root.get_table_array("monitors")) {
+    const std::string other_name = table.get_string("name").value_or("");
+    if (other_name == name || other_name == root.get_string("name")) continue;
+    if (parse_host_port(table.get_string("address").value_or("")) != address) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("{} is already the address of {}", to_string(address), other_name));
+  }
   return {};
 }
 
@@ -106,7 +120,18 @@ Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view n
   config->messenger.peer_addresses[std::string(name)] = address;
   SEQLINK_RETURN_IF_ERROR(validate_monitor_addresses(config->messenger.peer_addresses));
   return edit_config_files(layout, [&](std::string& text, const config::TomlTable& root) {
-    return set_address_in_text(text, root, name, address);
+    return check_address_is_unused(root, name, address).and_then([&] {
+      return set_address_in_text(text, root, name, address);
+    });
+  });
+}
+
+bool is_monitor_configured(const ClusterLayout& layout, std::string_view name) {
+  const auto has_name = [&](const config::TomlTable& table) { return table.get_string("name") == name; };
+  return std::ranges::any_of(layout.list_names(""), [&](const std::string& process_name) {
+    const fs::path path = layout.get_config_path(process_name);
+    const auto root = config::TomlTable::parse_text(read_file(path).value_or(""), path);
+    return root && !has_name(*root) && std::ranges::any_of(root->get_table_array("monitors"), has_name);
   });
 }
 
