@@ -183,6 +183,8 @@ bool Recovery::is_adoption_blocked(const Replies& replies) const {
 void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
   if (copy_ && sender == copy_->provider && copy_->request == reply.round) copy_->is_request_lost = true;
   if (!is_probing()) return;
+  // The command has reported success, so a monitor of release 0.2.0 that returns now must not cancel it.
+  if (has_forced_copy_ && reply.is_from_release_0_2) return;
   has_omitted_monitor_ |= reply.origin == 0 && reply.is_initialized &&
                           !state_.config.configured_membership.members.contains(sender);
   const auto recorded = reply.registrations.find(state_.config.id);

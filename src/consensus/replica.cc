@@ -531,6 +531,9 @@ class RaftReplica final : public Replica {
   }
 
   [[nodiscard]] bool is_eligible_candidate(const PeerMessage& request) const {
+    // The first leader of a history must append a fork, and release 0.2.0 appends none.
+    if (request.is_from_release_0_2 && get_history_id(request.position.term) < get_history_id(request.term))
+      return false;
     return request.term == state_.get_term() && request.position >= state_.log.get_last_position();
   }
 

@@ -166,6 +166,39 @@ TEST_F(HistoryReplicaTest, LeaderOfANewHistorySendsItsForkBeforeItCommits) {
   EXPECT_THAT(get_last_sent(1, MessageType::confirm).forks, testing::IsEmpty());
 }
 
+TEST_F(HistoryReplicaTest, CandidateOfRelease02GetsNoVoteToStartAHistory) {
+  write_log({3});
+  start_follower();
+  for (const std::uint64_t term : {std::uint64_t{4}, kForkTerm}) {
+    for (const MessageType type : {MessageType::pre_vote, MessageType::vote})
+      receive_message(
+          1, {.type = type, .term = {term}, .position = make_position(3, 1), .is_from_release_0_2 = true});
+    for (const MessageType type : {MessageType::pre_vote_reply, MessageType::vote_reply})
+      EXPECT_EQ(get_last_sent(1, type).is_accepted, term != kForkTerm) << term;
+  }
+  EXPECT_TRUE(request_vote(2, kForkTerm, make_position(3, 1)));
+}
+
+TEST_F(HistoryReplicaTest, MonitorOfRelease02CancelsNoRecoveryThatHasSelectedALog) {
+  disk.metadata.is_initialized = false;
+  start_replica();
+  replica->force_recovery({{0, 1, 2}, kEarliestWallTime});
+  const auto answer_round = [&] {
+    answer_probe_with({1}, {.is_initialized = true, .term = {3}, .position = make_position(3, 1)});
+    answer_probe_with({2}, {});
+    advance_time(config.heartbeat_interval);
+    answer_confirm({1, 2});
+  };
+  answer_round();
+  answer_request({1}, {.type = MessageType::copy_reply});  // A refusal restarts the probing, as a sync does.
+  advance_time(config.heartbeat_interval);
+  answer_probe_with(
+      {3},
+      {.is_initialized = true, .term = {3}, .position = make_position(3, 1), .is_from_release_0_2 = true});
+  answer_round();
+  EXPECT_EQ(get_status().copy_provider, 1);
+}
+
 TEST_F(HistoryReplicaTest, OnlyACommitInTheCurrentTermSettlesEntries) {
   write_log({3, 3, 3});
   start_follower();
