@@ -31,7 +31,7 @@ No charge moves between the two limits, so the [reverted transfer's](isolation-b
   at the limit. If workers do, those wait. One slow reader of plain replies does the same, and so do three [streamed replies](bug-116-streamed-reply-starves-gate.md).
 - [A paused daemon's deferred replies](bug-065-paused-replica-fills-inbox.md) hold their requests' inbox memory, up to its window. Confirming those requests early was built and removed, because
   `send_or_defer` promises that they stay unconfirmed.
-- The monitor's peer groups, and a daemon's group for administrators, are not added up at the start. A quarter of a small container carries no consensus message.
-  They need limits of their own.
+- The monitor's peer groups, and a daemon's group for administrators, were not added up at the start. A quarter of a small container carries no consensus message.
+  They [now have limits of their own](bug-061-send-limit-across-groups.md#the-librarys-own-groups).
 - [Limits of memory](limits-of-memory.md) says which narrowed promises can be restored.
 - The random seeds never defer a plain message and have one budget for each process. Only scripted tests cover those cases.

@@ -40,6 +40,14 @@ enum class SupersedePolicy {
 
 inline constexpr std::uint32_t kMaxChannelWeight = 1000;
 
+namespace detail {
+// Replaces both queue limits and the message maxima of the MessengerConfig for one peer group.
+struct GroupLimits {
+  std::size_t queue_limit_bytes = 0;
+  std::vector<std::size_t> channel_max_message_bytes;
+};
+}  // namespace detail
+
 // Peers that cannot take resources from any others. A group has dispatch_threads, send_queue_limit_bytes and
 // inbox_limit_bytes of its own.
 struct PeerGroup {
@@ -51,6 +59,7 @@ struct PeerGroup {
   // Messenger::create adds this group's queue limits to those that must fit in the process's memory limit.
   // Set it to false only if the group's peers cannot fill them.
   bool reserves_memory = true;
+  std::optional<detail::GroupLimits> fitted_limits{};  // Only the library sets it, for its own groups.
 };
 
 struct MessengerConfig {

@@ -18,6 +18,21 @@
 namespace seqlink {
 namespace {
 
+// The administrators get what the application's limits leave of 7/8 of the memory, and at least a quarter of
+// the last 1/8. So the application's limits and message maxima do not depend on this group.
+std::optional<detail::GroupLimits> fit_admin_limits(const MessengerConfig& config,
+                                                    const detail::MemoryLimit& memory) {
+  const std::size_t group_bytes =
+      std::max(detail::get_unreserved_bytes(config, memory), memory.available_bytes / 32);
+  const auto [send_bytes, inbox_bytes] = detail::get_fitted_limits(config, memory);
+  if (send_bytes + inbox_bytes <= group_bytes) return std::nullopt;
+  constexpr std::size_t kMinLimitBytes = std::size_t{64} << 10;
+  const std::size_t limit_bytes =
+      std::max(kMinLimitBytes, std::min({group_bytes / 2, send_bytes, inbox_bytes}));
+  // Session queries and their reports use channel 0.
+  return detail::GroupLimits{limit_bytes, {std::min(limit_bytes / 3, MessengerConfig().max_message_bytes)}};
+}
+
 // Keepalives come at a third of connection_timeout, and a peer must hear one within kHeardThreshold.
 constexpr Duration kMaxConnectionTimeout = std::chrono::seconds(8);
 static_assert(kMaxConnectionTimeout / 3 < map::kHeardThreshold);
@@ -125,7 +140,7 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   return config;
 }
 
-Result<ClusterConfig> cluster::complete_config(ClusterConfig config) {
+Result<ClusterConfig> cluster::complete_config(ClusterConfig config, const detail::MemoryLimit& memory) {
   SEQLINK_RETURN_IF_ERROR(validate_config(config, {}));
   if (config.host.empty()) {
     std::array<char, HOST_NAME_MAX + 1> host_name{};
@@ -151,7 +166,8 @@ Result<ClusterConfig> cluster::complete_config(ClusterConfig config) {
   config.messenger.peer_groups.insert(
       config.messenger.peer_groups.begin(),
       {.contains_peer = [](std::string_view name) { return get_peer_role(name) == PeerRole::admin; },
-       .reserves_memory = false});
+       .reserves_memory = false,
+       .fitted_limits = fit_admin_limits(config.messenger, memory)});
   config.messenger.supersede_policy = SupersedePolicy::monitors;
   config.messenger.join_policy = JoinPolicy::manual;
   config.messenger.peer_prefix_before_join = map::kAdminPrefix;

@@ -68,7 +68,8 @@ std::size_t count_limit_pairs(const MessengerConfig& config) {
          static_cast<std::size_t>(std::ranges::count(config.peer_groups, true, &PeerGroup::reserves_memory));
 }
 
-// Returns the send queue limit and the inbox limit.
+}  // namespace
+
 std::array<std::size_t, 2> get_fitted_limits(const MessengerConfig& config, const MemoryLimit& memory) {
   const std::size_t default_bytes = MessengerConfig().send_queue_limit_bytes;
   std::array limits{config.send_queue_limit_bytes, config.inbox_limit_bytes};
@@ -82,7 +83,11 @@ std::array<std::size_t, 2> get_fitted_limits(const MessengerConfig& config, cons
   return limits;
 }
 
-}  // namespace
+std::size_t get_unreserved_bytes(const MessengerConfig& config, const MemoryLimit& memory) {
+  const auto [send_bytes, inbox_bytes] = get_fitted_limits(config, memory);
+  return subtract_saturating(memory.available_bytes / 8 * 7,
+                             count_limit_pairs(config) * (send_bytes + inbox_bytes));
+}
 
 MemoryLimit read_memory_limit(const std::filesystem::path& root) {
   MemoryLimit tightest;

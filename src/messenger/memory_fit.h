@@ -19,6 +19,13 @@ struct MemoryLimit {
 // `root` of other /proc and /sys directories.
 [[nodiscard]] MemoryLimit read_memory_limit(const std::filesystem::path& root = "/");
 
+// The send queue limit and the inbox limit after fit_limits_to_memory.
+[[nodiscard]] std::array<std::size_t, 2> get_fitted_limits(const MessengerConfig& config,
+                                                           const MemoryLimit& memory);
+
+// What those limits leave of 7/8 of the available memory, for the groups without reserves_memory.
+[[nodiscard]] std::size_t get_unreserved_bytes(const MessengerConfig& config, const MemoryLimit& memory);
+
 // The smaller queue limit after fit_limits_to_memory.
 [[nodiscard]] std::size_t get_fitted_limit(const MessengerConfig& config, const MemoryLimit& memory);
 

@@ -11,10 +11,10 @@ struct PeerGroupState {
   PeerGroupState(const MessengerConfig& config, PeerGroup peer_group, std::size_t group_index)
       : group(std::move(peer_group)),
         first_loop_index(group_index * config.dispatch_threads),
-        send_budget(config.send_queue_limit_bytes, config.max_message_bytes, config.channel_max_message_bytes,
-                    session::BudgetKind::send),
-        inbox_budget(config.inbox_limit_bytes, config.max_message_bytes, config.channel_max_message_bytes,
-                     session::BudgetKind::inbox, config.payload_alignment_bytes),
+        send_budget(get_queue_limit(config.send_queue_limit_bytes), config.max_message_bytes,
+                    get_channel_maxima(config), session::BudgetKind::send),
+        inbox_budget(get_queue_limit(config.inbox_limit_bytes), config.max_message_bytes,
+                     get_channel_maxima(config), session::BudgetKind::inbox, config.payload_alignment_bytes),
         peer_settings{config.name,
                       config.is_client,
                       config.handshake_timeout,
@@ -24,6 +24,14 @@ struct PeerGroupState {
                       &inbox_budget,
                       config.channel_weights,
                       config.max_requests_in_progress} {}
+
+  [[nodiscard]] std::size_t get_queue_limit(std::size_t config_limit_bytes) const {
+    return group.fitted_limits ? group.fitted_limits->queue_limit_bytes : config_limit_bytes;
+  }
+  [[nodiscard]] std::span<const std::size_t> get_channel_maxima(const MessengerConfig& config) const {
+    return group.fitted_limits ? group.fitted_limits->channel_max_message_bytes
+                               : config.channel_max_message_bytes;
+  }
 
   const PeerGroup group;
   const std::size_t first_loop_index;

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "client/protocol.h"
+#include "common/log.h"
+#include "session/message_limits.h"
+
 namespace seqlink::monitor {
 namespace {
 
@@ -27,7 +31,7 @@ std::vector<PeerGroup> make_peer_groups(std::uint64_t descriptor_limit) {
   const std::uint64_t sixteenth =
       std::max<std::uint64_t>(1, std::min(available_count, kMaxSessionCount) / 16);
   const auto make_group = [](bool (*contains_peer)(std::string_view), std::uint64_t max_peer_count) {
-    // Limits of a quarter of a small container would not carry a consensus message.
+    // Messenger::create would refuse a small container, so fit_peer_groups_to_memory adds up the limits.
     return PeerGroup{.contains_peer = contains_peer,
                      .max_peer_count = max_peer_count,
                      .session_timeout = kSessionTimeout,
@@ -37,6 +41,43 @@ std::vector<PeerGroup> make_peer_groups(std::uint64_t descriptor_limit) {
                      kDaemonSixteenthCount * sixteenth),
           make_group([](std::string_view name) { return get_peer_role(name) == PeerRole::admin; }, sixteenth),
           make_group([](std::string_view name) { return !is_monitor_peer(name); }, 4 * sixteenth)};
+}
+
+void fit_peer_groups_to_memory(MessengerConfig& config, const detail::MemoryLimit& memory) {
+  // Limits that are too low for one group stay unchanged, and the start reports them.
+  const std::size_t min_bytes = session::get_sufficient_limit(
+      client::kMinQueueLimitBytes, config.max_message_bytes, config.channel_max_message_bytes);
+  if (detail::get_fitted_limit(config, memory) < min_bytes) return;
+  const std::size_t group_count = config.peer_groups.size();
+  if (config.send_queue_limit_bytes + config.inbox_limit_bytes <=
+      memory.available_bytes / (group_count + 1) / 8 * 7)
+    return;
+
+  MessengerConfig reserving_config = config;
+  for (PeerGroup& group : reserving_config.peer_groups) group.reserves_memory = true;
+  const auto [send_bytes, inbox_bytes] = detail::get_fitted_limits(reserving_config, memory);
+  config.send_queue_limit_bytes = std::max(send_bytes, min_bytes);
+  config.inbox_limit_bytes = std::max(inbox_bytes, min_bytes);
+
+  // An explicit limit still applies to the other monitors. The groups divide the remaining memory.
+  const std::size_t monitor_bytes = config.send_queue_limit_bytes + config.inbox_limit_bytes;
+  const std::size_t group_bytes = std::clamp(detail::get_unreserved_bytes(config, memory) / group_count,
+                                             2 * client::kMinQueueLimitBytes, monitor_bytes);
+  std::size_t total_bytes = (group_count + 1) * monitor_bytes;
+  if (group_bytes < monitor_bytes) {
+    const detail::GroupLimits limits{
+        std::min({group_bytes / 2, config.send_queue_limit_bytes, config.inbox_limit_bytes}),
+        {client::kMaxChannelMessageBytes.begin(), client::kMaxChannelMessageBytes.end()}};
+    for (PeerGroup& group : config.peer_groups) group.fitted_limits = limits;
+    total_bytes = monitor_bytes + 2 * group_count * limits.queue_limit_bytes;
+  }
+  SEQLINK_LOG(warning,
+              "{}: under the memory limit {} of {} bytes, the queue limits for monitors, daemons, "
+              "administrators and clients add up to {} bytes{}",
+              config.name, memory.name, memory.limit_bytes, total_bytes,
+              total_bytes > memory.available_bytes
+                  ? "; raise the memory limit, because full queues would exceed it"
+                  : "");
 }
 
 std::uint64_t get_min_descriptor_limit(std::uint64_t daemon_count) {

@@ -107,6 +107,7 @@ class MessengerServer final : public Server, Environment {
     messenger_config.limit_wakeups = false;
     messenger_config.peer_groups = make_peer_groups(transport::read_socket_limits().descriptor_count);
     messenger_config.peer_addresses.erase(messenger_config.name);
+    fit_peer_groups_to_memory(messenger_config, detail::read_memory_limit());
     client::fit_channels_to_protocol(messenger_config);
     // Handlers may start before create returns. They wait here until messenger_ is set.
     const std::lock_guard lock(mutex_);

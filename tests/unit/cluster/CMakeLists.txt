@@ -3,3 +3,4 @@ seqlink_add_test(agent_test LABEL unit SOURCES address_checker_test.cc agent_tes
                  LIBRARIES seqlink::cluster_agent)
 seqlink_add_test(address_prober_test LABEL unit SOURCES address_prober_test.cc key_query_test.cc local_networks_test.cc
                  LIBRARIES seqlink::cluster seqlink::cluster_agent seqlink::transport)
+seqlink_add_test(admin_group_test LABEL unit SOURCES admin_group_test.cc LIBRARIES seqlink::cluster seqlink::session)
