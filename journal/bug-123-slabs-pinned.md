@@ -15,11 +15,34 @@ A slab of 256 KiB was released only when all of its slots were free, and its fre
 Once a second, the free pages of each slab with no allocation in the last whole second are discarded, in batches of 16 slabs. A live block
 then keeps only the pages that it touches.
 
+## Blocks far below a page
+
+Such a block still keeps its page, as it would on the heap. No placement avoids that. The pool does not know which blocks will stay, and cannot move one, because `Payload::data` is a plain
+pointer that any thread may hold. A page has at most 40 blocks of 100 bytes, so for any placement there is a choice of one block in 40 that has a page each.
+
+So the owner of a payload has to replace it. Once a channel's oldest message has been unconfirmed for 3 s, `SendChannel::compact_payloads` copies the payloads and metadata of up to 2 KiB
+into one buffer for each 4 KiB of counted memory. That is safe because frames are copied from the queue under the same lock. A failed allocation leaves the messages as they are.
+Larger buffers were rejected, because one call that outlives its neighbors keeps its whole buffer.
+
+A sender allocated 24 bursts of 200,000 payloads of 100 to 468 bytes, and sent one in 40 to a stopped process. One run each:
+
+| | Peak resident | Resident 5 s after the last burst | Counted |
+| --- | ---: | ---: | ---: |
+| Before | 485 MiB | 376 MiB | 45 MiB |
+| After | 187 MiB | 83 MiB | 46 MiB |
+
+The cost is one copy of each such payload, for at most 8,192 messages of a channel in one tick. A small payload that several stuck peers shared now exists once for each, as the limit already counted it.
+A reset notice returns the copy, which is not aligned.
+
 ## What remains
 
-A block far below a page still keeps its page, as it would on the heap. `SlabPoolKnownIssueTest` is the expected failure.
+Received messages, deferred ones and those that a selective ack has overtaken are not copied. The application may hold pointers into a dispatched one, so that cannot be replaced.
+For the others the same copy is possible, and was not built. `SlabPoolKnownIssueTest` is the expected failure.
 
 ## Test
 
 `SlabPoolTest.LongLivedBlocksKeepOnlyTheirOwnPagesResident` checks the new function with `mincore`. The tester's script: a peak of 377 MiB
 resident, with 183 MiB in the send queues.
+
+Without the copy, `MemoryTest.SmallPayloadsForAStuckPeerKeepAtMostTwiceTheirCostResident` finds 500 payloads on 500 pages, against its bound of 86.
+`SendChannelTest.CompactionKeepsPartlyWrittenAndOvertakenMessagesIntact` checks the contents.

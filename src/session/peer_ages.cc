@@ -6,6 +6,7 @@ namespace seqlink::session {
 namespace {
 
 constexpr Duration kMinStallDuration = std::chrono::seconds(5);
+constexpr Duration kMinCompactionAge = std::chrono::seconds(3);  // Above that of a delayed ack.
 constexpr Duration kWarningInterval = std::chrono::seconds(60);
 
 }  // namespace
@@ -15,6 +16,7 @@ void Peer::record_message_ages(TimePoint now) {
     const SequenceNumber oldest_held = channel.receiver.get_oldest_held();
     channel.send_ages.record_range(channel.sender.get_confirmed().get_next(),
                                    channel.sender.get_last_accepted(), now);
+    if (channel.get_unconfirmed_age(now) >= kMinCompactionAge) channel.sender.compact_payloads();
     channel.receive_ages.record_range(oldest_held, channel.receiver.get_received(), now);
     const Duration age = channel.get_delivery_age(now);
     if (age < kMinStallDuration || now < channel.next_warning_at) continue;

@@ -1,5 +1,9 @@
 #include "session/send_channel.h"
 
+#include <algorithm>
+
+#include "common/allocation.h"
+
 namespace seqlink::session {
 
 bool SendChannel::try_accept_message(const Message& message, const PeerLiveness& peer) {
@@ -36,6 +40,55 @@ ResetNotice::ChannelNotice SendChannel::take_unconfirmed() {
   }
   quota_.release_messages(get_account().get_used_bytes());
   return notice;
+}
+
+void SendChannel::compact_payloads() {
+  // One message can outlive the others of its range, so a range costs little more than a page.
+  constexpr std::size_t kMinRangeCost = 4096;
+  constexpr std::size_t kMaxRangeCount = 512;
+  compacted_ = std::max(compacted_, last_overtaken_);
+  for (std::size_t range_count = 0; range_count < kMaxRangeCount; ++range_count) {
+    const std::size_t begin_index = compacted_.value - last_overtaken_.value;
+    std::size_t end_index = begin_index;
+    std::size_t cost = 0;
+    while (cost < kMinRangeCost && end_index < messages_.size())
+      cost += get_message_cost(messages_[end_index++]);
+    if (cost < kMinRangeCost || !restore_memory_reserve()) return;
+    try {
+      compact_range(begin_index, end_index);
+    } catch (const std::bad_alloc&) {
+      return;
+    }
+    compacted_.value += end_index - begin_index;
+  }
+}
+
+void SendChannel::compact_range(std::size_t begin_index, std::size_t end_index) {
+  constexpr std::size_t kMaxCopiedBytes = 2048;
+  const auto visit_small_payloads = [&](const auto& visit_payload) {
+    for (std::size_t index = begin_index; index < end_index; ++index) {
+      for (Payload* payload : {&messages_[index].metadata, &messages_[index].payload}) {
+        if (!payload->empty() && payload->size() <= kMaxCopiedBytes) visit_payload(*payload);
+      }
+    }
+  };
+  std::size_t payload_count = 0;
+  std::size_t total_bytes = 0;
+  visit_small_payloads([&](const Payload& payload) {
+    ++payload_count;
+    total_bytes += payload.size();
+  });
+  if (payload_count < 2) return;
+  PayloadBuffer buffer(total_bytes);
+  auto position = buffer.get_bytes().begin();
+  visit_small_payloads(
+      [&](const Payload& payload) { position = std::ranges::copy(payload.get_bytes(), position).out; });
+  const Payload combined = std::move(buffer).to_payload();
+  std::size_t offset = 0;
+  visit_small_payloads([&](Payload& payload) {
+    payload = combined.make_slice(offset, payload.size());
+    offset += payload.size();
+  });
 }
 
 Result<void> SendChannel::resume_at(const wire::ChannelPosition& position) {

@@ -37,6 +37,9 @@ class SendChannel {
   [[nodiscard]] ResetNotice::ChannelNotice take_unconfirmed();
   // Returns false if the process has no memory for a longer queue.
   [[nodiscard]] bool try_reserve_slot() { return messages_.try_reserve_slot(); }
+  // Copies the small payloads and metadata of consecutive queued messages into common buffers, once for each
+  // message. Otherwise each could keep a page resident whose other blocks are free. Does bounded work.
+  void compact_payloads();
 
   // The active connection. A function that fails changes nothing.
 
@@ -128,6 +131,8 @@ class SendChannel {
   }
   [[nodiscard]] Channel get_channel() const { return get_account().get_channel(); }
   void erase_messages(std::map<SequenceNumber, Message>& messages, SequenceNumber first, SequenceNumber last);
+  // Throws std::bad_alloc, without effect.
+  void compact_range(std::size_t begin_index, std::size_t end_index);
   void trim_confirmed_messages(SequenceNumber delivered);
 
   RingQueue<Message> messages_;  // Sequence numbers from last_overtaken_ + 1.
@@ -136,6 +141,7 @@ class SendChannel {
   std::unique_ptr<OvertakenMessages> overtaken_;  // Null while last_overtaken_ equals confirmed_.
   SequenceNumber started_;        // The highest one of which any connection has carried a byte.
   SequenceNumber ack_requested_;  // The highest one whose ack must not be delayed.
+  SequenceNumber compacted_;      // The highest one that compact_payloads has passed.
   Cursor cursor_;
   SendQuota quota_;
   SequenceNumber sampled_;  // The message whose confirmation is being timed, or 0.

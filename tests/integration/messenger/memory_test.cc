@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "integration/messenger/fixture.h"
@@ -34,6 +35,35 @@ Session connect_and_send(const TestNode& sender, const TestNode& receiver, std::
   EXPECT_TRUE(wait_until([&] { return is_connected(session); }));
   send_messages(session, index, count - index, payload_bytes);
   return session;
+}
+
+// One payload in 40 stays queued, like the messages for one paused peer among 40.
+TEST_F(MemoryTest, SmallPayloadsForAStuckPeerKeepAtMostTwiceTheirCostResident) {
+  constexpr std::size_t kMessageCount = 500;
+  constexpr std::size_t kPayloadBytes = 100;
+  constexpr std::size_t kKeptInterval = 40;
+  constexpr std::size_t kPageBytes = 4096;
+  const TestNode node(make_config(0));
+  const Session session = node->open_session("absent").value();
+  std::vector<Payload> payloads(kMessageCount * kKeptInterval);
+  for (std::size_t index = 0; index < payloads.size(); ++index)
+    payloads[index] =
+        Payload::copy_from(std::string(kPayloadBytes, static_cast<char>(index / kKeptInterval)));
+  for (std::size_t index = 0; index < kMessageCount; ++index)
+    ASSERT_TRUE(session.send({.payload = payloads[index * kKeptInterval]}));
+  payloads.clear();
+  ASSERT_TRUE(wait_until([&] { return node->get_metrics().max_unconfirmed_age >= 3s; }));
+  session.close();
+
+  const std::vector<UnconfirmedMessage> returned = node.wait_for_reset().channels[0].unconfirmed;
+  ASSERT_EQ(returned.size(), kMessageCount);
+  std::set<std::uintptr_t> pages;
+  for (std::size_t index = 0; index < kMessageCount; ++index) {
+    const Payload& payload = returned[index].message.payload;
+    EXPECT_EQ(payload.get_text(), std::string(kPayloadBytes, static_cast<char>(index)));
+    pages.insert(reinterpret_cast<std::uintptr_t>(payload.data()) / kPageBytes);
+  }
+  EXPECT_LE(pages.size() * kPageBytes, 2 * kMessageCount * (kPayloadBytes + kMessageOverheadBytes));
 }
 
 TEST_F(MemoryTest, StuckPeersLeaveSendQueueSpaceForAHealthyOne) {

@@ -116,6 +116,29 @@ TEST_F(SendChannelTest, NoticeSeparatesWrittenFromUnwrittenMessages) {
   EXPECT_EQ(sender.get_account().get_capacity(), 0U);
 }
 
+TEST_F(SendChannelTest, CompactionKeepsPartlyWrittenAndOvertakenMessagesIntact) {
+  constexpr std::size_t kMessageCount = 60;
+  const auto make_text = [](std::size_t index) {
+    constexpr std::array<std::size_t, 7> kSizes{1500, 0, 100, 1, 2049, 30, 0};
+    return std::string(kSizes[index % kSizes.size()], static_cast<char>(index));
+  };
+  for (std::size_t index = 0; index < 3; ++index) queue_message(make_text(index), make_text(index + 75));
+  for (std::size_t index = 0; index < kMessageCount; ++index) {
+    queue_message(make_text(index + 3), make_text(index + 78));
+    while (!receiver.can_dispatch()) {
+      ASSERT_EQ(transfer_fragments(1), 1U);
+      sender.compact_payloads();
+    }
+    const SequenceNumber sequence = receiver.take_message(message);
+    EXPECT_EQ(message.payload.get_text(), make_text(index));
+    EXPECT_EQ(message.metadata.get_text(), make_text(index + 75));
+    ASSERT_TRUE(sender.handle_selective_ack({0, sequence, sequence}));
+    sender.compact_payloads();
+    receiver.release_message(sequence);
+    transfer_ack();
+  }
+}
+
 TEST_F(AlignedChannelTest, MessageContinuesOnEachNewConnectionAndArrivesAligned) {
   const std::string payload(5000, 'p');
   const std::string metadata(2000, 'm');
