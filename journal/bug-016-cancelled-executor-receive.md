@@ -45,3 +45,6 @@ cover that too, and was rejected: it breaks each program that runs its whole loo
 The tester's script once ended with `SessionResetError` from the client's `send`, after two changes of the event queue. It is a race in the script: the refusal ends its server, usually
 before the client connects at 0.3 s. A server that starts more slowly has accepted the session by then, and its exit rightly resets it. With the server delayed by 0.5 s, 6 of 6 runs ended so,
 both before and after those changes. Without the delay, none of 6 did in either.
+
+A ported copy accepts a reset or a flush timeout only if the server ended with exactly that refusal, and every sent message is unconfirmed. It passed 3 of 3 runs and the delayed variant, failed 3 of 3 on 0.3.0, and passed
+its control on both. With an unrelated exception in the server, it reports a failed set-up.

@@ -47,4 +47,6 @@ With all of them, none of the 400 did, in 3 of 3 runs. A control on the earlier 
 
 **Meshes of four or more (open).** The tester of the bound on all overdrafts, a model, ran four servers in a mesh with replies of 16 MiB. In 6 of 10 runs, 5 to 40 of 800 calls got `unavailable`. Before that bound it was
 0 of 10 with four servers, and 2 of 3 with five. By reading, three healthy targets reach the bound. It stays, because without it four paused daemons had about 290 of a healthy one's 400 calls rejected.
-No test shows this case: it depends on timing, so a strict expected failure would fail now and then.
+With one reply of 1/32 of the limit for each request, the test's stepped servers failed in 0 of 10 runs with four, 0 of 6 with five and 1 of 6 with six, so that is no strict expected failure.
+With two such replies, which rings of two and three pass, a mesh of four failed in 18 of 18 runs, and a mesh of three in 2 of 2.
+`test_servers_in_a_mesh_of_four_send_several_replies_to_each_request` is the expected failure.

@@ -1,6 +1,7 @@
 """Single-threaded programs that answer each other's small requests with large replies."""
 
 import contextlib
+import itertools
 import time
 from collections import deque
 
@@ -60,9 +61,14 @@ def count_failed_replies(network: Network, server_count: int, batch_count: int, 
     receive_event(messengers[0], seqlink.Delivery)
     for index, messenger in enumerate(messengers):
         queue_messages(messengers[index - 1], messenger.open_session(names[index - 1]), request_count)
+    return run_servers(messengers, batch_count, reply_count)
+
+
+def run_servers(messengers: list[seqlink.Messenger], batch_count: int, reply_count: int) -> int:
+    """Runs until each has received REQUEST_COUNT replies, or a reply fails. Returns the failure count."""
     servers = [Server(messenger, batch_count, reply_count) for messenger in messengers]
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    while sum(server.received_reply_count for server in servers) < server_count * REQUEST_COUNT:
+    while sum(server.received_reply_count for server in servers) < len(messengers) * REQUEST_COUNT:
         assert time.monotonic() < deadline
         for server in servers:
             while server.run_step():
@@ -91,6 +97,22 @@ def test_servers_send_more_replies_to_one_request_than_their_send_limit_holds(ne
         count_failed_replies(network, 2, batch_count=1, reply_count=40) == 0,
         "a reply to a running peer failed",
     )
+
+
+@known_issue
+def test_servers_in_a_mesh_of_four_send_several_replies_to_each_request(network: Network) -> None:
+    messengers = [network.create_messenger(f"server{index}", channel_weights={0: 4}) for index in range(4)]
+    for earlier, later in itertools.combinations(messengers, 2):
+        later.open_session(earlier.name).send(b"")  # The earlier one has no address of the later one.
+        receive_event(earlier, seqlink.Delivery)
+    for _ in range(5):  # The order of arrival varies, so one round could pass.
+        for server in messengers:
+            peers = [messenger for messenger in messengers if messenger is not server]
+            for index, peer in enumerate(peers):
+                queue_messages(server, peer.open_session(server.name), (REQUEST_COUNT + index) // len(peers))
+        check_promise(
+            run_servers(messengers, batch_count=1, reply_count=2) == 0, "a reply to a running peer failed"
+        )
 
 
 def test_small_message_of_a_third_peer_does_not_leave_two_servers_waiting(network: Network) -> None:

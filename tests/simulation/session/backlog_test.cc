@@ -118,6 +118,24 @@ TEST_P(ReadBacklogTest, OneSlowReaderStopsNoWrite) {
   EXPECT_TRUE(simulation_->finish_run().notices.empty());
 }
 
+// A small send must not move the deferred replies beyond the window. See
+// journal/bug-068-send-starves-behind-deferrals.md.
+TEST_P(ReadBacklogTest, SmallSendsToASlowReaderStopNoWrite) {
+  constexpr Channel kReplyChannel = 3;
+  start_limited_readers(/*reader_count=*/1, kReadBytes / 2, /*read_count=*/0, GetParam());
+  Process& primary = get_process(kPrimaryIndex);
+  for (int round = 0; round < 8; ++round) {
+    for (int count = 0; count < 10; ++count) send_request(0, 0, GetParam());
+    simulation_->run_for(200ms);
+    primary.application.send_message(primary.get_link(get_process(0).name), kReplyChannel, 100);
+  }
+  simulation_->run_for(2s);
+  EXPECT_LE(measure_writes(5s, options_.max_message_bytes, 1) / 1ms, kMaxWait / 1ms);
+  EXPECT_LT(primary.send_budget.get_peak_bytes(), kLimitBytes / 4 * 3);
+  simulation_->run_for(200s);
+  simulation_->finish_run();
+}
+
 // Each backlog stays under 2/3 of its bound, but together they fill the watermark.
 TEST_P(ReadBacklogTest, SeveralSlowReadersStopNoWrite) {
   constexpr std::size_t kSlowReaderCount = 5;
