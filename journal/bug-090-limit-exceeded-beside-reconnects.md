@@ -8,6 +8,6 @@ Found by the tester of cluster members, a model, after a reviewer of the history
 
 **Tests.** `ThreeQuartersTest.PeersThatReconnectBeforeTheyAreStuckNeverExceedTheLimit`. The simulator now lets an excess begin only within 500 ms of a peer that has confirmed nothing
 for 700 ms. Before, the first send turned its wider limit on permanently. The tester's script refuses every dial until its last send, which now waits for a stuck peer, so it usually has no
-round to judge. A copy that admits dials after 0.3 s peaks at 61.00 MiB, and at 64.94 MiB with 0.3.0. A second model wrote such a copy again, and measured the same two peaks. Its control peaks at 36.94 MiB with both releases.
+round to judge. A copy that admits dials after 0.3 s peaks at 61.00 MiB, and at 64.94 MiB with 0.3.0. A second model wrote such a copy again, and measured the same two peaks, but only 1 to 7 of 20 rounds counted. With 0.2 s, 19 did: none exceeded the limit, and 18 did with 0.3.0.
 
 **Cost.** A message that needs the excess waits up to 250 ms longer.
