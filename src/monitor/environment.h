@@ -84,6 +84,10 @@ class Environment {
   [[nodiscard]] virtual Result<void> store_write_marker(std::uint64_t /*marker*/) { return {}; }
   // The markers that this monitor has stored with its disk at other paths.
   [[nodiscard]] virtual std::vector<std::uint64_t> list_other_write_markers() { return {}; }
+  // Called before a process starts its first log write, which a kill can leave on the disk without a marker.
+  virtual void reserve_write_id(std::uint64_t /*write_id*/) {}
+  // The latest ID that this monitor has reserved with its disk at each path.
+  [[nodiscard]] virtual std::vector<std::uint64_t> list_reserved_write_ids() { return {}; }
 
   // The message may be lost, delayed or duplicated.
   virtual void send_to_monitor(const std::string& monitor_name, Message message) = 0;

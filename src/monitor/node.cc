@@ -85,11 +85,17 @@ Result<void> Node::load_state() {
   };
   const proto::Superblock superblock = volume_->get_superblock();
   // The next write must be later than those that `reinstate` gave up, so that their disk is an earlier copy.
+  std::uint64_t& skipped_count = config_.consensus.skipped_write_id_count;
   for (const std::uint64_t marker : superblock.quarantine_write_markers()) {
-    std::uint64_t& skipped_count = config_.consensus.skipped_write_id_count;
-    if (is_later_write(*metadata, marker))
+    if (is_later_marker(*metadata, marker))
       skipped_count = std::max(skipped_count, marker - get_last_write_id(*metadata));
   }
+  // So must it be later than a write that a killed start has left on another copy of this disk.
+  for (const std::uint64_t write_id : environment_.list_reserved_write_ids()) {
+    if (is_later_write(*metadata, write_id))
+      skipped_count = std::max(skipped_count, write_id - get_last_write_id(*metadata));
+  }
+  if (metadata->is_initialized) initial_write_id_ = metadata->write_id;
   const auto filter_marker = [&superblock](std::uint64_t marker) {
     return std::ranges::count(superblock.quarantine_write_markers(), marker) > 0 ? 0 : marker;
   };
@@ -319,6 +325,10 @@ void Node::flush() {
 
 void Node::write_log(consensus::LogWrite write) {
   const DurableLog metadata{write.metadata.is_initialized, write.metadata.base};
+  if (initial_write_id_ && write.metadata.write_id != *initial_write_id_) {
+    environment_.reserve_write_id(write.metadata.write_id);
+    initial_write_id_.reset();
+  }
   latency_.start_operation(Lane::log);
   // With other voters, a lost end of the log is a stale disk, which they repair.
   const bool is_only_copy = !write.entries.empty() && replica_->get_membership().count_voters() == 1;

@@ -258,6 +258,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::uint64_t rollback_report_id_ = 0;
   std::int64_t rollback_report_time_us_ = 0;  // On this monitor's wall clock.
   std::int64_t stored_rollback_report_time_us_ = 0;
+  // The write_id of an initialized disk at the start, until the next one is reserved.
+  std::optional<std::uint64_t> initial_write_id_;
   TimePoint next_rollback_store_time_;
   TimePoint next_wait_log_time_;
   NodeCounters counters_;

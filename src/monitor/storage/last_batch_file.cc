@@ -33,6 +33,10 @@ Result<LastBatch> LastBatchFile::read_batch(const std::filesystem::path& directo
   });
 }
 
+Result<void> LastBatchFile::clear_batch(const std::filesystem::path& directory) {
+  return write_file_atomically(directory / kFileName, "");
+}
+
 Result<void> LastBatchFile::open_file(const std::filesystem::path& directory) {
   const Result<LastBatch> batch = read_batch(directory);
   SEQLINK_RETURN_IF_ERROR(batch);

@@ -21,6 +21,24 @@ namespace {
 
 constexpr std::size_t kBlockCacheBytes = std::size_t{64} << 20;
 constexpr std::string_view kDatabasePrefix = "db-";
+constexpr std::string_view kManifestPrefix = "MANIFEST-";
+constexpr std::string_view kSuperblockCopyName = "SUPERBLOCK_COPY";
+
+Result<std::optional<std::string>> read_optional_file(const std::filesystem::path& path) {
+  Result<std::string> contents = read_file(path);
+  if (!contents && contents.error().code == ErrorCode::not_found) return std::nullopt;
+  SEQLINK_RETURN_IF_ERROR(contents);
+  return std::move(*contents);
+}
+
+Result<void> set_current_manifest(const std::filesystem::path& store_directory, const std::string& name) {
+  const auto current = read_optional_file(store_directory / "CURRENT");
+  SEQLINK_RETURN_IF_ERROR(current);
+  if (*current == name + '\n') return {};
+  // What has replaced CURRENT has also replaced LAST_BATCH, whose earlier record could count as exact.
+  SEQLINK_RETURN_IF_ERROR(LastBatchFile::clear_batch(store_directory));
+  return write_file_atomically(store_directory / "CURRENT", name + '\n');
+}
 
 class RocksDisk final : public Disk {
  public:
@@ -28,10 +46,11 @@ class RocksDisk final : public Disk {
       : directory_(std::move(directory)), lock_(std::move(lock)) {}
 
   Result<std::optional<std::string>> read_superblock() override {
-    Result<std::string> contents = read_file(directory_ / "superblock");
-    if (!contents && contents.error().code == ErrorCode::not_found) return std::nullopt;
-    SEQLINK_RETURN_IF_ERROR(contents);
-    return std::move(*contents);
+    return read_optional_file(directory_ / "superblock");
+  }
+
+  Result<std::optional<std::string>> read_superblock_copy() override {
+    return read_optional_file(directory_ / kSuperblockCopyName);
   }
 
   Result<std::optional<std::string>> read_uncached_superblock(const ReadPacer& pacer) override {
@@ -46,6 +65,33 @@ class RocksDisk final : public Disk {
     // The entries of the database directories must be durable before the superblock names them.
     SEQLINK_RETURN_IF_ERROR(sync_directory(directory_));
     return write_file_atomically(directory_ / "superblock", contents);
+  }
+
+  Result<void> write_superblock_copy(std::string_view contents) override {
+    return write_file_atomically(directory_ / kSuperblockCopyName, contents);
+  }
+
+  Result<void> select_manifest(DatabaseId id, const std::function<Result<void>()>& verify) override {
+    std::map<std::uint64_t, std::string, std::greater<>> names;
+    std::error_code error;
+    for (const auto& entry : list_directory(get_path(id), error)) {
+      const std::string name = entry.path().filename();
+      if (!name.starts_with(kManifestPrefix)) continue;
+      std::uint64_t number = 0;
+      std::from_chars(name.data() + kManifestPrefix.size(), name.data() + name.size(), number);
+      if (name == fmt::format("{}{:06}", kManifestPrefix, number)) names[number] = name;
+    }
+    if (error && error != std::errc::no_such_file_or_directory)
+      return make_system_error("list " + get_path(id).string(), error.value());
+    // A crash can leave an incomplete manifest after the current one.
+    std::optional<Error> first_error;
+    for (const auto& [number, name] : names) {
+      Result<void> result = set_current_manifest(get_path(id), name).and_then(verify);
+      if (result || result.error().code != ErrorCode::corrupt_data) return result;
+      if (!first_error) first_error = result.error();
+    }
+    return tl::make_unexpected(
+        first_error.value_or(Error{ErrorCode::corrupt_data, get_path(id).string() + " has no manifest"}));
   }
 
   Result<std::vector<DatabaseId>> list_databases() override {

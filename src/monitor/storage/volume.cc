@@ -6,6 +6,7 @@
 #include <limits>
 #include <random>
 
+#include "common/log.h"
 #include "common/result.h"
 #include "monitor/storage/encoding.h"
 
@@ -38,7 +39,10 @@ Result<proto::Superblock> read_superblock(Disk& disk) { return decode_superblock
 
 Result<void> write_superblock(Disk& disk, const proto::Superblock& superblock) {
   const std::string body = superblock.SerializeAsString();
-  return disk.write_superblock(encode_integer(compute_checksum(body)) + body);
+  const std::string contents = encode_integer(compute_checksum(body)) + body;
+  // The copy comes first, so that it lacks no mark that the superblock has.
+  if (!superblock.is_unused()) SEQLINK_RETURN_IF_ERROR(disk.write_superblock_copy(contents));
+  return disk.write_superblock(contents);
 }
 
 // A new disk that was copied over an old one shares the directory with data that must not be deleted. Once
@@ -71,21 +75,40 @@ Result<void> check_no_other_log(const proto::Superblock& superblock, const LogSt
                   superblock.log_database()));
 }
 
-// The files of `init` were copied over the same disk's later state. RocksDB would delete every later file of
-// the store, which costs nothing only if the log can replay them.
+// The files of `init` were copied over the same disk's later state. The superblock may have lost a mark, so
+// until its repair the disk can only be read, and only if the log can replay the store's later files.
 Result<void> check_overwritten_store(Disk& disk, const proto::Superblock& superblock,
-                                     const consensus::LogMetadata& metadata) {
+                                     const consensus::LogMetadata& metadata, OpenMode mode) {
   if (!superblock.is_unused() || metadata.write_id == 0) return {};
   const Result<StoreState> state =
       disk.open_database({superblock.store_database()}, OpenMode::read_only).and_then([](const auto& store) {
         return read_store_state(*store->create_snapshot());
       });
-  if (state && state->applied.index >= metadata.base.index) return {};
+  if (mode == OpenMode::read_only && state && state->applied.index >= metadata.base.index) return {};
   return make_error(
       ErrorCode::already_exists,
       fmt::format("the superblock is that of an unused disk, but db-{} holds later writes, so one data "
-                  "directory was copied over another; move this one away",
+                  "directory was copied over another; if a start does not repair this one, move it away",
                   superblock.log_database()));
+}
+
+// The store must hold exactly the records of its applied position, and the log must continue from there.
+Result<void> verify_store_is_complete(const std::unique_ptr<Volume>& volume) {
+  const Result<consensus::LogMetadata> metadata = volume->get_log().read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  const std::shared_ptr<const Snapshot> snapshot = volume->get_store()->create_snapshot();
+  const Result<StoreState> state = read_store_state(*snapshot);
+  SEQLINK_RETURN_IF_ERROR(state);
+  if (state->applied.index <= metadata->base.index && state->applied != metadata->base) {
+    return make_error(ErrorCode::corrupt_data,
+                      fmt::format("the store is at index {}, but the log starts after index {}",
+                                  state->applied.index.value, metadata->base.index.value));
+  }
+  const Result<Digest> digest = compute_digest(*snapshot);
+  SEQLINK_RETURN_IF_ERROR(digest);
+  if (*digest == state->digest) return {};
+  return make_error(ErrorCode::corrupt_data, fmt::format("the store has digest {}, and its metadata says {}",
+                                                         to_string(*digest), to_string(state->digest)));
 }
 
 // The databases that the superblock names may be the missing ones, which the operator can copy back.
@@ -114,7 +137,7 @@ Volume::Volume(Disk& disk, proto::Superblock superblock, std::unique_ptr<LogStor
 
 Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<DiskOwner>& owner,
                                              OpenMode mode) {
-  const Result<proto::Superblock> superblock = read_superblock(disk);
+  Result<proto::Superblock> superblock = read_superblock(disk);
   SEQLINK_RETURN_IF_ERROR(superblock);
   if (owner &&
       (superblock->cluster_id() != owner->cluster_id || superblock->monitor_name() != owner->monitor_name)) {
@@ -123,6 +146,7 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
                                   superblock->monitor_name(), superblock->cluster_id(), owner->monitor_name,
                                   owner->cluster_id));
   }
+  if (mode != OpenMode::read_only) SEQLINK_RETURN_IF_ERROR(repair_overwritten_files(disk, *superblock));
   if (!superblock->damage().empty()) {
     return make_error(ErrorCode::corrupt_data, "the disk is marked as damaged: " + superblock->damage());
   }
@@ -144,6 +168,43 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
     }));
   }
   return volume;
+}
+
+// A copy of this disk from before its first start replaces the superblock and the store's choice of a
+// manifest, but no later segment, manifest or table. The superblock is restored last, so a crash repeats
+// the repair.
+Result<void> Volume::repair_overwritten_files(Disk& disk, proto::Superblock& superblock) {
+  if (!superblock.is_unused() || superblock.version() < kFirstVersionWithDirectoryId) return {};
+  const auto contents = disk.read_superblock_copy();
+  SEQLINK_RETURN_IF_ERROR(contents);
+  const Result<proto::Superblock> used = decode_superblock(contents);
+  if (!used || used->cluster_id() != superblock.cluster_id() ||
+      used->monitor_name() != superblock.monitor_name() ||
+      used->log_database() != superblock.log_database()) {
+    return {};
+  }
+  // This fails unless the copied first segment has the directory ID of the later ones.
+  const Result<consensus::LogMetadata> metadata =
+      disk.open_log({superblock.log_database()}, OpenMode::read_only).and_then([](const auto& log) {
+        return log->read_metadata();
+      });
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  if (metadata->write_id == 0) return {};
+  const Result<void> selected = disk.select_manifest({used->store_database()}, [&] {
+    return open_databases(disk, *used, OpenMode::read_only).and_then(verify_store_is_complete);
+  });
+  if (!selected && selected.error().code == ErrorCode::corrupt_data) {
+    return make_error(ErrorCode::already_exists,
+                      fmt::format("an unused data directory was copied over another, and the store db-{} "
+                                  "fails its verification; move this directory away: {}",
+                                  used->store_database(), selected.error().message));
+  }
+  SEQLINK_RETURN_IF_ERROR(selected);
+  SEQLINK_RETURN_IF_ERROR(write_superblock(disk, *used));
+  superblock = *used;
+  SEQLINK_LOG(warning, "repaired the superblock and db-{}, which an unused copy of this disk had overwritten",
+              superblock.store_database());
+  return {};
 }
 
 // These are what a crash left of a staging store, or of the store that one replaced. They go before anything
@@ -168,7 +229,7 @@ Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, const proto::
   const Result<consensus::LogMetadata> metadata = (*log)->read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
   SEQLINK_RETURN_IF_ERROR(check_no_other_log(superblock, **log, *metadata));
-  SEQLINK_RETURN_IF_ERROR(check_overwritten_store(disk, superblock, *metadata));
+  SEQLINK_RETURN_IF_ERROR(check_overwritten_store(disk, superblock, *metadata, mode));
   auto store = disk.open_database({superblock.store_database()}, mode);
   SEQLINK_RETURN_IF_ERROR(store);
   const Result<StoreState> state = read_store_state(*(*store)->create_snapshot());
@@ -207,7 +268,7 @@ Result<void> Volume::verify_log_of_only_voter(consensus::LogIndex store_index,
                     metadata->last_index.value, applied_index.value));
   }
   // A store that is ahead of the log is not part of an earlier copy, and LAST_BATCH shows nothing beyond it.
-  if (store_index > metadata->last_index || !is_later_write(*metadata, write_marker)) return {};
+  if (store_index > metadata->last_index || !is_later_marker(*metadata, write_marker)) return {};
   return make_error(
       ErrorCode::corrupt_data,
       fmt::format("the end of the log is lost, or the disk is an earlier copy: the log ends at index "

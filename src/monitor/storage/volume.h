@@ -22,6 +22,13 @@ struct NumberedDatabase {
   std::shared_ptr<Database> database;
 };
 
+// Like consensus::is_later_write, with four times its range: any number of consecutive starts whose first log
+// write fails can use up that range once. See Environment::reserve_write_id.
+[[nodiscard]] inline bool is_later_marker(const consensus::LogMetadata& metadata, std::uint64_t marker) {
+  const std::uint64_t last_id = get_last_write_id(metadata);
+  return marker > last_id && marker - last_id < std::uint64_t{1} << 42;
+}
+
 class Volume {
  public:
   // Errors: not_found (no superblock), corrupt_data (also if marked as damaged), invalid_argument (another
@@ -76,6 +83,7 @@ class Volume {
   [[nodiscard]] static Result<std::unique_ptr<Volume>> open_databases(Disk& disk,
                                                                       const proto::Superblock& superblock,
                                                                       OpenMode mode);
+  [[nodiscard]] static Result<void> repair_overwritten_files(Disk& disk, proto::Superblock& superblock);
   [[nodiscard]] static Result<void> remove_leftover_stores(Disk& disk, const proto::Superblock& superblock);
   [[nodiscard]] Result<void> update_superblock(const std::function<void(proto::Superblock&)>& update);
   [[nodiscard]] Result<void> remove_databases(const std::function<bool(std::uint64_t id)>& should_remove);

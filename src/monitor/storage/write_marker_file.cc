@@ -27,6 +27,7 @@ constexpr off_t kPathOffset = sizeof(std::uint64_t);
 constexpr off_t kAppliedIndexOffset = off_t{2} * PATH_MAX;
 using AppliedIndexRecord = std::array<std::uint64_t, 2>;
 constexpr off_t kOwnerIdOffset = kAppliedIndexOffset + sizeof(AppliedIndexRecord);
+constexpr off_t kReservedWriteIdOffset = kOwnerIdOffset + sizeof(std::uint64_t);
 
 // Returns 0 beyond the end of the file.
 std::uint64_t read_integer(const FileDescriptor& file, off_t offset) {
@@ -159,6 +160,21 @@ Result<void> WriteMarkerFile::store_marker(std::uint64_t marker) {
   if (!is_owner_stored_)
     is_owner_stored_ = ::pwrite(file_.get(), &owner_id_, sizeof(owner_id_), kOwnerIdOffset) > 0;
   return {};
+}
+
+Result<void> WriteMarkerFile::reserve_write_id(std::uint64_t write_id) const {
+  const std::array record{owner_id_, write_id};
+  if (::pwrite(file_.get(), record.data(), sizeof(record), kOwnerIdOffset) == sizeof(record)) return {};
+  return make_system_error("write " + path_.string());
+}
+
+std::vector<std::uint64_t> WriteMarkerFile::list_reserved_write_ids() const {
+  std::vector<std::uint64_t> write_ids;
+  visit_markers(path_.parent_path(), [&](const std::filesystem::path&, const FileDescriptor& file) {
+    if (read_integer(file, kOwnerIdOffset) == owner_id_)
+      write_ids.push_back(read_integer(file, kReservedWriteIdOffset));
+  });
+  return write_ids;
 }
 
 void WriteMarkerFile::outdate_original_markers(std::uint64_t write_id,

@@ -41,6 +41,9 @@ class WriteMarkerFile {
   // Returns the markers that monitor `owner_id` has stored at other paths.
   // From the next store_marker, this file names that monitor.
   [[nodiscard]] std::vector<std::uint64_t> register_owner(std::uint64_t owner_id);
+  // See Environment::reserve_write_id. Precondition of both: register_owner was called.
+  [[nodiscard]] Result<void> reserve_write_id(std::uint64_t write_id) const;
+  [[nodiscard]] std::vector<std::uint64_t> list_reserved_write_ids() const;
 
  private:
   WriteMarkerFile(std::filesystem::path path, std::string trailer)

@@ -8,7 +8,6 @@ import subprocess
 import tomllib
 
 import pytest
-from known_issues import check_promise, known_issue
 from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, wait_until
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
@@ -139,7 +138,6 @@ def test_commands_of_root_keep_the_owner(process_group, tmp_path):
     }
 
 
-@known_issue
 def test_store_survives_a_second_deployment_of_the_unused_directory(process_group, tmp_path):
     cluster = init_cluster(tmp_path / "cluster")
     config_path = cluster / "monitor.0/seqlink.toml"
@@ -158,7 +156,7 @@ def test_store_survives_a_second_deployment_of_the_unused_directory(process_grou
     shutil.copytree(tmp_path / "unused", cluster / "monitor.0", dirs_exist_ok=True)
     monitor = process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
     wait_until(lambda: "listens on" in monitor.read_errors() or monitor.child.poll() is not None)
-    check_promise("copied over another" not in monitor.read_errors(), monitor.read_errors())
+    assert "copied over another" not in monitor.read_errors()
     run_json(cluster, "kv", "get", "large", "--timeout=100")
 
 

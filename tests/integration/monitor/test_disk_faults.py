@@ -427,29 +427,77 @@ def test_backup_distrusts_a_last_batch_that_a_lost_page_cache_has_outdated(clust
         assert "--uncommitted" in result.stderr
 
 
-def test_unused_disk_copied_over_its_used_state_deletes_no_store_file(cluster, tmp_path):
-    shutil.copytree(cluster.data_directory, tmp_path / "unused")
-    for key in ("first", "second"):
-        cluster.write_in_one_run(key)
-    shutil.copytree(tmp_path / "unused", cluster.data_directory, dirs_exist_ok=True)
-    cluster.assert_serves_keys(["first", "second"])  # The log still has every write.
-
+def write_until_log_is_trimmed(cluster, signal_number=signal.SIGTERM):
     config_path = cluster.directory / "monitor.0/seqlink.toml"
     config_path.write_text(config_path.read_text() + "\n[monitor]\nretained_log_mib = 1\n")
     cluster.start_monitor()
-    (tmp_path / "value").write_bytes(bytes(4 << 20))
+    value_path = cluster.directory / "value"
+    value_path.write_bytes(bytes(4 << 20))
 
     def write_large_value():
-        cluster.run_json("kv", "put", "large", "--file", tmp_path / "value", "--timeout=100")
+        cluster.run_json("kv", "put", "large", "--file", value_path, "--timeout=100")
         return "trimmed the log" in cluster.monitor.read_errors()
 
     wait_until(write_large_value)
-    cluster.stop_monitor()
-    shutil.copytree(tmp_path / "unused", cluster.data_directory, dirs_exist_ok=True)
-    expected_files = read_files(cluster.data_directory / "db-2")
-    assert "copied over another" in cluster.start_monitor()
-    cluster.monitor.assert_exit_status(1)
-    assert read_files(cluster.data_directory / "db-2") == expected_files
+    cluster.stop_monitor(signal_number)
+
+
+@pytest.fixture
+def redeploy_unused_disk(cluster, tmp_path):
+    shutil.copytree(cluster.data_directory, tmp_path / "unused")
+    return lambda: shutil.copytree(tmp_path / "unused", cluster.data_directory, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_unused_disk_copied_over_its_used_state_loses_no_key(cluster, redeploy_unused_disk, signal_number):
+    for key in ("first", "second"):
+        cluster.write_in_one_run(key)
+    redeploy_unused_disk()
+    cluster.assert_serves_keys(["first", "second"])
+    write_until_log_is_trimmed(cluster, signal_number)
+    for _ in range(2):
+        redeploy_unused_disk()
+        assert "copied over another" in cluster.run_offline("dump").stderr
+        cluster.assert_serves_keys(["first", "large", "second"])
+
+
+# A crash while RocksDB writes its next manifest leaves a prefix of it.
+def test_repair_of_an_overwritten_disk_skips_an_incomplete_manifest(cluster, redeploy_unused_disk):
+    cluster.write_in_one_run("first")
+    write_until_log_is_trimmed(cluster)
+    store_directory = cluster.data_directory / "db-2"
+    manifest = (store_directory / (store_directory / "CURRENT").read_text().strip()).read_bytes()
+    for byte_count in range(len(manifest)):
+        (store_directory / f"MANIFEST-{999999 - byte_count}").write_bytes(manifest[:byte_count])
+    redeploy_unused_disk()
+    cluster.assert_serves_keys(["first", "large"])
+
+
+@pytest.mark.parametrize("pattern", ["MANIFEST-*", "*.sst", "*.blob"])
+def test_overwritten_disk_with_a_damaged_store_is_refused_and_kept(cluster, redeploy_unused_disk, pattern):
+    write_until_log_is_trimmed(cluster)
+    for path in (cluster.data_directory / "db-2").glob(pattern):
+        path.write_bytes(b"\xff" * path.stat().st_size)
+    redeploy_unused_disk()
+    expected_files = read_files(cluster.data_directory)
+    for _ in range(2):
+        assert "copied over another" in cluster.start_monitor()
+        cluster.monitor.assert_exit_status(1)
+        assert read_files(cluster.data_directory) == expected_files
+
+
+# The disk then has the files of a new cluster that was deployed over an earlier one with the same ID.
+@known_issue
+def test_unused_disk_copied_over_a_replaced_one_loses_no_key(cluster, redeploy_unused_disk):
+    config = tomllib.loads((cluster.directory / "monitor.0/seqlink.toml").read_text())
+    shutil.rmtree(cluster.data_directory)
+    assert (
+        cluster.run_offline("init", "--cluster-id", config["cluster_id"], "--name=monitor.0").returncode == 0
+    )
+    cluster.write_in_one_run("first")
+    redeploy_unused_disk()
+    errors = cluster.start_monitor()
+    check_promise("copied over another" not in errors, errors)
 
 
 def test_original_is_an_earlier_copy_once_its_copy_has_run_at_another_path(cluster):
@@ -552,7 +600,6 @@ def test_only_monitor_follows_its_directory_through_renames(cluster):
     cluster.assert_serves_keys(["a", "b", "data"])
 
 
-@known_issue
 def test_moved_directory_serves_after_its_first_log_write_has_failed(cluster):
     cluster.write_in_one_run("first")
     cluster.data_directory.rename(cluster.data_directory.with_name("moved"))
@@ -563,9 +610,44 @@ def test_moved_directory_serves_after_its_first_log_write_has_failed(cluster):
     monitor = cluster.process_group.start_program(*command, "--config", config_path)
     monitor.assert_exit_status(1)
     assert "listens on" in monitor.read_errors()
-    errors = cluster.start_monitor()
-    assert "listens on" in errors
-    check_promise("quarantined" not in errors, errors)
+    cluster.assert_serves_keys(["first"])
+
+
+def kill_monitor_in_first_log_write(cluster):
+    """Leaves that write in the log, and no marker of it."""
+    if subprocess.run(["strace", "--output=/dev/null", "true"]).returncode != 0:
+        pytest.skip("needs ptrace")
+    last_segment = cluster.list_segments()[-1].resolve()
+    next_segment = last_segment.with_stem(f"{int(last_segment.stem) + 1:012}")
+    tracer = ["strace", "-f", "-P", next_segment, "--trace=fdatasync", "--inject=fdatasync:signal=KILL"]
+    config_path = cluster.directory / "monitor.0/seqlink.toml"
+    command = ["setpriv", "--pdeathsig=KILL", SEQLINK_MONITOR, "run", "--config", config_path]
+    cluster.process_group.start_program(*tracer, *command).assert_exit_status(-signal.SIGKILL)
+    assert next_segment.stat().st_size > 0
+
+
+@pytest.mark.parametrize("killed_directory", ["original", "copy"])
+@pytest.mark.parametrize("is_path_shared", [False, True])
+def test_directory_whose_start_was_killed_cannot_serve_after_its_copy(
+    cluster, killed_directory, is_path_shared
+):
+    cluster.write_in_one_run("key")
+    # Independent random steps would give the killed start the higher write ID in half of the trials.
+    for trial_index in range(10):
+        copy_directory = cluster.data_directory.with_name(f"copy{trial_index}")
+        shutil.copytree(cluster.data_directory, copy_directory)
+        directories = [cluster.data_directory, copy_directory]
+        stale_directory, current_directory = directories[:: 1 if killed_directory == "original" else -1]
+        cluster.select_data_directory(stale_directory.name)
+        kill_monitor_in_first_log_write(cluster)
+        if is_path_shared:
+            stale_directory = stale_directory.rename(stale_directory.with_name(f"stale{trial_index}"))
+            current_directory = current_directory.rename(cluster.data_directory)
+        cluster.select_data_directory(current_directory.name)
+        cluster.write_in_one_run("key")
+        cluster.select_data_directory(stale_directory.name)
+        cluster.assert_quarantines("earlier copy")
+        cluster.select_data_directory(current_directory.name)
 
 
 def test_original_stays_current_if_its_copy_cannot_bind_the_metrics_port(cluster):
