@@ -13,6 +13,7 @@
 #include <random>
 
 #include "common/file.h"
+#include "common/log.h"
 #include "common/result.h"
 #include "monitor/storage/list_directory.h"
 #include "monitor/storage/log_record.h"
@@ -84,6 +85,7 @@ class SegmentLog final : public LogStorage {
     std::ranges::sort(numbers);
     UnsealedSegments unsealed;
     for (const std::uint64_t number : numbers) SEQLINK_RETURN_IF_ERROR(load_segment(number, unsealed));
+    if (trailing_damage_) return tl::make_unexpected(*trailing_damage_);
     if (segments_.empty()) {
       return make_error(ErrorCode::corrupt_data, fmt::format("{} holds no valid write", directory_.string()));
     }
@@ -259,6 +261,11 @@ class SegmentLog final : public LogStorage {
         SEQLINK_RETURN_IF_ERROR(adopt_directory_id(*record));
         check_segment_continues_log(*record, *metadata);
       }
+      // This write has later metadata than the damaged ones, so they are a gap. See reconcile_with_store.
+      if (trailing_damage_ && directory_id_ != 0) {
+        SEQLINK_LOG(warning, "skipping the rest of a log segment: {}", trailing_damage_->message);
+        trailing_damage_.reset();
+      }
       // A lost write may have replaced any entry that was not committed.
       if (record->write_number != write_number_ + 1)
         truncate_extents_after(metadata_.settled_index.value_or(LogIndex{}));
@@ -266,7 +273,7 @@ class SegmentLog final : public LogStorage {
       write_start = std::exchange(write_end, position);
     }
     if (contains_later_write(std::string_view(*contents).substr(write_end.offset), write_end)) {
-      return make_checksum_error(position);
+      trailing_damage_ = make_checksum_error(position).value();
     }
     if (write_end.offset == 0) {
       spare_numbers_.push_back(number);
@@ -498,7 +505,8 @@ class SegmentLog final : public LogStorage {
   Result<void> write_result_;
   std::uint64_t directory_id_ = 0;
   bool has_unrelated_segment_ = false;
-  LogIndex unrelated_last_index_;  // Of the segments that their successors do not continue.
+  LogIndex unrelated_last_index_;         // Of the segments that their successors do not continue.
+  std::optional<Error> trailing_damage_;  // While loading: damage that no write of format 5 follows yet.
   ProgressFile last_write_file_;
   Result<void> last_write_result_;
   std::uint64_t write_number_ = 0;

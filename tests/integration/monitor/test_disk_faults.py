@@ -692,6 +692,46 @@ def test_earlier_copy_of_the_only_monitor_is_quarantined_without_an_ordered_mark
     check_promise("quarantined" in errors, errors)
 
 
+def flip_bit_in_log(data_directory, text):
+    [path] = [path for path in data_directory.glob("db-1/*.log") if text in path.read_bytes()]
+    path.write_bytes(path.read_bytes().replace(text, bytes([text[0] ^ 1]) + text[1:]))
+
+
+def test_damaged_earlier_segment_on_every_monitor_loses_no_key_that_the_stores_hold(process_group, tmp_path):
+    directory = tmp_path / "cluster"
+    monitors = process_group.start_monitors(directory)
+    for key in ("first", "second", "third"):
+        run_program(SEQLINK, "kv", "put", key, "value", "--timeout=100", "--directory", directory)
+        run_program(SEQLINK, "status", "--wait=100", "--directory", directory)
+        for monitor in monitors:
+            monitor.child.terminate()
+            monitor.assert_exit_status(0)
+        if key == "second":
+            for data_directory in directory.glob("monitor.*/data"):
+                flip_bit_in_log(data_directory, b"first")
+        monitors = [process_group.start_program(*monitor.child.args) for monitor in monitors]
+        for monitor in monitors:
+            wait_until(lambda monitor=monitor: "listens on" in monitor.read_errors())
+            assert "quarantined" not in monitor.read_errors()
+    output = run_program(SEQLINK, "kv", "list", "--json", "--timeout=100", "--directory", directory)
+    assert [entry["key"] for entry in json.loads(output)["entries"]] == ["first", "second", "third"]
+
+
+def test_damaged_earlier_segment_is_quarantined_if_the_store_lacks_its_entries(cluster):
+    for key in ("first", "second"):
+        cluster.write_in_one_run(key, signal_number=signal.SIGKILL)
+    flip_bit_in_log(cluster.data_directory, b"first")
+    cluster.assert_quarantines("checksum mismatch")
+
+
+# The damaged writes could hold a later vote than any intact one.
+def test_damaged_segment_is_quarantined_if_only_an_empty_one_follows(cluster):
+    cluster.write_in_one_run("first")
+    flip_bit_in_log(cluster.data_directory, b"first")
+    (cluster.data_directory / "db-1/000000000003.log").touch(exist_ok=False)
+    cluster.assert_quarantines("checksum mismatch")
+
+
 # The gap is what a failed fdatasync and a later power loss leave on a disk of release 0.3.0.
 @known_issue
 def test_gap_in_the_log_above_the_store_costs_only_its_entries(cluster):
