@@ -11,7 +11,8 @@ commits continue still resigns. Counting every sent byte was rejected on paper, 
 That alone left 13 new terms. So a follower now counts 24 KiB of TCP progress within 300 ms, on its connection to the leader, as contact, and tells the leader with a
 `confirm` reply of round 0, which counts toward no quorum. A paused leader's kernel transfers data too, so this ends 3.6 s after the last round. With both changes, the value
 committed in 29 s with no new term (one run, at a load average above 100). Below 80 KiB/s for each follower, the rule does not apply:
-at 2 Mbit/s, a value of 2 MiB had not committed after 120 s and 9 new terms (one run, at a load average of several hundred). No simulator has the byte counts that the rule reads, so no test shows that.
+at 2 Mbit/s, a value of 2 MiB had not committed after 120 s and 9 new terms (one run, at a load average of several hundred). No simulator has the byte counts that the rule reads, so the expected failure,
+`test_large_value_below_80_kib_per_second_causes_no_election`, writes 1 MiB to real monitors on links of 500 kbit/s. It passed with 1 KiB, and with 10 Mbit/s (one run each).
 
 Tests: `ElectionTest.BulkTransferCountsAsContactForAFewSecondsAfterTheLastRound`, and `SlowLeaderScenarioTest.LeaderStaysWhileItsLinkSendsALargeValue`. With the line removed that makes a transfer
 count as contact, the first failed: the follower had no leader after 3 s, and had sent 7 of 31 replies. It calls the replica directly, so it does not cover

@@ -6,14 +6,24 @@
 
 **Cause.** The copy restores the store's first manifest, and RocksDB deletes the files that it does not list. The directory ID cannot show this, because both copies have the same.
 
-**Fix.** An unused superblock beside a log with later writes shows it. The store is then first opened read-only, and the start is refused unless the log can replay everything beyond it.
+**First fix.** An unused superblock beside a log with later writes shows it, and the start was refused unless the log could replay the whole store. That kept the files, but nothing could read them. Where the
+log sufficed, the monitor ran with the unused superblock, which by reading loses a mark of divergence or damage.
 
-**First attempt.** Refusing every such disk. That would have refused one with an untrimmed log, which a replay repairs completely.
+**Fix.** The copy replaces only `superblock`, the first segment, and the store's `CURRENT`, first manifest and `LAST_BATCH`. RocksDB's page on the MANIFEST says that manifests have ascending numbers and that
+`CURRENT` only names the latest, so the used store's manifest survives. The term and the vote are in the log's later segments.
 
-**Limit.** The files are kept, but no command repairs such a store. If the copy has replaced the log's only segment too, nothing in the directory shows it.
-`test_store_survives_a_second_deployment_of_the_unused_directory` is the expected failure of the first. A repair was not attempted. The second did not reproduce, because a start begins a new segment:
-after one run and the copy, clusters of one and of three monitors served 5 of 5 keys, with and without their write markers. A copy that also deletes the later segments is a rollback ([bug 19](bug-019-lost-end-of-the-log.md)).
+- From its first start on, a disk writes `SUPERBLOCK_COPY` before each superblock. An unused directory has no such file, so the copy leaves it. It keeps the marks, and the store's number after a sync.
+- A start tries the manifests from the latest down, because a crash can leave an incomplete one. It accepts one if a read-only store passes its digest and the log continues from it.
+- The superblock is restored last, so a crash repeats the repair. Without a valid copy or manifest, the start is refused.
 
-**Test.** `test_unused_disk_copied_over_its_used_state_deletes_no_store_file`. It fails in a build without `check_overwritten_store`.
+**Rejected on paper.** A repair without the copy of the superblock. The disk of a `failed` monitor would then have the bytes of a correct one, and would vote.
 
-**Cost.** None for other disks.
+**What remains.** A directory from the `init` of release 0.3.0 has no directory ID. After a wipe or a quarantine, the used log has another ID or number than the copied one. Those disks have the files of a new
+cluster that was deployed over an earlier one with the same cluster ID, whose data must not be served ([bug 25](bug-025-init-over-old-disk.md)), so no start can repair them.
+`test_unused_disk_copied_over_a_replaced_one_loses_no_key` is the expected failure. A copy that also deletes the later segments is a rollback ([bug 19](bug-019-lost-end-of-the-log.md)).
+
+**Tests.** `test_unused_disk_copied_over_its_used_state_loses_no_key` and `test_repair_of_an_overwritten_disk_skips_an_incomplete_manifest`, which adds every prefix of the manifest, failed before the fix. The
+first replaces `test_unused_disk_copied_over_its_used_state_deletes_no_store_file`, which expected the refusal. `test_overwritten_disk_with_a_damaged_store_is_refused_and_kept` now checks that a refusal changes no
+file. `test_store_survives_a_second_deployment_of_the_unused_directory` was the expected failure, and `OverwrittenDiskTest.*` covers the marks, a sync and a wrong digest.
+
+**Cost.** One more atomic file write for each change of the superblock, not measured. A repair reads the whole store. After a trim, `dump` and `backup` refuse such a disk until a start has repaired it.

@@ -37,9 +37,17 @@ compactions and apply the same writes, so they meet their damage together.
 **What remains.**
 
 - If no store can apply a committed write, the cluster serves nothing, although its disks stay as they are. That needs damage on every monitor, and a write that reaches the leader's before anything has found it
-  (`KnownIssueWriteThatFirstMeetsTheDamageLeavesTheOtherKeysAvailable`). Reading each key before its proposal would cost every write a second read.
-- A start that meets damage still quarantines at once, because the monitor cannot run without its log. The files stay until a majority has provided a copy
-  (`KnownIssueMajorityThatRestartsOnDamagedLogsKeepsItsStores`).
+  (`KnownIssueWriteThatFirstMeetsTheDamageLeavesTheOtherKeysAvailable`).
+  **Failed attempt:** applying every write to the overlay before its proposal. That test then passed, but the reads block the node's thread. On three intact monitors whose reads of blob files took 1 s, five writes
+  caused 9, 8 and 6 new terms instead of none (alternating runs). A check on another thread would put a second queue before every proposal, and was not built.
+- A start that meets damage in the store's metadata or the log's last segment still quarantines at once. The files stay until a majority has provided a copy
+  (`KnownIssueMajorityThatRestartsOnDamagedLogsKeepsItsStores`). The last writes can hold a vote or the only copies of a committed entry, so a majority that voted without them could lose a confirmed write. The same
+  holds for earlier entries that the store lacks. Continuing within a segment after a damaged record, and replacing only a store, were not built.
+
+**Damage in an earlier segment** had quarantined the disk too. If a write of format 5 follows in another segment, the start now takes the segment as truncated there, which is the gap of
+[bug 1](bug-001-failed-fdatasync.md): the later write has the vote, and the store must hold the missing entries. Before an upgrade, a gap can look like a mix of two disks, so those logs are quarantined as before.
+`test_damaged_earlier_segment_on_every_monitor_loses_no_key_that_the_stores_hold` failed before, and the two `test_damaged_*_is_quarantined_*` check the limits. Such damage shows only as a warning in the log,
+and a follower that lags behind it needs a sync.
 
 **Tests.** `test_majority_with_a_damaged_table_survives_compactions_reads_and_writes`, `DamagedRecordTest.*`, `DamagedLogTest.*`, `OnlyMonitorDamageTest.*` and
 `FileVerificationTest.StoreAcceptsWritesAfterACompactionHasMetDamage`. `MonitorDiskTest.FlippedBitInStoreIsNeverServed` expected the only monitor to exit and mark its disk. It now expects exactly one

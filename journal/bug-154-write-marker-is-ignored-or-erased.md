@@ -14,11 +14,11 @@ values no longer count. A copy brings its own superblock.
 stores no marker while its disk is empty.
 
 **Regression,** from the tester of the storage fixes, a model. A start at a new path raised the former path's marker before the disk had a later write. If that start ended first, the next one quarantined the
-only, intact disk, until `reinstate`. **This is open,** and `test_moved_directory_serves_after_its_first_log_write_has_failed` is its expected failure.
+only, intact disk, until `reinstate`. `test_moved_directory_serves_after_its_first_log_write_has_failed` shows it.
 
 A fix raised that marker only once a later write was durable, and was undone. Its tester, a model, killed a copy's first start between its first log write and the end of recovery, about 3 ms. Both directories then took
 a random step from one write ID, and the copy could later serve without the original's confirmed write (4 of 4 runs, within 9 trials). That is rarer, but a wrong answer is worse than a quarantine.
-Not tried: a first step that grows with `CLOCK_BOOTTIME`, so that the later start has the later ID.
+The same wrong answer remained without that fix, if the original's start was the killed one. [Bug 167](bug-167-killed-start-outranks-its-copy.md) removes the cause of both, so the fix is back.
 
 **Hole,** from the same tester. A reinstated directory and its given-up copy each took a random step from one write ID, so in half of the trials the copy counted as the later one, and served without confirmed
 writes. The reinstated disk's write IDs now continue above the given-up markers (`test_given_up_copy_is_quarantined_after_the_reinstated_original_has_run`).

@@ -16,6 +16,9 @@ gave a lower floor, which the old formula had not. A multiple of 8 exceeds the f
 **What remains.** An earlier release can raise the floor beyond that: by a ninth history, or by one that follows a history of this release. A restore of a backup from before it then needs `--min-version` above
 every incarnation. That includes a backup from just before it, which the old formula handled.
 
+No formula covers both. A restore has only the backup and the clock, so any fixed multiple fails at one more history. And the same backup can be restored, recovered by release 0.3.0, and restored again at any later
+time. The floor would have to rise by 2^48 between any two times, which 2^53 allows 32 times.
+
 **Tests.** `MapStoreTest.IncarnationFloorFollowsTheClockThroughEarlierHistories`, `RestoredFloorExceedsThoseOfEightHistoriesOfAnEarlierRelease` and
 `KnownIssueRestoredFloorExceedsThatOfANinthHistoryOfAnEarlierRelease`.
 
