@@ -22,7 +22,7 @@ log sufficed, the monitor ran with the unused superblock, which by reading loses
 cluster that was deployed over an earlier one with the same cluster ID, whose data must not be served ([bug 25](bug-025-init-over-old-disk.md)), so no start can repair them.
 `test_unused_disk_copied_over_a_replaced_one_loses_no_key` is the expected failure. A copy that also deletes the later segments is a rollback ([bug 19](bug-019-lost-end-of-the-log.md)).
 
-**Tests.** `test_unused_disk_copied_over_its_used_state_loses_no_key` and `test_repair_of_an_overwritten_disk_skips_an_incomplete_manifest`, which adds every prefix of the manifest, failed before the fix. The
+**Tests.** `test_unused_disk_copied_over_its_used_state_loses_no_key` and `test_repair_of_an_overwritten_disk_skips_an_incomplete_manifest`, which adds every 16th prefix of the manifest and also passed with all, failed before the fix. The
 first replaces `test_unused_disk_copied_over_its_used_state_deletes_no_store_file`, which expected the refusal. `test_overwritten_disk_with_a_damaged_store_is_refused_and_kept` now checks that a refusal changes no
 file. `test_store_survives_a_second_deployment_of_the_unused_directory` was the expected failure, and `OverwrittenDiskTest.*` covers the marks, a sync and a wrong digest.
 

@@ -23,6 +23,7 @@ fails to pass with a probability of their number in 2^32.
 
 **Tests.** `test_directory_whose_start_was_killed_cannot_serve_after_its_copy` kills at that `fdatasync` with `strace`. Before the fix, its two cases of a killed original failed with the wrong answer. Its two cases
 of a killed copy are what undid the earlier fix of bug 154, and failed at the quarantine of the original.
+With the later raise but without the skip, that test finds the wrong answer for a killed copy too.
 
 **Cost.** One `pwrite` to tmpfs and one more listing of the markers for each start. A start whose first write fails now uses up IDs too. The skip ends at 2^40, after about 500 such starts in a row, which then
 forgets the order. So a marker now counts as later up to 2^42, and that of an unrelated disk does with a probability of 2^-21 instead of 2^-23.

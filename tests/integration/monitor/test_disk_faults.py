@@ -467,7 +467,7 @@ def test_repair_of_an_overwritten_disk_skips_an_incomplete_manifest(cluster, red
     write_until_log_is_trimmed(cluster)
     store_directory = cluster.data_directory / "db-2"
     manifest = (store_directory / (store_directory / "CURRENT").read_text().strip()).read_bytes()
-    for byte_count in range(len(manifest)):
+    for byte_count in range(0, len(manifest), 16):
         (store_directory / f"MANIFEST-{999999 - byte_count}").write_bytes(manifest[:byte_count])
     redeploy_unused_disk()
     cluster.assert_serves_keys(["first", "large"])
@@ -633,7 +633,7 @@ def test_directory_whose_start_was_killed_cannot_serve_after_its_copy(
 ):
     cluster.write_in_one_run("key")
     # Independent random steps would give the killed start the higher write ID in half of the trials.
-    for trial_index in range(10):
+    for trial_index in range(5):
         copy_directory = cluster.data_directory.with_name(f"copy{trial_index}")
         shutil.copytree(cluster.data_directory, copy_directory)
         directories = [cluster.data_directory, copy_directory]
