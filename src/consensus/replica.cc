@@ -247,6 +247,14 @@ class RaftReplica final : public Replica {
     return std::exchange(state_.ready, {});
   }
 
+  [[nodiscard]] Result<std::vector<Entry>> read_unwritten_entries(Position previous,
+                                                                  Position last) const override {
+    const Log& log = state_.log;
+    if (previous.index >= last.index || !log.contains_position(previous) || !log.contains_position(last))
+      return std::vector<Entry>();
+    return log.read_entries({previous.index.get_next(), last.index}, SIZE_MAX);
+  }
+
   [[nodiscard]] bool can_provide_copy() const override {
     return state_.get_metadata().is_initialized && !excluding_fork_ && !state_.is_syncing() &&
            !get_copy_provider();

@@ -179,6 +179,12 @@ class Replica {
   // Call after each batch of inputs. Returns the error of a failed LogReader call; the host must then stop.
   [[nodiscard]] virtual Result<Ready> take_ready(TimePoint now) = 0;
 
+  // The entries after `previous` through `last`. Empty unless the log contains both positions. Precondition:
+  // the disk's log ends at `previous`, and no LogWrite is running. Returns the error of a failed LogReader
+  // call.
+  [[nodiscard]] virtual Result<std::vector<Entry>> read_unwritten_entries(Position previous,
+                                                                          Position last) const = 0;
+
   // Whether the disk is initialized and this monitor is neither copying a log nor syncing.
   [[nodiscard]] virtual bool can_provide_copy() const = 0;
   [[nodiscard]] virtual ReplicaStatus get_status() const = 0;

@@ -18,6 +18,12 @@ Payload encode_expiry(consensus::LogIndex idle_index, const std::string& client_
   return encode_command(CommandKind::expire, encode_integer(idle_index.value) + client_ids);
 }
 
+Result<consensus::Position> read_last_position(LogStorage& log, const consensus::LogMetadata& metadata) {
+  if (metadata.last_index == metadata.base.index) return metadata.base;
+  return log.read_entries({metadata.last_index, metadata.last_index}, SIZE_MAX)
+      .map([](const std::vector<consensus::Entry>& entries) { return entries.back().get_position(); });
+}
+
 }  // namespace
 
 void Node::run_maintenance(std::function<Result<void>()> task) {
@@ -91,7 +97,20 @@ Result<void> Node::finish_writes() {
   // Until it has recovered, a monitor may lack what an earlier process applied.
   if (!metadata->may_apply_ahead || replica_->get_status().role == consensus::Role::recovering) return {};
   metadata->may_apply_ahead = false;
-  return volume_->get_log().write_log({.metadata = *metadata});
+  consensus::LogWrite write{.metadata = *metadata};
+  // The next start would discard a log that ends before the store. store_state_ can lack the last batch.
+  const Result<StoreState> state = read_store_state(*get_store()->create_snapshot());
+  SEQLINK_RETURN_IF_ERROR(state);
+  if (state->applied.index > metadata->last_index && state->applied.term <= metadata->term) {
+    const Result<consensus::Position> last_position = read_last_position(volume_->get_log(), *metadata);
+    SEQLINK_RETURN_IF_ERROR(last_position);
+    auto entries = replica_->read_unwritten_entries(*last_position, state->applied);
+    SEQLINK_RETURN_IF_ERROR(entries);
+    // This monitor has acknowledged none of them, so write_id stays that of the write marker.
+    write.entries = std::move(*entries);
+    write.metadata.last_index.value += write.entries.size();
+  }
+  return volume_->get_log().write_log(write);
 }
 
 void Node::expire_retry_records_if_due() {

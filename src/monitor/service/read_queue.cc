@@ -131,6 +131,8 @@ void ReadQueue::handle_applied_entry(const AppliedEntry& entry) {
   store_state_ = entry.state;
   recent_changes_.add_entry(store_state_.applied.index, entry.changed_key, entry.log_bytes);
   log_bytes_since_watch_progress_ += entry.log_bytes;
+  // The entry may promote a monitor that has just synced, whose log starts shortly before it.
+  is_watch_progress_due_ |= store_state_.applied.index == replica_.get_committed_membership().index;
 }
 
 void ReadQueue::handle_policy_change() {
@@ -154,6 +156,7 @@ void ReadQueue::expire_watches() {
 
 void ReadQueue::send_watch_progress() {
   log_bytes_since_watch_progress_ = 0;
+  is_watch_progress_due_ = false;
   for (const PendingRead& watch : watches_.take_watches_without_progress()) {
     host_.send_response(watch.client_name, host_.make_applied_response(watch.request));
     release_read(watch);
@@ -167,7 +170,8 @@ void ReadQueue::send_watch_progress() {
 }
 
 void ReadQueue::start_reads() {
-  if (log_bytes_since_watch_progress_ >= config_.progress_bytes) send_watch_progress();
+  if (is_watch_progress_due_ || log_bytes_since_watch_progress_ >= config_.progress_bytes)
+    send_watch_progress();
   for (auto client = blocked_reads_.begin(); client != blocked_reads_.end();) {
     if (output_.get_read_channel_state(client->first) == ChannelState::full) {
       ++client;
@@ -359,6 +363,9 @@ void ReadQueue::fail_read(const PendingRead& read, const Error& error) {
 }
 
 void ReadQueue::fail_pending_reads() {
+  // The next leader's log may start after the version that a waiting watch has last learned. If the replica
+  // still leads, the node has failed, and its store may have diverged.
+  if (replica_.get_status().role != consensus::Role::leader) send_watch_progress();
   std::ranges::replace(batch_states_, BatchState::running, BatchState::running_after_lost_leadership);
   for (auto* reads : {&confirmed_reads_, &confirmed_watches_, &unconfirmed_reads_}) {
     for (const PendingRead& read : std::exchange(*reads, {})) fail_read(read);

@@ -118,6 +118,7 @@ class ReadQueue {
   WatchTable watches_;
   TimePoint next_watch_expiry_time_;
   std::uint64_t log_bytes_since_watch_progress_ = 0;
+  bool is_watch_progress_due_ = false;  // A member list was applied after the last WatchProgress.
 
   enum class BatchState { none, running, running_after_lost_leadership };
   std::array<BatchState, kReadLanes.size()> batch_states_{};
