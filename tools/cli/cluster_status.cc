@@ -7,6 +7,7 @@
 
 #include "cli/daemon_report.h"
 #include "common/result.h"
+#include "consensus/history.h"
 
 namespace seqlink::cli {
 namespace {
@@ -178,6 +179,21 @@ void append_damage_advice(Report& report, const ClusterStatus& status) {
   }
 }
 
+// Release 0.2.0 drops each message that lists a fork, and so reports its healthy peers as missing.
+void append_upgrade_advice(Report& report, const ClusterStatus& status) {
+  for (const MonitorStatus& monitor : status.monitors) {
+    const auto is_in_later_history = [&](const MonitorStatus& peer) {
+      return is_voter(peer) &&
+             consensus::get_history_id({peer.term}) > consensus::get_history_id({monitor.term});
+    };
+    if (!has_release_without_histories(monitor) || std::ranges::none_of(status.monitors, is_in_later_history))
+      continue;
+    report.text +=
+        fmt::format("{} runs release {}, which cannot rejoin after a forced recovery. Upgrade it.\n",
+                    monitor.name, monitor.version);
+  }
+}
+
 void append_recovery_advice(Report& report, const ClusterStatus& status) {
   if (status.members || !has_monitor_waiting_for_disks(status.monitors)) return;
   constexpr std::string_view kCommand = "seqlink monitor recover --yes";
@@ -342,6 +358,7 @@ Report make_status_report(const ClusterStatus& status) {
   }
   report.text += format_table(std::move(rows));
   append_damage_advice(report, status);
+  append_upgrade_advice(report, status);
   append_recovery_advice(report, status);
   append_daemon_summary(report, status.daemons);
   return report;
