@@ -51,13 +51,18 @@ Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Enviro
                                     "until then any existing data is quarantined, and `seqlink-monitor "
                                     "reinstate` can bring it back: {}",
                                     node.error().message));
+  const auto old_ids = disk.list_databases();
+  SEQLINK_RETURN_IF_ERROR(old_ids);
+  const bool is_damaged = node.error().code == ErrorCode::corrupt_data || !old_ids->empty();
   auto volume = Volume::create(disk, owner);
   // The markers stay, because the operator may yet replace this directory by an earlier copy.
   std::vector<std::uint64_t> markers = environment.list_other_write_markers();
   markers.push_back(environment.load_write_marker());
   std::erase(markers, 0);
   if (volume && !markers.empty()) SEQLINK_RETURN_IF_ERROR((*volume)->store_quarantine_markers(markers));
-  return start_node(config, std::move(volume), environment);
+  node = start_node(config, std::move(volume), environment);
+  if (node) (*node)->has_quarantined_disk_ = is_damaged;
+  return node;
 }
 
 Result<std::unique_ptr<Node>> Node::start_node(const NodeConfig& config,

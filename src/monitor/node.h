@@ -104,6 +104,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] const StoreState& get_store_state() const { return store_state_; }
   [[nodiscard]] std::shared_ptr<Database> get_store() const { return volume_->get_store(); }
   [[nodiscard]] const NodeCounters& get_counters() const { return counters_; }
+  // Whether create found damaged data on the disk, as opposed to intact data or none.
+  [[nodiscard]] bool has_quarantined_disk() const { return has_quarantined_disk_; }
   [[nodiscard]] map::MapSummary get_map_summary() const { return map_service_.get_summary(); }
   [[nodiscard]] const ClientService& get_client_service() const { return *client_service_; }
   // The keys that the host's transport must refuse. The set only grows, and is current after each flush.
@@ -263,6 +265,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   TimePoint next_rollback_store_time_;
   TimePoint next_wait_log_time_;
   NodeCounters counters_;
+  bool has_quarantined_disk_ = false;
 };
 
 }  // namespace seqlink::monitor

@@ -46,6 +46,8 @@ std::vector<metrics::Metric> collect_metrics(const Node& node) {
             node.get_store_state().digest.byte_count);
   add_gauge("seqlink_monitor_disk_damaged", "1 if the last verification of the disk found damage.",
             !status.disk_damage().empty());
+  add_gauge("seqlink_monitor_disk_quarantined", "1 if this process quarantined a damaged disk at its start.",
+            node.has_quarantined_disk());
   add_gauge("seqlink_monitor_sync_received_bytes", "Progress of the running sync.",
             status.sync_received_bytes());
   add_counter("seqlink_monitor_applied_entries_total", "Log entries applied.", counters.applied_entry_count);
