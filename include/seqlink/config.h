@@ -68,7 +68,7 @@ struct MessengerConfig {
   // Created if missing, and locked. Holds the file `incarnation`. A client needs none.
   std::filesystem::path data_directory;
   // Port 0 picks a free port. Outgoing connections use the same IP address as their source, unless it is
-  // 0.0.0.0 or ::.
+  // 0.0.0.0 or ::. A client with a daemon's name can also dial a monitor from its route's source address.
   Address listen_address{"0.0.0.0", 0};
   std::map<std::string, Address> peer_addresses;  // See also Messenger::update_peer.
 
