@@ -27,3 +27,6 @@ With the later raise but without the skip, that test finds the wrong answer for 
 
 **Cost.** One `pwrite` to tmpfs and one more listing of the markers for each start. A start whose first write fails now uses up IDs too. The skip ends at 2^40, after about 500 such starts in a row, which then
 forgets the order. So a marker now counts as later up to 2^42, and that of an unrelated disk does with a probability of 2^-21 instead of 2^-23.
+
+**Lead,** from the tester of the disk fixes, a model, by reading. After two killed starts, neither write ID of a copy equals its original's marker, so that marker is not raised. The only monitor's original was still
+quarantined in 4 of 4 trials, because it compares its disk with the copy's marker too. Several voters were not tested.

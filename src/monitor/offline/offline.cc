@@ -83,6 +83,7 @@ Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output
   SEQLINK_RETURN_IF_ERROR(verify_digest(digest, state.digest));
   // The scan has not read the overwritten records.
   SEQLINK_RETURN_IF_ERROR(source->volume->get_store()->verify_files([] { return Result<void>{}; }));
+  SEQLINK_RETURN_IF_ERROR(source->volume->get_log().check_no_skipped_damage());
   if (!(output << "end\n").flush()) return make_system_error("write the dump");
   return suffix;
 }

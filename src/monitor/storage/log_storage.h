@@ -26,6 +26,8 @@ class LogStorage : public consensus::LogReader {
   [[nodiscard]] virtual bool has_directory_id() const { return false; }
   // Whether a write does not continue the one before it, as in a mix of two logs without directory IDs.
   [[nodiscard]] virtual bool has_unrelated_writes() const { return false; }
+  // Errors: corrupt_data if opening the log has skipped a damaged record.
+  [[nodiscard]] virtual Result<void> check_no_skipped_damage() const { return {}; }
   // Call once after opening, with the store's durable position. Trims the log past any lost write whose
   // entries the store holds. Errors: corrupt_data if the log has lost its end, and the store lacks those
   // entries.

@@ -104,6 +104,11 @@ class SegmentLog final : public LogStorage {
     return has_unrelated_segment_ || unrelated_last_index_ > metadata_.base.index;
   }
 
+  Result<void> check_no_skipped_damage() const override {
+    if (skipped_damage_) return tl::make_unexpected(*skipped_damage_);
+    return {};
+  }
+
   Result<void> reconcile_with_store(consensus::Position applied) override {
     return verify_last_write(applied.index).and_then([&] { return trim_missing_entries(applied); });
   }
@@ -264,7 +269,7 @@ class SegmentLog final : public LogStorage {
       // This write has later metadata than the damaged ones, so they are a gap. See reconcile_with_store.
       if (trailing_damage_ && directory_id_ != 0) {
         SEQLINK_LOG(warning, "skipping the rest of a log segment: {}", trailing_damage_->message);
-        trailing_damage_.reset();
+        skipped_damage_ = std::exchange(trailing_damage_, std::nullopt);
       }
       // A lost write may have replaced any entry that was not committed.
       if (record->write_number != write_number_ + 1)
@@ -507,6 +512,7 @@ class SegmentLog final : public LogStorage {
   bool has_unrelated_segment_ = false;
   LogIndex unrelated_last_index_;         // Of the segments that their successors do not continue.
   std::optional<Error> trailing_damage_;  // While loading: damage that no write of format 5 follows yet.
+  std::optional<Error> skipped_damage_;
   ProgressFile last_write_file_;
   Result<void> last_write_result_;
   std::uint64_t write_number_ = 0;

@@ -75,15 +75,28 @@ Result<void> check_no_other_log(const proto::Superblock& superblock, const LogSt
                   superblock.log_database()));
 }
 
+Result<StoreState> read_closed_store_state(Disk& disk, const proto::Superblock& superblock) {
+  const auto store = disk.open_database({superblock.store_database()}, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(store);
+  return read_store_state(*(*store)->create_snapshot());
+}
+
+Result<void> check_store_reaches_log(const Result<StoreState>& state,
+                                     const consensus::LogMetadata& metadata) {
+  SEQLINK_RETURN_IF_ERROR(state);
+  if (state->applied.index > metadata.base.index || state->applied == metadata.base) return {};
+  return make_error(ErrorCode::corrupt_data,
+                    fmt::format("the store is at term {} index {}, but the log starts after term {} index {}",
+                                state->applied.term.value, state->applied.index.value,
+                                metadata.base.term.value, metadata.base.index.value));
+}
+
 // The files of `init` were copied over the same disk's later state. The superblock may have lost a mark, so
 // until its repair the disk can only be read, and only if the log can replay the store's later files.
 Result<void> check_overwritten_store(Disk& disk, const proto::Superblock& superblock,
                                      const consensus::LogMetadata& metadata, OpenMode mode) {
   if (!superblock.is_unused() || metadata.write_id == 0) return {};
-  const Result<StoreState> state =
-      disk.open_database({superblock.store_database()}, OpenMode::read_only).and_then([](const auto& store) {
-        return read_store_state(*store->create_snapshot());
-      });
+  const Result<StoreState> state = read_closed_store_state(disk, superblock);
   if (mode == OpenMode::read_only && state && state->applied.index >= metadata.base.index) return {};
   return make_error(
       ErrorCode::already_exists,
@@ -98,17 +111,18 @@ Result<void> verify_store_is_complete(const std::unique_ptr<Volume>& volume) {
   SEQLINK_RETURN_IF_ERROR(metadata);
   const std::shared_ptr<const Snapshot> snapshot = volume->get_store()->create_snapshot();
   const Result<StoreState> state = read_store_state(*snapshot);
-  SEQLINK_RETURN_IF_ERROR(state);
-  if (state->applied.index <= metadata->base.index && state->applied != metadata->base) {
-    return make_error(ErrorCode::corrupt_data,
-                      fmt::format("the store is at index {}, but the log starts after index {}",
-                                  state->applied.index.value, metadata->base.index.value));
-  }
+  SEQLINK_RETURN_IF_ERROR(check_store_reaches_log(state, *metadata));
   const Result<Digest> digest = compute_digest(*snapshot);
   SEQLINK_RETURN_IF_ERROR(digest);
   if (*digest == state->digest) return {};
   return make_error(ErrorCode::corrupt_data, fmt::format("the store has digest {}, and its metadata says {}",
                                                          to_string(*digest), to_string(state->digest)));
+}
+
+bool is_store_behind_log(Volume& volume) {
+  const Result<consensus::LogMetadata> metadata = volume.get_log().read_metadata();
+  const Result<StoreState> state = read_store_state(*volume.get_store()->create_snapshot());
+  return metadata && state && state->applied.index < metadata->base.index;
 }
 
 // The databases that the superblock names may be the missing ones, which the operator can copy back.
@@ -230,6 +244,9 @@ Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, const proto::
   SEQLINK_RETURN_IF_ERROR(metadata);
   SEQLINK_RETURN_IF_ERROR(check_no_other_log(superblock, **log, *metadata));
   SEQLINK_RETURN_IF_ERROR(check_overwritten_store(disk, superblock, *metadata, mode));
+  // With an outdated manifest, a read-write open deletes the later tables, which a trimmed log cannot replay.
+  if (mode != OpenMode::read_only && metadata->base.index != consensus::LogIndex{})
+    SEQLINK_RETURN_IF_ERROR(check_store_reaches_log(read_closed_store_state(disk, superblock), *metadata));
   auto store = disk.open_database({superblock.store_database()}, mode);
   SEQLINK_RETURN_IF_ERROR(store);
   const Result<StoreState> state = read_store_state(*(*store)->create_snapshot());
@@ -302,7 +319,17 @@ Result<void> Volume::reinstate(Disk& disk, const Verifier& verify) {
   for (std::size_t index = 1; index < ids->size(); ++index) {
     superblock->set_log_database(ids->front().value);
     superblock->set_store_database((*ids)[index].value);
-    const Result<void> result = open_databases(disk, *superblock, OpenMode::read_only).and_then(verify);
+    const auto open_volume = [&] { return open_databases(disk, *superblock, OpenMode::read_only); };
+    bool may_have_outdated_manifest = false;
+    Result<void> result = open_volume().and_then([&](std::unique_ptr<Volume> volume) {
+      may_have_outdated_manifest = is_store_behind_log(*volume);
+      return verify(std::move(volume));
+    });
+    if (may_have_outdated_manifest) {
+      result = disk.select_manifest((*ids)[index],
+                                    [&] { return open_volume().and_then(verify_store_is_complete); });
+      if (result) result = open_volume().and_then(verify);
+    }
     if (result) return write_superblock(disk, *superblock);
     if (!first_error) first_error = result.error();
   }
@@ -329,6 +356,8 @@ Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owne
   SEQLINK_RETURN_IF_ERROR(log);
   auto store = disk.open_database(log_id.get_next(), OpenMode::create);
   SEQLINK_RETURN_IF_ERROR(store);
+  // An unused disk can be copied over its later state, so its LAST_BATCH must not count as exact.
+  if (initialize) (*store)->start_replay({{UINT64_MAX}, {UINT64_MAX}});
   Result<consensus::LogMetadata> metadata = initialize ? initialize(*store) : consensus::LogMetadata{};
   SEQLINK_RETURN_IF_ERROR(metadata);
   if (initialize) {
@@ -336,8 +365,12 @@ Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owne
     metadata->previous_write_id =
         std::uniform_int_distribution<std::uint64_t>(1, UINT64_MAX / 2)(random_device);
   }
+  SEQLINK_RETURN_IF_ERROR((*log)->write_log({.metadata = *metadata}));
+  // A copy of an unused disk replaces the first segment. A reopened log continues in the second, whose
+  // directory ID then differs.
+  if (!initialize) log = disk.open_log(log_id, OpenMode::read_write);
+  SEQLINK_RETURN_IF_ERROR(log);
   std::unique_ptr<Volume> volume(new Volume(disk, superblock, std::move(*log), std::move(*store)));
-  SEQLINK_RETURN_IF_ERROR(volume->log_->write_log({.metadata = *metadata}));
   SEQLINK_RETURN_IF_ERROR(volume->update_superblock([](proto::Superblock&) {}));
   return volume;
 }

@@ -9,3 +9,4 @@ seqlink_add_test(monitor_outbox_test LABEL integration SOURCES outbox_test.cc
 seqlink_add_pytest(test_disk_faults.py integration)
 seqlink_add_pytest(test_latent_corruption.py integration)
 seqlink_add_pytest(test_monitor_known_issues.py integration)
+seqlink_add_pytest(test_redeployment.py integration)

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "common/file.h"
@@ -179,6 +180,25 @@ TEST_F(OverwrittenDiskTest, RepairFindsTheStoreOfASync) {
   EXPECT_EQ(read_applied_index(), 5U);
 }
 
+TEST_F(OverwrittenDiskTest, WipedDiskThatHasNotRestartedIsRefused) {
+  volume.reset();
+  fs::remove_all(directory / "data");
+  disk = require_value(open_rocksdb_disk(directory / "data", OpenMode::create));
+  volume = require_value(Volume::create(*disk, kOwner));
+  metadata.base = {};
+  metadata.last_index = {};
+  write_log_through(4);
+  flush_through(4);
+  const Result<void> result = overwrite_and_open_volume();
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::already_exists);
+  // After a sync db-3 is the live store, so the error must not advise its removal.
+  require_value(disk->open_database({3}, OpenMode::create));
+  const Result<void> synced_result = overwrite_and_open_volume();
+  ASSERT_FALSE(synced_result);
+  EXPECT_EQ(synced_result.error().message, result.error().message);
+}
+
 TEST_F(OverwrittenDiskTest, StoreWithAWrongDigestIsRefused) {
   const std::string state = require_value(volume->get_store()->create_snapshot()->read_metadata());
   require_value(volume->get_store()->write_batch({.mutations = {{"extra", "value"}}, .metadata = state},
@@ -189,6 +209,24 @@ TEST_F(OverwrittenDiskTest, StoreWithAWrongDigestIsRefused) {
     EXPECT_EQ(result.error().code, ErrorCode::already_exists);
     EXPECT_NE(result.error().message.find("digest"), std::string::npos);
   }
+}
+
+TEST_F(DiskRecoveryTest, DumpReportsTheDamagedSegmentThatAStartAndABackupSkip) {
+  write_log_through(2);
+  const fs::path damaged_path = list_segments().back();
+  flush_through(2);
+  restart_volume();
+  write_log_through(3, 2);
+  flush_through(3);
+  std::string contents = require_value(read_file(damaged_path));
+  contents.at(contents.find(make_write(2, "2", "").SerializeAsString())) ^= 1;
+  require_value(write_file_atomically(damaged_path, contents));
+  restart_volume();
+  EXPECT_EQ(require_value(take_backup()), 3U);
+  std::ostringstream output;
+  const Result<LogSuffix> result = dump_store(*disk, DumpDetail::summary, output);
+  ASSERT_FALSE(result);
+  EXPECT_NE(result.error().message.find("checksum mismatch"), std::string::npos);
 }
 
 TEST_F(DiskRecoveryTest, GapIsHarmlessExactlyIfTheStoreHoldsItsEntries) {
