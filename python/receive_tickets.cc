@@ -12,7 +12,12 @@ struct CallerState {
 using TicketTable = std::map<std::weak_ptr<EventQueue>, CallerState, std::owner_less<>>;
 
 PyObject* get_context_variable() {
-  static PyObject* const variable = PyContextVar_New("seqlink_receive_tickets", nullptr);
+  // Has no guard that a fork could leave locked: the allocation can run a finalizer that releases the GIL.
+  static PyObject* variable = nullptr;
+  if (variable != nullptr) return variable;
+  auto created = py::reinterpret_steal<py::object>(PyContextVar_New("seqlink_receive_tickets", nullptr));
+  if (!created) throw py::error_already_set();
+  if (variable == nullptr) variable = created.release().ptr();
   return variable;
 }
 

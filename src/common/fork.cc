@@ -12,6 +12,7 @@
 
 #include "common/allocation.h"
 #include "common/file.h"
+#include "common/fork_safe_static.h"
 
 namespace seqlink {
 
@@ -30,9 +31,22 @@ struct DescriptorRegistry {
 
 DescriptorRegistry& get_registry();
 
+constinit std::mutex initialization_mutex;
+constinit thread_local int initialization_depth = 0;
+
+// Not a std::recursive_mutex, which a child cannot unlock because its thread ID differs.
+void lock_initialization() {
+  if (initialization_depth++ == 0) initialization_mutex.lock();
+}
+
+void unlock_initialization() {
+  if (--initialization_depth == 0) initialization_mutex.unlock();
+}
+
 void prepare_fork() {
   DescriptorRegistry& registry = get_registry();
   registry.mutex.lock();
+  lock_initialization();
   registry.has_completion_pipe =
       !registry.descriptors.empty() && ::pipe2(registry.completion_pipe.data(), O_CLOEXEC) == 0;
 }
@@ -41,6 +55,7 @@ void prepare_fork() {
 // The timeout covers a child that a debugger has stopped.
 void finish_fork_in_parent() {
   constexpr int kTimeoutMs = 1000;
+  unlock_initialization();
   DescriptorRegistry& registry = get_registry();
   if (registry.has_completion_pipe) {
     ::close(registry.completion_pipe[1]);
@@ -52,6 +67,7 @@ void finish_fork_in_parent() {
 }
 
 void finish_fork_in_child() {
+  unlock_initialization();
   DescriptorRegistry& registry = get_registry();
   ++fork_generation;
   for (const int descriptor : registry.descriptors) ::close(descriptor);
@@ -72,7 +88,17 @@ DescriptorRegistry& get_registry() {
   return *registry;
 }
 
+// At load time, because nothing excludes a fork until the handlers are registered.
+[[gnu::constructor]] void register_fork_handlers() { get_registry(); }
+
 }  // namespace
+
+StaticInitializationScope::StaticInitializationScope() {
+  get_registry();  // The constructor of a global can precede register_fork_handlers.
+  lock_initialization();
+}
+
+StaticInitializationScope::~StaticInitializationScope() { unlock_initialization(); }
 
 ForkDetector::ForkDetector() : generation_(fork_generation) { get_registry(); }
 

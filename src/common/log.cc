@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "common/allocation.h"
+#include "common/fork_safe_static.h"
 #include "common/log_queue.h"
 
 namespace seqlink {
@@ -55,11 +56,12 @@ std::shared_ptr<spdlog::logger> create_logger() {
   return logger;
 }
 
-spdlog::logger& get_logger() {
-  // Never destroyed: a messenger thread may log while static destructors run.
-  static const auto* const logger = new std::shared_ptr<spdlog::logger>(retry_allocation(create_logger));
-  return **logger;
+// Never destroyed: a messenger thread may log while static destructors run.
+const std::shared_ptr<spdlog::logger>* create_permanent_logger() {
+  return new std::shared_ptr<spdlog::logger>(retry_allocation(create_logger));
 }
+
+spdlog::logger& get_logger() { return **get_fork_safe_static<create_permanent_logger>(); }
 
 // Returns null if this process has logged nothing.
 LogQueue* find_log_queue() {

@@ -8,9 +8,11 @@
 #include <bit>
 #include <cstddef>
 #include <new>
+#include <optional>
 #include <utility>
 
 #include "common/allocation.h"
+#include "common/fork_safe_static.h"
 
 namespace seqlink {
 
@@ -50,10 +52,14 @@ class BlockCache {
     for (Slot& slot : cache.slots_) ::operator delete(std::exchange(slot, {}).block);
   }
 
+  static std::optional<pthread_key_t> create_key() {
+    pthread_key_t key = 0;
+    return ::pthread_key_create(&key, &free_blocks) == 0 ? std::optional(key) : std::nullopt;
+  }
+
   [[nodiscard, gnu::cold]] bool register_for_thread_exit() {
-    static pthread_key_t key = 0;
-    static const bool has_key = ::pthread_key_create(&key, &free_blocks) == 0;
-    is_registered_ = has_key && ::pthread_setspecific(key, this) == 0;
+    const std::optional<pthread_key_t> key = get_fork_safe_static<create_key>();
+    is_registered_ = key && ::pthread_setspecific(*key, this) == 0;
     return is_registered_;
   }
 

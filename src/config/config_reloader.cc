@@ -64,7 +64,12 @@ ValidityPeriod get_validity_period(const Credentials& credentials) {
   return period;
 }
 
-std::string format_utc_time(std::time_t time) { return fmt::format("{:%FT%TZ}", fmt::gmtime(time)); }
+// fmt's formatter of std::tm initializes a function-local static: see common/fork_safe_static.h.
+std::string format_utc_time(std::time_t time) {
+  const std::tm fields = fmt::gmtime(time);
+  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}Z", fields.tm_year + 1900, fields.tm_mon + 1,
+                     fields.tm_mday, fields.tm_hour, fields.tm_min, fields.tm_sec);
+}
 
 // Peers would refuse credentials outside their validity period. If the current ones are outside theirs too,
 // the local clock may be wrong, so the peers decide, as they do after a start.

@@ -8,6 +8,8 @@
 
 #include <optional>
 
+#include "common/fork_safe_static.h"
+
 namespace seqlink::transport {
 namespace {
 
@@ -34,10 +36,7 @@ std::optional<GcmFunctions> select_functions() {
   return GcmFunctions{manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
 }
 
-const std::optional<GcmFunctions>& get_functions() {
-  static const std::optional<GcmFunctions> functions = select_functions();
-  return functions;
-}
+const std::optional<GcmFunctions>& get_functions() { return get_fork_safe_static<select_functions>(); }
 
 }  // namespace
 

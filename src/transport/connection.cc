@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "common/allocation.h"
+#include "common/fork_safe_static.h"
 #include "transport/exit_order.h"
 #include "transport/socket.h"
 
@@ -16,13 +17,14 @@ template <std::size_t kSize>
 wire::MutableBytes get_thread_buffer() {
   thread_local void* buffer = nullptr;
   if (buffer == nullptr) [[unlikely]] {
-    static const pthread_key_t key = [] {
+    constexpr auto kCreateKey = [] {
       pthread_key_t created = 0;
       const int status =
           ::pthread_key_create(&created, [](void*) { ::operator delete(std::exchange(buffer, nullptr)); });
       SEQLINK_ASSERT(status == 0, "pthread_key_create: error {}", status);
       return created;
-    }();
+    };
+    const pthread_key_t key = get_fork_safe_static<kCreateKey>();
     buffer = ::operator new(kSize);
     while (::pthread_setspecific(key, buffer) != 0) handle_allocation_failure();
   }

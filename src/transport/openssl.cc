@@ -75,8 +75,13 @@ bool initialize_openssl() {
          OPENSSL_atexit(&wait_for_open_scopes) == 1;
 }
 
-bool enter_scope() {
+// Runs at load time, because a child that is forked during the registration would wait for it permanently.
+[[gnu::constructor]] void register_fork_handlers_once() {
   [[maybe_unused]] static const bool has_fork_handlers = register_fork_handlers();
+}
+
+bool enter_scope() {
+  register_fork_handlers_once();  // The constructor of a global can precede the call at load time.
   if (scope_depth == 0) {
     add_open_scope();
     static const bool is_initialized = initialize_openssl();

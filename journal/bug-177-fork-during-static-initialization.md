@@ -1,0 +1,27 @@
+# A child that was forked during a static's initialization hung
+
+**Found by** the tester of the Python fixes, a model.
+
+**Symptom.** One thread created the first `Messenger` while another forked workers. In 3 of 80 runs, a worker blocked in `__cxa_guard_acquire`.
+
+**Cause.** The child inherited the locked guard of a function-local static, without the thread that was initializing it.
+
+**Fix.** The libraries' guard variables were listed by `nm`.
+
+| Statics | Fix |
+|---|---|
+| Both registrations of fork handlers | They run at load time |
+| The logger, IPsec-MB's functions, the keys of `BlockCache` and of the connections' buffers | `get_fork_safe_static` initializes them under a mutex that `fork` takes |
+| fmt's classic locale, in the configuration reloader | The time is formatted from its fields |
+| Python's context variable | It has no guard now |
+| OpenSSL's initialization and the TLS provider's | None: they are inside an `OpenSslScope` |
+| Python's set of messengers, pybind11's local internals | None: their initializers keep the GIL |
+
+Statics inside other projects' shared libraries were not examined.
+
+**Rejected, by reasoning.** glibc's `pthread_once` repeats an interrupted initializer in the child, but the logger's takes spdlog's mutex, which would stay locked.
+Creating the logger at load time would ignore one that the program registers.
+
+**Test.** All five cases of `ForkInitializationTest` failed before. They pause inside the initializer, by the linker's `--wrap`. The buffers' keys, the locale and the context variable have no test.
+
+**Cost.** `fork` waits for a running initializer, and runs the library's handlers also before the library's first use.

@@ -1,0 +1,102 @@
+// A fork while another thread initializes a static. The test process itself never uses the library, so each
+// of its children starts with uninitialized statics.
+#include <pthread.h>
+
+#include <atomic>
+#include <thread>
+
+#include "common/fork.h"
+#include "common/log.h"
+#include "common/recycling_allocator.h"
+#include "support/messenger/forked_child.h"
+#include "transport/aes_gcm.h"
+#include "transport/openssl.h"
+
+namespace seqlink::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+thread_local bool should_pause = false;
+std::atomic<bool> may_fork = false;
+std::atomic<bool> has_child_exited = false;
+
+// The pause has a fixed duration, because fork may wait for the initializer.
+void pause_initializer() {
+  if (!std::exchange(should_pause, false)) return;
+  may_fork = true;
+  std::this_thread::sleep_for(300ms);
+}
+
+void fork_during_first_call(void (*function)()) {
+  test::run_in_forked_child([&] {
+    const std::jthread thread([&] {
+      should_pause = true;
+      function();
+      may_fork = true;
+      has_child_exited.wait(false);
+    });
+    EXPECT_TRUE(test::wait_until([] { return may_fork.load(); }));
+    test::run_in_forked_child([&] {
+      ::alarm(10);
+      function();
+    });
+    has_child_exited = true;
+    has_child_exited.notify_one();
+  });
+}
+
+TEST(ForkInitializationTest, DescriptorRegistry) {
+  fork_during_first_call([] { std::ignore = ForkDetector(); });
+}
+
+TEST(ForkInitializationTest, OpenSslForkHandlers) {
+  fork_during_first_call([] { EXPECT_TRUE(OpenSslScope()); });
+}
+
+TEST(ForkInitializationTest, Logger) {
+  fork_during_first_call([] { std::ignore = is_log_level_enabled(LogLevel::debug); });
+}
+
+TEST(ForkInitializationTest, BlockCacheKey) {
+  fork_during_first_call([] { std::ignore = BlockCache::take_block(BlockCache::kObjectSlotIndex, 1); });
+}
+
+TEST(ForkInitializationTest, CipherFunctions) {
+  fork_during_first_call([] { std::ignore = AesGcm::get_fastest_library(); });
+}
+
+}  // namespace
+
+// The functions that the initializers call. The linker's --wrap option requires these names.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" {
+int __real_pthread_atfork(void (*prepare)(), void (*parent)(), void (*child)());
+int __wrap_pthread_atfork(void (*prepare)(), void (*parent)(), void (*child)()) {
+  pause_initializer();
+  return __real_pthread_atfork(prepare, parent, child);
+}
+
+int __real_pthread_key_create(pthread_key_t* key, void (*destructor)(void*));
+int __wrap_pthread_key_create(pthread_key_t* key, void (*destructor)(void*)) {
+  pause_initializer();
+  return __real_pthread_key_create(key, destructor);
+}
+
+char* __real_getenv(const char* name);
+char* __wrap_getenv(const char* name) {
+  pause_initializer();
+  return __real_getenv(name);
+}
+
+#ifdef __x86_64__
+void* __real_alloc_mb_mgr(std::uint64_t flags);
+void* __wrap_alloc_mb_mgr(std::uint64_t flags) {
+  pause_initializer();
+  return __real_alloc_mb_mgr(flags);
+}
+#endif
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
+}  // namespace seqlink::transport
