@@ -14,3 +14,19 @@
 `test_worker_process_reports_unconfirmed_messages_after_its_last_send`, failed before. The tester's script gets a report in 4 of 4 cases.
 
 **Cost.** Warning filters do not apply to that line. The wrapper depends on private names of `multiprocessing`. A forked worker's end now waits for `shutdown`.
+
+## A regression: a forked worker deadlocked in an import
+
+**Found by** the tester of the Python fixes, a model.
+
+**Symptom.** Workers that were forked while another thread created the first `Messenger` blocked in their own constructor: 63 of 80.
+
+**Cause.** The constructor imported `seqlink._multiprocessing`, and the child inherited that module's import lock without its owner. The first coroutine's import of `seqlink._asyncio` had the same mistake.
+
+**Fix.** `load_submodule` executes both without that lock, and they import only modules that are already loaded. Plain threads replace `ThreadPoolExecutor`, whose first use is an import too.
+
+**Rejected, by reasoning.** Importing both with the package would load asyncio, `ssl` and `multiprocessing` into every program.
+
+**Test.** Both cases of `test_first_use_takes_no_import_lock_that_a_forked_child_could_inherit` failed before.
+
+**Cost.** `import seqlink` imports `typing` and `importlib.util`, and `wait_for_change_async` starts a thread for each 0.1 s that it waits. Neither was measured.

@@ -126,10 +126,18 @@ void bind_messenger(py::module_& module) {
       .def("_finish_exit", &QueueMessenger::finish_exit)
       .def("_add_wakeup_descriptor", &QueueMessenger::add_wakeup_descriptor)
       .def("_remove_wakeup_descriptor", &QueueMessenger::remove_wakeup_descriptor)
-      .def("__enter__", [](py::object self) { return self; })
+      .def("__enter__",
+           [](py::object self) {
+             self.cast<Self>().set_owner_to_caller();
+             return self;
+           })
       .def("__exit__", [](Self self, py::handle, const py::object& exception,
                           py::handle) { self.exit_context(exception); })
-      .def("__aenter__", [](const py::object& self) { return create_coroutine("enter_messenger", self); })
+      .def("__aenter__",
+           [](const py::object& self) {
+             self.cast<Self>().set_owner_to_caller();
+             return create_coroutine("enter_messenger", self);
+           })
       .def("__aexit__", [](const py::object& self, py::handle, py::handle exception,
                            py::handle) { return create_coroutine("exit_messenger", self, exception); })
       .def("list_sessions", [](Self self) { return self.get_messenger().list_sessions(); })

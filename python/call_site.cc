@@ -78,6 +78,25 @@ py::object find_awaiting_future(const py::object& executor_future) {
   return {};
 }
 
+// Returns null outside an executor's job.
+py::object find_calling_executor_future() {
+  for (py::object frame = get_current_frame(); frame; frame = get_calling_frame(frame)) {
+    if (is_executor_frame(frame)) return get_executor_future(frame);
+  }
+  return {};
+}
+
+// Returns null outside an event loop, and None in a callback of one.
+py::object find_calling_task() {
+  const py::handle modules = PySys_GetObject("modules");
+  if (!modules || !PyDict_Check(modules.ptr()) || !modules.contains("asyncio")) return {};
+  const py::object asyncio = modules["asyncio"];
+  // Another thread may still be importing asyncio.
+  const py::object get_running_loop = py::getattr(asyncio, "_get_running_loop", py::handle());
+  if (!get_running_loop || get_running_loop().is_none()) return {};
+  return asyncio.attr("current_task")();
+}
+
 bool is_in_default_executor() {
   constexpr std::string_view kPrefix = "asyncio_";
   const auto name =
@@ -148,9 +167,7 @@ void CallSite::check_not_awaited(std::string_view operation) const {
 }
 
 py::object CallSite::find_calling_job() const {
-  const py::dict modules = py::module_::import("sys").attr("modules");
-  if (modules.contains("asyncio") && !modules["asyncio"].attr("_get_running_loop")().is_none())
-    return modules["asyncio"].attr("current_task")();
+  if (py::object task = find_calling_task()) return task;
   return executor_future_ ? executor_future_ : py::none();
 }
 
@@ -161,24 +178,30 @@ void CallSite::protect_results(std::vector<const PyObject*> objects,
                        std::move(objects), std::move(restore_result)};
 }
 
+std::uint64_t get_caller_id() {
+  static std::uint64_t last_id = 0;
+  thread_local const std::uint64_t thread_id = ++last_id;
+  py::object job = find_calling_task();
+  if (!job || job.is_none()) job = find_calling_executor_future();
+  if (!job) return thread_id;
+  constexpr const char* kAttributeName = "_seqlink_caller_id";
+  if (!py::hasattr(job, kAttributeName)) job.attr(kAttributeName) = ++last_id;
+  return job.attr(kAttributeName).cast<std::uint64_t>();
+}
+
 py::object find_future_awaiting_caller() {
-  for (py::object frame = get_current_frame(); frame; frame = get_calling_frame(frame)) {
-    if (!is_executor_frame(frame)) continue;
-    const py::object executor_future = get_executor_future(frame);
-    if (!executor_future) return {};
-    py::object future = find_awaiting_future(executor_future);
-    if (future || !is_in_default_executor()) return future;
-    constexpr double kCallbackTimeoutSeconds = 1;  // The event loop adds it as soon as it has the GIL.
-    retry_until_timeout(
-        kCallbackTimeoutSeconds,
-        [](Duration) { std::this_thread::sleep_for(std::chrono::microseconds(100)); },
-        [&] {
-          future = find_awaiting_future(executor_future);
-          return static_cast<bool>(future);
-        });
-    return future;
-  }
-  return {};
+  const py::object executor_future = find_calling_executor_future();
+  if (!executor_future) return {};
+  py::object future = find_awaiting_future(executor_future);
+  if (future || !is_in_default_executor()) return future;
+  constexpr double kCallbackTimeoutSeconds = 1;  // The event loop adds it as soon as it has the GIL.
+  retry_until_timeout(
+      kCallbackTimeoutSeconds, [](Duration) { std::this_thread::sleep_for(std::chrono::microseconds(100)); },
+      [&] {
+        future = find_awaiting_future(executor_future);
+        return static_cast<bool>(future);
+      });
+  return future;
 }
 
 py::custom_type_setup untrack_before_destruction() {

@@ -38,6 +38,9 @@ class CallSite {
   bool is_result_of_job_ = true;
 };
 
+// Identifies the asyncio task that is calling, or else the executor's job, or else the thread. Never reused.
+[[nodiscard]] std::uint64_t get_caller_id();
+
 // The future by which asyncio awaits the executor's job that is calling, or null. May release the GIL.
 [[nodiscard]] py::object find_future_awaiting_caller();
 

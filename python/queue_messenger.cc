@@ -24,6 +24,10 @@ void check_max_count(std::size_t max_count) {
   if (max_count == 0) raise_error({ErrorCode::invalid_argument, "max_count 0 must be at least 1"});
 }
 
+// The max_count for the retry after `events` are revoked. A periodic signal handler revokes every batch whose
+// conversion takes longer than its interval, so a retry with the same size might never finish.
+std::size_t get_retry_max_count(const std::vector<Event>& events) { return (events.size() + 1) / 2; }
+
 void print_losses(const std::string& text) { std::fputs(fmt::format("seqlink: {}\n", text).c_str(), stderr); }
 
 void emit_warning(const std::string& text) {
@@ -63,7 +67,7 @@ bool is_cancellation(const py::object& exception) {
 void register_worker_exit_handler() {
   PyObject* modules = PySys_GetObject("modules");
   if (modules == nullptr || !py::handle(modules).contains("multiprocessing.util")) return;
-  py::module_::import("seqlink._multiprocessing")
+  load_submodule("seqlink._multiprocessing")
       .attr("register_exit_handler")(py::cpp_function(&QueueMessenger::close_remaining_messengers));
 }
 
@@ -76,6 +80,7 @@ QueueMessenger::QueueMessenger(MessengerConfig config, bool confirm_on_receive,
       queue_(std::make_shared<EventQueue>(config)) {
   if (flush_timeout_seconds) std::ignore = convert_seconds("flush_timeout", *flush_timeout_seconds);
   register_worker_exit_handler();
+  set_owner_to_caller();
   Handlers handlers = make_handlers(queue_);
   messenger_ = get_value_or_raise(
       call_without_gil([&] { return Messenger::create(std::move(config), std::move(handlers)); }));
@@ -163,6 +168,7 @@ py::list QueueMessenger::wait_for_events(const char* operation, std::size_t max_
       call_site.check_not_awaited(operation);
       std::vector<Event> events;
       if (!pop_events(events, max_count, ticket)) return false;
+      max_count = get_retry_max_count(events);
       objects = take_events(call_site, {ticket, {}}, std::move(events));
       if (!objects.empty()) return true;
     }
@@ -235,10 +241,14 @@ py::list QueueMessenger::try_receive_events(std::size_t max_count, const py::cap
   get_value_or_raise(fork_detector_.check_process("receive_async"));
   check_max_count(max_count);
   const CallSite call_site(CallSite::Callee::wrapped);
-  std::vector<Event> events;
   const auto& caller = get_capsule_value<Caller>(caller_capsule);
-  if (!pop_events(events, max_count, caller.ticket)) return py::list();
-  return take_events(call_site, caller, std::move(events));
+  for (;;) {
+    std::vector<Event> events;
+    if (!pop_events(events, max_count, caller.ticket)) return py::list();
+    max_count = get_retry_max_count(events);
+    py::list objects = take_events(call_site, caller, std::move(events));
+    if (!objects.empty()) return objects;
+  }
 }
 
 py::list QueueMessenger::take_events(const CallSite& call_site, const Caller& caller,
@@ -290,6 +300,10 @@ void QueueMessenger::remove_wakeup_descriptor(int descriptor) {
   if (!fork_detector_.is_in_child()) queue_->remove_wakeup_descriptor(descriptor);
 }
 
+void QueueMessenger::set_owner_to_caller() {
+  if (!fork_detector_.is_in_child()) queue_->get_unreported_sends().set_owner_id(get_caller_id());
+}
+
 void QueueMessenger::close() {
   if (fork_detector_.is_in_child()) return;
   const GilRelease release;
@@ -322,8 +336,6 @@ void QueueMessenger::flush_before_exit(const py::object& exception) {
 
 void QueueMessenger::finish_exit(const py::object& exception, bool is_interrupted) {
   if (fork_detector_.is_in_child()) return;
-  // Closing ends the waits of other threads, whose errors the program may never read.
-  queue_->get_unreported_sends().ignore_later_reports();
   close();
   has_exited_context_ = true;
   const std::string losses = describe_losses();

@@ -41,6 +41,8 @@ class QueueMessenger {
   void add_wakeup_descriptor(int descriptor);
   void remove_wakeup_descriptor(int descriptor);
 
+  // Implements __enter__. See UnreportedSends::get_owner_id.
+  void set_owner_to_caller();
   void close();
   // Implements __exit__. `exception` is None if the block raised none.
   void exit_context(const py::object& exception);

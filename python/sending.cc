@@ -24,11 +24,12 @@ void record_send(const QueueSession& session, Channel channel,
     queue->get_unreported_sends().record_send(session, channel, sequence);
 }
 
-// Calls record_report(unreported_sends) for an error that the caller is about to raise. asyncio discards the
-// exception of an executor's job whose await is cancelled, so a cancellation prevents or undoes that record.
+// Calls record_report(unreported_sends) for an error that the caller is about to raise, if the caller is the
+// messenger's owner. The error of any other thread, task or job may end in a future that nobody reads. If the
+// owner is itself an executor's job, the cancellation of its await prevents or undoes the record.
 void record_reported_failure(const QueueSession& session, const auto& record_report) {
   const auto queue = session.queue.lock();
-  if (!queue) return;
+  if (!queue || queue->get_unreported_sends().get_owner_id() != get_caller_id()) return;
   if (const py::object future = find_future_awaiting_caller()) {
     const py::cpp_function undo_record([session](py::handle done_future) {
       if (done_future.attr("cancelled")().cast<bool>()) record_send(session, 0);

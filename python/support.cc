@@ -91,6 +91,17 @@ void raise_unconfirmed_messages_error(const std::string& message, const py::obje
   raise_exception(exception);
 }
 
+py::object load_submodule(const char* qualified_name) {
+  const py::object modules = py::module_::import("sys").attr("modules");
+  if (modules.contains(qualified_name)) return modules[qualified_name];
+  const py::module_ import_utilities = py::module_::import("importlib.util");
+  const py::object spec = import_utilities.attr("find_spec")(qualified_name);
+  if (spec.is_none()) throw py::import_error(fmt::format("module {} is not installed", qualified_name));
+  const py::object module = import_utilities.attr("module_from_spec")(spec);
+  spec.attr("loader").attr("exec_module")(module);
+  return modules.attr("setdefault")(qualified_name, module);  // Another thread may have loaded it meanwhile.
+}
+
 void add_representation(const py::object& python_class) {
   const auto format_object = [](const py::object& self) {
     constexpr py::ssize_t kMaxValueLength = 100;

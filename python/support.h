@@ -46,9 +46,13 @@ const T& get_capsule_value(const py::capsule& capsule) {
   return *capsule.get_pointer<T>();
 }
 
+// Loads a module of this package without its import lock, which a fork by another thread would leave locked
+// in the child. For the same reason, that module may import only modules that are already loaded.
+[[nodiscard]] py::object load_submodule(const char* qualified_name);
+
 // Calls a coroutine function of seqlink/_asyncio.py.
 py::object create_coroutine(const char* function_name, const auto&... arguments) {
-  return py::module_::import("seqlink._asyncio").attr(function_name)(arguments...);
+  return load_submodule("seqlink._asyncio").attr(function_name)(arguments...);
 }
 
 template <typename T>

@@ -19,19 +19,13 @@ std::uint64_t UnreportedSends::get_send_count(const Session& session) {
 
 void UnreportedSends::record_outcome(const Session& session, std::uint64_t send_count) {
   const std::lock_guard lock(mutex_);
-  if (ignores_reports_) return;
   const auto entry = records_.find(session.get_id());
   if (entry != records_.end() && entry->second.send_count == send_count) entry->second.last_sequences = {};
 }
 
 void UnreportedSends::record_reset_error(const Session& session) {
   const std::lock_guard lock(mutex_);
-  if (!ignores_reports_) records_.erase(session.get_id());
-}
-
-void UnreportedSends::ignore_later_reports() {
-  const std::lock_guard lock(mutex_);
-  ignores_reports_ = true;
+  records_.erase(session.get_id());
 }
 
 void UnreportedSends::erase_session(const Session& session) {

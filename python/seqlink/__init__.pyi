@@ -304,7 +304,8 @@ class Messenger:
         instead. After a cancellation, it first flushes for up to 2 s.
 
         Skips a session whose failure has been reported: by flush, by SessionResetError, or as the failure of
-        each call that is unconfirmed.
+        each call that is unconfirmed. An exception counts only in the thread, task or executor job that
+        entered the block.
         """
     async def __aenter__(self) -> Self: ...
     async def __aexit__(self, *exception_info: object) -> None: ...

@@ -5,15 +5,33 @@ cancellation therefore leaves the event queued. Each also yields first, because 
 queues without the event loop, and a loop over results that are ready would starve every other task.
 """
 
+# Import only modules that are already loaded: see load_submodule in support.h.
 import asyncio
 import contextvars
 import os
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
 from typing import Any
 
 from seqlink import UnavailableError
 
-WATCH_POLL_SECONDS = 0.1  # Bounds how long a cancelled wait occupies an executor thread.
+WATCH_POLL_SECONDS = 0.1  # Bounds how long a cancelled wait occupies its thread.
+
+
+def run_in_thread(function: Callable[[], object]) -> asyncio.Future[object]:
+    """Starts a thread for `function`. ThreadPoolExecutor would import a module at its first use."""
+    future: Future[object] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function).start()
+    return asyncio.wrap_future(future)
 
 
 async def wait_until_receivable(messenger: Any) -> None:
@@ -44,16 +62,13 @@ async def receive_batch_async(messenger: Any, max_count: int, caller: object) ->
 
 async def wait_for_change_async(watch: Any) -> Any:
     await asyncio.sleep(0)
-    # The default executor may be full of waits for a paused peer. This one starts a thread only if needed.
-    executor = ThreadPoolExecutor(1)
     try:
         while (change := watch.wait_for_change(0)) is None:
-            await asyncio.wrap_future(executor.submit(watch._fetch_change, WATCH_POLL_SECONDS))
+            # The default executor may be full of waits for a paused peer.
+            await run_in_thread(lambda: watch._fetch_change(WATCH_POLL_SECONDS))
     except UnavailableError:
         await asyncio.sleep(WATCH_POLL_SECONDS)  # During an outage, every call raises at once.
         raise
-    finally:
-        executor.shutdown(wait=False)
     return change
 
 
@@ -62,8 +77,6 @@ async def enter_messenger(messenger: Any) -> Any:
 
 
 async def exit_messenger(messenger: Any, exception: BaseException | None) -> None:
-    # The default executor may be full of sends that only the close ends.
-    executor = ThreadPoolExecutor(1)
     context = contextvars.copy_context()
 
     def flush_and_close() -> None:
@@ -71,10 +84,9 @@ async def exit_messenger(messenger: Any, exception: BaseException | None) -> Non
         messenger.close()
 
     try:
-        await asyncio.wrap_future(executor.submit(flush_and_close))
+        # The default executor may be full of sends that only the close ends.
+        await run_in_thread(flush_and_close)
     except BaseException as interruption:
         messenger._finish_exit(interruption, True)  # Closing ends the thread's flush.
         raise
-    finally:
-        executor.shutdown(wait=False)
     messenger._finish_exit(exception, False)

@@ -1,8 +1,8 @@
 """An exit handler for forked workers of multiprocessing, which end by os._exit and run no destructor."""
 
-import inspect
+# Import only modules that are already loaded: see load_submodule in support.h.
 import multiprocessing.util
-import traceback
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -23,7 +23,9 @@ def register_exit_handler(handle_exit: Callable[[], None]) -> None:
 
     def flush_and_handle_exit() -> None:
         flush_streams()
-        callers = [frame for frame, _ in traceback.walk_stack(inspect.currentframe())][1:]
+        callers = [sys._getframe(1)]
+        while caller := callers[-1].f_back:
+            callers.append(caller)
         is_forked = any(frame.f_globals.get("__name__") in FORKING_MODULES for frame in callers)
         if is_forked and callers[0].f_code.co_name == "_bootstrap":
             handle_exit()

@@ -14,7 +14,6 @@ from typing import Any
 
 import pytest
 import seqlink
-from known_issues import check_promise, known_issue
 from processes import TIMEOUT_SECONDS, ProcessGroup, wait_until
 from test_python_calls import AUTHORITY, Network, network, receive_event  # noqa: F401
 from test_python_messenger import CHILD_PROGRAM, PAIR_PROGRAM
@@ -431,7 +430,6 @@ def test_block_in_a_cancelled_job_warns(network: Network) -> None:
         asyncio.run(cancel_job())
 
 
-@known_issue
 def test_error_that_a_cancellation_replaces_in_its_task_does_not_count_as_a_report(network: Network) -> None:
     async def cancel_before_wakeup() -> None:
         task = asyncio.current_task()
@@ -445,20 +443,79 @@ def test_error_that_a_cancellation_replaces_in_its_task_does_not_count_as_a_repo
             with pytest.raises(asyncio.CancelledError):
                 await job
 
-    with contextlib.suppress(seqlink.UnconfirmedMessagesError):
+    with pytest.raises(seqlink.UnconfirmedMessagesError, match="1 unconfirmed messages"):
         asyncio.run(cancel_before_wakeup())
-        check_promise(False, "the block ended without a report of 1 unconfirmed message")
 
 
-def test_error_of_an_awaited_job_counts_as_a_report(network: Network) -> None:
+@pytest.mark.parametrize("report", ["none", "flush", "notice"])
+def test_error_of_an_awaited_job_needs_a_report_to_the_owner(network: Network, report: str) -> None:
     async def await_job() -> None:
         async with create_client(network, flush_timeout=0) as client:
             session = client.open_session("absent")
             session.send(b"")
             with pytest.raises(seqlink.TimedOutError):
                 await asyncio.to_thread(session.flush, 0.1)
+            if report == "flush":
+                with pytest.raises(seqlink.TimedOutError):
+                    session.flush(0)
+            elif report == "notice":
+                session.close()
+                assert isinstance(await asyncio.create_task(client.receive_async()), seqlink.ResetNotice)
 
-    asyncio.run(await_job())
+    if report == "none":
+        with pytest.raises(seqlink.UnconfirmedMessagesError):
+            asyncio.run(await_job())
+    else:
+        asyncio.run(await_job())
+
+
+def test_error_in_the_job_that_entered_the_block_counts_as_a_report(network: Network) -> None:
+    def handle_error(client: seqlink.Messenger) -> None:
+        with client:
+            session = client.open_session("absent")
+            session.send(b"")
+            with pytest.raises(seqlink.TimedOutError):
+                session.flush(0)
+
+    asyncio.run(asyncio.to_thread(handle_error, create_client(network, flush_timeout=0)))
+
+
+@pytest.mark.parametrize("caller", ["job", "task"])
+def test_error_that_a_cancelled_gather_discards_does_not_count_as_a_report(
+    network: Network, caller: str
+) -> None:
+    async def flush_session(session: seqlink.Session) -> None:
+        if caller == "job":
+            await asyncio.to_thread(session.flush, 0)
+        else:
+            session.flush(0)
+
+    async def cancel_gather() -> None:
+        async with create_client(network, flush_timeout=0) as client:
+            session = client.open_session("absent")
+            session.send(b"")
+            flush = asyncio.create_task(flush_session(session))
+            results = asyncio.gather(flush, asyncio.Event().wait(), return_exceptions=True)
+            await asyncio.wait([flush])
+            results.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await results
+
+    with pytest.raises(seqlink.UnconfirmedMessagesError, match="1 unconfirmed messages"):
+        asyncio.run(cancel_gather())
+
+
+def test_flush_that_a_close_ends_does_not_count_as_a_report(network: Network) -> None:
+    async def close_during_flush() -> None:
+        async with create_client(network, flush_timeout=0) as client:
+            session = client.open_session("absent")
+            session.send(b"")
+            with ThreadPoolExecutor() as executor:
+                executor.submit(session.flush)
+                client.close()
+
+    with pytest.raises(seqlink.UnconfirmedMessagesError, match="1 unconfirmed messages"):
+        asyncio.run(close_during_flush())
 
 
 def test_flush_that_the_exit_ends_does_not_count_as_a_report(network: Network) -> None:
@@ -590,3 +647,58 @@ def test_watch_does_not_need_the_default_executor(process_group: ProcessGroup, t
 
     with seqlink.MonitorClient(tmp_path / "cluster/admin.0/seqlink.toml", request_timeout=120) as client:
         asyncio.run(read_beside_a_blocked_job(client))
+
+
+@pytest.mark.parametrize(
+    "receive_call", ["server.receive_batch(50_000)", "asyncio.run(server.receive_batch_async(50_000))"]
+)
+def test_periodic_signal_handler_does_not_livelock_a_large_batch(
+    process_group: ProcessGroup, tmp_path: Path, receive_call: str
+) -> None:
+    program = f"""
+import asyncio, signal, time
+client = seqlink.Messenger("client", credentials, peer_addresses=addresses)
+session = client.open_session("server")
+for _ in range(50_000):
+    session.send(b"")
+while server.get_metrics().messages_delivered < 50_000:
+    time.sleep(0.01)
+retry_count = 0
+def open_session(_, frame):
+    global retry_count
+    retry_count += frame.f_code.co_name in ("receive_batch", "_try_receive")
+    assert retry_count < 100, "100 signal handlers have run in one receive"
+    server.open_session("absent")
+    signal.setitimer(signal.ITIMER_REAL, 0.001)
+signal.signal(signal.SIGALRM, open_session)
+signal.signal(signal.SIGINT, signal.SIG_DFL)  # Otherwise asyncio.run formats its task's result.
+signal.setitimer(signal.ITIMER_REAL, 0.001)
+try:
+    events = {receive_call}
+finally:
+    signal.signal(signal.SIGALRM, signal.SIG_IGN)
+assert events and [event.sequence for event in events] == list(range(1, len(events) + 1))
+"""
+    run_python(process_group, PAIR_PROGRAM + program, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("module", "statement"),
+    [("multiprocessing.util", "create_client().close()"), ("asyncio", "asyncio.run(run_block())")],
+)
+def test_first_use_takes_no_import_lock_that_a_forked_child_could_inherit(
+    process_group: ProcessGroup, module: str, statement: str
+) -> None:
+    program = f"""
+import seqlink, sys, {module}
+def create_client():
+    return seqlink.Messenger("client", seqlink.CertificateAuthority("test").issue_credentials("client"))
+async def run_block():
+    async with create_client():
+        pass
+imported_names = []
+sys.addaudithook(lambda event, arguments: event == "import" and imported_names.append(arguments[0]))
+{statement}
+assert not imported_names, imported_names
+"""
+    run_python(process_group, program)
