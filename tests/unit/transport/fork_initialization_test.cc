@@ -72,14 +72,20 @@ TEST(ForkInitializationTest, CipherFunctions) {
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" {
 int __real_pthread_atfork(void (*prepare)(), void (*parent)(), void (*child)());
+#ifdef __clang__  // ThreadSanitizer calls this wrapper before its runtime is initialized.
+[[clang::disable_sanitizer_instrumentation]]
+#endif
 int __wrap_pthread_atfork(void (*prepare)(), void (*parent)(), void (*child)()) {
-  pause_initializer();
+  if (should_pause) pause_initializer();
   return __real_pthread_atfork(prepare, parent, child);
 }
 
 int __real_pthread_key_create(pthread_key_t* key, void (*destructor)(void*));
+#ifdef __clang__  // The same for this wrapper.
+[[clang::disable_sanitizer_instrumentation]]
+#endif
 int __wrap_pthread_key_create(pthread_key_t* key, void (*destructor)(void*)) {
-  pause_initializer();
+  if (should_pause) pause_initializer();
   return __real_pthread_key_create(key, destructor);
 }
 
