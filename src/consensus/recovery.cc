@@ -241,6 +241,7 @@ void Recovery::evaluate_round(const Round& round) {
     if (find_outdated_monitor()) return command_.monitors.clear();
     copy.term = select_forced_term(round.counted);
     has_forced_copy_ = true;
+    forced_history_id_ = get_history_id(copy.term);
     command_.deadline = TimePoint::max();
   }
   // Only an append would show a fork that has yet to commit, and the copy would come first.
@@ -280,6 +281,11 @@ Term Recovery::select_forced_term(const Replies& replies) const {
   const Term shared_term = get_next_history_term(command_.highest_term.value_or(term), command_.time);
   const bool is_history_unused = get_history_id(log_term) < get_history_id(shared_term) &&
                                  get_history_id(term) <= get_history_id(shared_term);
+  // That history was unused at an earlier copy, and this monitor has acknowledged nothing since. So it joins
+  // like a follower that installed that copy and then lagged.
+  const bool is_history_selected =
+      forced_history_id_ == get_history_id(shared_term) && forced_history_id_ == get_history_id(term);
+  if (is_history_selected) return term;
   return is_history_unused ? std::max(term, shared_term) : get_next_history_term(term, command_.time);
 }
 

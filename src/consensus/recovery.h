@@ -125,6 +125,7 @@ class Recovery {
   TimePoint broadcast_time_;
   bool has_forced_claim_ = false;
   bool has_forced_copy_ = false;
+  std::optional<std::uint64_t> forced_history_id_;  // That of the last forced copy.
 
   std::set<MonitorId> contacts_;
   // A monitor outside the configured list has replied from an initialized disk without a member list. It

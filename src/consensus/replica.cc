@@ -421,7 +421,7 @@ class RaftReplica final : public Replica {
   [[nodiscard]] bool is_leader_in_office() const {
     if (host_time_ < pause_expiry_time_) return false;
     if (const auto* leader = std::get_if<Leader>(&role_)) return leader->has_committed_entry();
-    return state_.now < leader_round_expiry_time_;
+    return state_.now < log_leader_expiry_time_;
   }
 
   [[nodiscard]] const Fork* find_conflict(const PeerMessage& message) {
@@ -497,6 +497,9 @@ class RaftReplica final : public Replica {
           leader_contact_time_ =
               message.is_reply_requested ? std::min(leader_contact_time_, isolation_time) : state_.now;
           leader_round_expiry_time_ = state_.now + state_.config.election_timeout;
+          // The leader of a later history cannot know which entries of this log were confirmed.
+          if (get_history_id(state_.get_term()) == get_history_id(state_.log.get_last_position().term))
+            log_leader_expiry_time_ = leader_round_expiry_time_;
         }
         return answer_confirm(sender, message);
       case MessageType::confirm_reply:
@@ -635,6 +638,7 @@ class RaftReplica final : public Replica {
   std::optional<Term>
       silent_term_;  // Its leader is suspected only for silence, so its next round restores it.
   TimePoint leader_round_expiry_time_;
+  TimePoint log_leader_expiry_time_;  // The same, for a leader in the history of the log's last entry.
   TimePoint pause_expiry_time_;  // On the host's clock. A leader without a quorum has stepped down by then.
   bool is_suffix_unconfirmed_ = false;  // The entries above the commit index may be discarded for a fork.
   Duration election_timeout_{};         // Below config.election_timeout only in a failover.

@@ -1,5 +1,7 @@
 #include "consensus/history.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/consensus/replica_fixture.h"
 
 namespace seqlink::consensus {
@@ -197,6 +199,56 @@ TEST_F(HistoryReplicaTest, MonitorOfRelease02CancelsNoRecoveryThatHasSelectedALo
       {.is_initialized = true, .term = {3}, .position = make_position(3, 1), .is_from_release_0_2 = true});
   answer_round();
   EXPECT_EQ(get_status().copy_provider, 1);
+}
+
+TEST_F(HistoryReplicaTest, RepeatedCopyStaysInTheHistoryOfItsCommand) {
+  disk.metadata.is_initialized = false;
+  start_replica();
+  RecoveryCommand command{{0, 1, 2}, kEarliestWallTime};
+  command.highest_term = Term{3};
+  replica->force_recovery(command);
+  const auto answer_round = [&](Position position) {
+    answer_probe_with({1}, {.is_initialized = true, .term = position.term, .position = position});
+    answer_probe_with({2}, {});
+    advance_time(config.heartbeat_interval);
+    answer_confirm({1, 2});
+  };
+  answer_round(make_position(3, 1));
+  answer_request({1}, {.type = MessageType::copy_reply});  // A refusal restarts the probing, as a sync does.
+  advance_time(config.heartbeat_interval);
+  const std::uint64_t leader_term = get_next_history_term({3}, command.time).value + 1;
+  answer_round(make_position(leader_term, 2));
+  answer_request({1}, {.type = MessageType::copy_reply,
+                       .is_accepted = true,
+                       .term = {leader_term},
+                       .entries = make_entries(0, {3, leader_term})});
+  EXPECT_TRUE(replica->get_metadata().is_initialized);
+  EXPECT_EQ(get_status().term.value, leader_term);
+}
+
+TEST_F(HistoryReplicaTest, LeaderOfTheNewHistoryExemptsNoReplacedData) {
+  write_log({1, 1});
+  start_follower();
+  const Forks forks = {{make_position(2, 2), {kForkTerm}, {1}}};
+  PeerMessage append{
+      .type = MessageType::append, .term = {kForkTerm}, .position = make_position(2, 2), .forks = forks};
+  receive_message(1, append);  // Fails log matching.
+  ASSERT_EQ(get_status().leader, 1);
+  receive_message(1, {.type = MessageType::confirm, .term = {kForkTerm}});
+  append.position = make_position(1, 1);
+  append.entries = make_entries(1, {2});
+  receive_message(1, append);
+  EXPECT_EQ(get_status().excluding_fork, forks.front());
+  EXPECT_EQ(get_status().last_position, make_position(1, 2));
+}
+
+using HistoryKnownIssueTest = ReplicaFixture;
+
+TEST_F(HistoryKnownIssueTest, CandidateWithoutTheKeptDataGetsNoVoteToStartAHistory) {
+  write_log({1, 1});
+  start_follower();
+  const bool is_granted = request_vote(1, kForkTerm, make_position(2, 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_granted), "is_granted");
 }
 
 TEST_F(HistoryReplicaTest, OnlyACommitInTheCurrentTermSettlesEntries) {
