@@ -201,6 +201,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void record_rollback_reports();
   // The monitors announce and store the last report, so that it outlasts the one that received it.
   void adopt_rollback_report(std::uint64_t report_id, Duration remaining);
+  void handle_announced_report(const std::string& sender_name, std::uint64_t report_id, Duration remaining);
+  void set_rollback_expiry(Duration remaining);
   void load_rollback_report();
   void store_rollback_report_if_due();
   [[nodiscard]] std::vector<std::string> list_awaited_monitors(const consensus::ReplicaStatus& status) const;
@@ -258,6 +260,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::uint64_t rollback_report_count_ = 0;
   TimePoint rollback_expiry_time_;
   std::uint64_t rollback_report_id_ = 0;
+  std::string rollback_report_sender_;        // Whose announcement set both values above, or "".
   std::int64_t rollback_report_time_us_ = 0;  // On this monitor's wall clock.
   std::int64_t stored_rollback_report_time_us_ = 0;
   // The write_id of an initialized disk at the start, until the next one is reserved.

@@ -151,12 +151,31 @@ void Node::record_rollback_reports() {
 void Node::adopt_rollback_report(std::uint64_t report_id, Duration remaining) {
   if (report_id <= rollback_report_id_) return;
   rollback_report_id_ = report_id;
+  rollback_report_sender_.clear();
   remaining = std::min<Duration>(remaining, kRollbackReportLifetime);
   const TimePoint expiry_time = environment_.get_time() + remaining;
   // The sender has a higher ID for an earlier report, and so would ignore this monitor's.
   if (expiry_time + kRollbackStoreInterval < rollback_expiry_time_) ++rollback_report_id_;
   if (remaining == Duration::zero() || expiry_time <= rollback_expiry_time_) return;
-  rollback_expiry_time_ = expiry_time;
+  set_rollback_expiry(remaining);
+}
+
+// The adopted announcement may have been queued for minutes, so its sender's later ones can shorten the
+// report. No other sender's can, because two monitors may give one ID to different reports.
+void Node::handle_announced_report(const std::string& sender_name, std::uint64_t report_id,
+                                   Duration remaining) {
+  const TimePoint previous_expiry_time = rollback_expiry_time_;
+  adopt_rollback_report(report_id, remaining);
+  if (rollback_expiry_time_ != previous_expiry_time) {
+    rollback_report_sender_ = sender_name;
+  } else if (sender_name == rollback_report_sender_ && report_id == rollback_report_id_ &&
+             environment_.get_time() + remaining + kRollbackStoreInterval < rollback_expiry_time_) {
+    set_rollback_expiry(remaining);
+  }
+}
+
+void Node::set_rollback_expiry(Duration remaining) {
+  rollback_expiry_time_ = environment_.get_time() + remaining;
   rollback_report_time_us_ =
       environment_.get_wall_time().time_since_epoch().count() -
       std::chrono::floor<std::chrono::microseconds>(kRollbackReportLifetime - remaining).count();

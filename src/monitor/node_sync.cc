@@ -158,8 +158,8 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
   if (is_foreign) return;
   if (is_waiting_for_repair()) peers_[name] = {announcement, environment_.get_time()};
   if (is_stopped()) return;
-  adopt_rollback_report(announcement.rollback_report_id(),
-                        std::chrono::milliseconds(announcement.rollback_remaining_ms()));
+  handle_announced_report(name, announcement.rollback_report_id(),
+                          std::chrono::milliseconds(announcement.rollback_remaining_ms()));
   peers_[name] = {announcement, environment_.get_time()};
   if (directory_->is_member(name)) disk_verifier_.handle_announcement(name, announcement);
   log_retention_.handle_announcement(name, announcement,

@@ -243,6 +243,28 @@ TEST_F(RollbackReportTest, ReachesAMonitorThatStoredAnEarlierReportWithALaterWal
   EXPECT_TRUE(is_reported(ahead_id));
 }
 
+TEST_F(RollbackReportTest, DelayedAnnouncementDoesNotProlongAReport) {
+  const std::size_t stopped_id = (leader_id + 2) % 3;
+  cluster.stop_monitor(stopped_id);
+  NodeCluster::Packet delayed_packet;
+  cluster.filter_packet = [&](NodeCluster::Packet& packet) {
+    if (packet.sender == leader_id && packet.has_kind(PeerMessageKind::announcement))
+      delayed_packet = {leader_id, stopped_id, packet.message};
+    return true;
+  };
+  report_lost_write();
+  cluster.filter_packet = nullptr;
+  advance_clocks(240s);
+  cluster.start_monitor(stopped_id);
+  cluster.packets.push_front(delayed_packet);
+  advance_clocks(53s);
+  EXPECT_TRUE(is_reported(stopped_id));
+  advance_clocks(7s);
+  EXPECT_FALSE(is_reported(stopped_id));
+  cluster.start_monitor(stopped_id);
+  EXPECT_FALSE(is_reported(stopped_id));
+}
+
 TEST(NodeTest, KeepsNoNameOfADisconnectedClient) {
   NodeCluster cluster(1);
   for (const char* name : {"admin.0#1", "daemon.0#1", "daemon.1", "monitor.8#1", "monitor.9"})

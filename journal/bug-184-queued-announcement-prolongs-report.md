@@ -1,0 +1,9 @@
+# A queued announcement prolongs the report of a lost write
+
+Found by the tester of the recovery fixes, a model. A monitor that started 240 s after a report still showed it at 315 s. The second fix of bug 47 caused this.
+
+**Cause.** Announcements stay queued for a monitor that is down. It adopted the remaining time of the oldest, and ignored every later one with that ID.
+
+**Fix.** A later announcement of the same sender and ID shortens the report. Another sender's does not, because two monitors can give one ID to different reports.
+
+**Test.** `RollbackReportTest.DelayedAnnouncementDoesNotProlongAReport`, which failed before. No message changed.
