@@ -17,4 +17,4 @@ Comparing subnets alone would boot the first case at once. It would also cut off
 **Test.** `test_monitor_source_address.py`. Four of its five scenarios fail without the fix. The fifth checks that a routed listening address stays the source.
 
 **Cost.** Where the default is wrong, the first connection of a process takes one `handshake_timeout`: such a scenario takes 5.4 s, and one with the right default 1.0 s.
-A firewall that answers the default with a refusal looks like a stopped monitor, and causes no alternation.
+A firewall that answers the default with a refusal looks like a stopped monitor, and caused no alternation until [bug 185](bug-185-rejected-source-address-is-kept.md).

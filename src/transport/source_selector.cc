@@ -15,6 +15,10 @@
 namespace seqlink::transport {
 namespace {
 
+// A stopped monitor and a firewall both refuse. A dial from the other source can take handshake_timeout, so
+// a monitor that is about to start gets several dials first.
+constexpr int kMaxRefusalCount = 4;
+
 struct LocalAddress {
   std::string interface_name;
   std::string subnet_prefix;  // In network byte order.
@@ -88,8 +92,10 @@ std::string SourceSelector::choose_source_ip(const Address& destination) {
     const auto last = last_connected_choices_.find(*route_ip);
     choice = {*route_ip,
               last == last_connected_choices_.end() ? shares_interface : last->second.uses_listen_ip};
-  } else if (choice.outcome == Outcome::unanswered) {
+  } else if (choice.outcome == Outcome::unanswered || choice.refusal_count >= kMaxRefusalCount) {
     choice.uses_listen_ip = !choice.uses_listen_ip;
+    choice.outcome = Outcome::unanswered;
+    choice.refusal_count = 0;
   } else if (choice.outcome == Outcome::refused || choice.uses_listen_ip != shares_interface) {
     choice.outcome = Outcome::unanswered;
   }
@@ -108,6 +114,8 @@ void SourceSelector::record_connect_result(const Address& destination, int socke
   if (found == choices_.end() || !source) return;
   found->second.uses_listen_ip = source->ip != found->second.route_ip;
   found->second.outcome = Outcome::connected;
+  found->second.refusal_count = 0;
+  found->second.connected_uses_listen_ip = found->second.uses_listen_ip;
   last_connected_choices_[found->second.route_ip] = found->second;
 }
 
@@ -115,8 +123,10 @@ void SourceSelector::record_connect_error(const Address& destination, const Erro
   if (error.code != ErrorCode::connection_refused) return;
   const MutexLock lock(mutex_);
   const auto found = choices_.find(to_string(destination));
-  if (found != choices_.end() && found->second.outcome == Outcome::unanswered)
-    found->second.outcome = Outcome::refused;
+  if (found == choices_.end() || found->second.outcome != Outcome::unanswered) return;
+  Choice& choice = found->second;
+  choice.outcome = Outcome::refused;
+  if (choice.connected_uses_listen_ip != choice.uses_listen_ip) ++choice.refusal_count;
 }
 
 }  // namespace seqlink::transport

@@ -2,7 +2,8 @@
 // source address of the route. A monitor may have no route to the first, and a firewall may admit only that.
 //
 // The default is the listening address if it belongs to the route's interface. The two alternate after each
-// unanswered connect, unless they share a subnet. Once the default has connected it stays, so a later outage
+// unanswered connect, unless they share a subnet. They also alternate after repeated refusals of a source
+// that is not the last one to have connected. Once the default has connected it stays, so a later outage
 // costs no dial from the other. See journal/bug-168-source-address-of-monitor-dials.md.
 //
 // Thread-safe, and no call blocks.
@@ -39,6 +40,8 @@ class SourceSelector {
     std::string route_ip;  // Another source address of the route invalidates the choice.
     bool uses_listen_ip = false;
     Outcome outcome = Outcome::unanswered;
+    int refusal_count = 0;                         // Since uses_listen_ip last changed.
+    std::optional<bool> connected_uses_listen_ip;  // uses_listen_ip at the last successful connect.
   };
 
   const std::string listen_ip_;

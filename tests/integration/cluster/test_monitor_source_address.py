@@ -13,6 +13,11 @@ def drop_monitor_input(match):
     run_program("nft", f"table ip firewall {{ chain input {{ {chain} }}; }}")
 
 
+def reject_monitor_input(source_ip):
+    chain = f"type filter hook input priority 1; tcp dport 7100 ip saddr {source_ip} reject with tcp reset;"
+    run_program("nft", f"table ip rejection {{ chain input {{ {chain} }}; }}")
+
+
 def boot_daemon(network, listen_ip):
     network.start_daemon(0, listen_address=f"{listen_ip}:7200")
     run_program(SEQLINK, "status", "--wait=100", "--daemons=1")
@@ -47,6 +52,27 @@ def check_firewall_admits_only_the_listen_address_of_another_interface():
     run_ip(f"route add {network.format_second_ip(0)} via {network.format_ip(0)}")
     drop_monitor_input(f"ip saddr {network.format_ip(0)}")
     boot_daemon(network, network.format_second_ip(0))
+
+
+def check_firewall_rejects_the_default_source():
+    network = Network(1)
+    run_ip("route add 198.18.1.0/24 dev bridge0")
+    reject_monitor_input(network.format_second_ip(0))
+    boot_daemon_at_alias(network, network.format_second_ip(0))
+
+
+def check_firewall_rejects_the_other_source_after_an_outage():
+    network = Network(1)
+    listen_ip, route_ip = network.format_second_ip(0), network.format_ip(0)
+    run_ip("route add 198.18.1.0/24 dev bridge0")
+    run_ip(f"-n host0 address add {listen_ip}/24 dev eth0")
+    reject_monitor_input(route_ip)
+    drop_monitor_input(f"ip saddr {listen_ip}")
+    run_program("nft", f"add rule ip firewall input tcp dport 7100 ip saddr {route_ip} counter")
+    network.start_daemon(0, listen_address=f"{listen_ip}:7200")
+    poll_until(lambda: "packets 0 " not in run_program("nft", "list table ip firewall"))
+    run_program("nft", "delete table ip firewall")
+    run_program(SEQLINK, "status", "--wait=100", "--daemons=1")
 
 
 def check_monitor_is_replaced_by_one_on_the_other_network():
