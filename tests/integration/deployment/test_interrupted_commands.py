@@ -92,3 +92,13 @@ def test_duplicate_address_in_any_file_is_refused(tmp_path):
     assert "daemon.0" in error
     assert "monitor.9" in error
     assert config_path.read_text() == expected_text
+
+
+def test_file_of_a_nonmember_gets_no_duplicate_of_its_own_address(tmp_path):
+    run_program(SEQLINK, "cluster", "init", "-d", tmp_path, "--monitors=1", "--daemons=1")
+    run_program(SEQLINK, "cluster", "issue", "monitor.1", "--address=127.0.0.1:1", "-d", tmp_path)
+    config_path = tmp_path / "monitor.1/seqlink.toml"
+    expected_text = config_path.read_text()
+    run_program(SEQLINK, "cluster", "set-address", "monitor.0", "127.0.0.1:1", "-d", tmp_path)
+    assert config_path.read_text() == expected_text
+    assert '"127.0.0.1:1"' in (tmp_path / "daemon.0/seqlink.toml").read_text()

@@ -48,6 +48,17 @@ Result<void> check_address_is_unused(const config::TomlTable& root, std::string_
   return {};
 }
 
+// Whether `root` is the file of another monitor at `address`, such as a removed one or one not yet added.
+bool is_file_of_displaced_monitor(const config::TomlTable& root, std::string_view name,
+                                  const Address& address) {
+  const std::string own_name = root.get_string("name").value_or("");
+  return own_name != name &&
+         std::ranges::any_of(root.get_table_array("monitors"), [&](const config::TomlTable& table) {
+           return table.get_string("name") == own_name &&
+                  parse_host_port(table.get_string("address").value_or("")) == address;
+         });
+}
+
 Result<void> set_address_in_text(std::string& text, const config::TomlTable& root, std::string_view name,
                                  const Address& address) {
   for (const config::TomlTable& table : root.get_table_array("monitors")) {
@@ -120,7 +131,8 @@ Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view n
   config->messenger.peer_addresses[std::string(name)] = address;
   SEQLINK_RETURN_IF_ERROR(validate_monitor_addresses(config->messenger.peer_addresses));
   return edit_config_files(layout, [&](std::string& text, const config::TomlTable& root) {
-    return check_address_is_unused(root, name, address).and_then([&] {
+    return check_address_is_unused(root, name, address).and_then([&]() -> Result<void> {
+      if (is_file_of_displaced_monitor(root, name, address)) return {};
       return set_address_in_text(text, root, name, address);
     });
   });

@@ -1,0 +1,9 @@
+# `set-address` lists an address twice in the file of an issued monitor
+
+Found by the tester of the deployment fixes, a model. A member took the address of a monitor that was issued and not yet added, which then exited at its start with "listed twice".
+
+**Cause.** The check for duplicates exempts a file's own monitor, so that a successor can take a removed monitor's address. The edit then wrote the duplicate.
+
+**Fix.** The edit skips such a file. A refusal would also stop that successor, because the files do not tell a removed monitor from an issued one.
+
+**Test.** `test_file_of_a_nonmember_gets_no_duplicate_of_its_own_address`, which failed before.
