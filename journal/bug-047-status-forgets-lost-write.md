@@ -17,4 +17,4 @@ An old report can therefore have the higher ID. A monitor that hears such an ID 
 
 Tests: both `RollbackReportTest`s, with one clock an hour ahead. Before the fix, that monitor showed no report in either.
 
-**Cost.** An announcement that is delayed, as in the socket of a paused monitor, prolongs the report by that delay. A monitor whose own clock is stepped across its restart still misjudges its stored report's age.
+**Cost.** An announcement that is delayed, as in the socket of a paused monitor, prolonged the report by that delay, until [bug 184](bug-184-queued-announcement-prolongs-report.md). A monitor whose own clock is stepped across its restart still misjudges its stored report's age.

@@ -85,6 +85,10 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
 
   // Starts the writes and sends the messages that the inputs have caused.
   void flush();
+  // Call before a clean stop. See ReadQueue::advance_watches.
+  [[nodiscard]] std::vector<std::string> advance_watches() {
+    return is_stopped() ? std::vector<std::string>() : client_service_->advance_watches();
+  }
   // Makes the store durable at a clean stop. Blocks. Precondition: no task runs, and no input follows.
   [[nodiscard]] Result<void> finish_writes();
 

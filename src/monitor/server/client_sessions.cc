@@ -39,6 +39,11 @@ void ClientSessions::send_message(const std::string& client_name, Message messag
   if (backlog_bytes_ > kMaxBacklogBytes) close_largest_backlogs();
 }
 
+std::optional<Session> ClientSessions::find_session(const std::string& client_name) const {
+  const auto found = clients_.find(client_name);
+  return found != clients_.end() ? std::optional(found->second.outbox.get_session()) : std::nullopt;
+}
+
 // Frees half of the limit, which amortizes the sort.
 void ClientSessions::close_largest_backlogs() {
   std::vector<Outbox*> outboxes;

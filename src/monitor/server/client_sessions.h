@@ -2,6 +2,7 @@
 // serializes all calls.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <unordered_map>
 
@@ -26,6 +27,7 @@ class ClientSessions {
   void send_message(const std::string& client_name, Message message);
   [[nodiscard]] bool try_send_message(const std::string& client_name, const Message& message);
   [[nodiscard]] ChannelState get_channel_state(const std::string& client_name, Channel channel) const;
+  [[nodiscard]] std::optional<Session> find_session(const std::string& client_name) const;
 
  private:
   struct Client {

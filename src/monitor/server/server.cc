@@ -96,6 +96,7 @@ class MessengerServer final : public Server, Environment {
   }
 
   Result<void> stop_server() override {
+    flush_watch_progress();
     stop_threads();
     if (failure_) return tl::make_unexpected(*failure_);
     return node_->finish_writes();
@@ -168,6 +169,22 @@ class MessengerServer final : public Server, Environment {
     SEQLINK_RETURN_IF_ERROR(metrics_server);
     metrics_server_ = std::move(*metrics_server);
     return {};
+  }
+
+  // The next leader's log may start after the version that a waiting watch has last learned. shutdown
+  // discards unwritten messages, so this waits for the confirmations, while the node still serves.
+  void flush_watch_progress() {
+    constexpr auto kFlushTimeout = std::chrono::milliseconds(500);
+    std::vector<Session> sessions;
+    run_node_input([&] {
+      for (const std::string& client_name : node_->advance_watches()) {
+        if (std::optional<Session> session = clients_.find_session(client_name))
+          sessions.push_back(std::move(*session));
+      }
+    });
+    const TimePoint deadline = Clock::now() + kFlushTimeout;
+    for (const Session& session : sessions)
+      std::ignore = session.flush(std::max<Duration>(deadline - Clock::now(), Duration::zero()));
   }
 
   void stop_threads() {

@@ -79,6 +79,7 @@ class ClientService final : ReadQueueHost {
   // Call when the role or the term changes, and when the monitor stops serving.
   void fail_pending_requests();
   void start_reads() { reads_.start_reads(); }
+  [[nodiscard]] std::vector<std::string> advance_watches() { return reads_.advance_watches(); }
 
   // Each change of the policy creates a new object.
   [[nodiscard]] const std::shared_ptr<const client::proto::AccessPolicy>& get_access_policy() const {

@@ -169,6 +169,14 @@ void ReadQueue::send_watch_progress() {
   }
 }
 
+std::vector<std::string> ReadQueue::advance_watches() {
+  std::vector<std::string> client_names;
+  for (const auto& [client_name, progress] : watches_.list_request_numbers())
+    client_names.push_back(client_name);
+  send_watch_progress();
+  return client_names;
+}
+
 void ReadQueue::start_reads() {
   if (is_watch_progress_due_ || log_bytes_since_watch_progress_ >= config_.progress_bytes)
     send_watch_progress();

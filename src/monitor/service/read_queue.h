@@ -69,6 +69,8 @@ class ReadQueue {
   // Answers or starts the confirmed reads that the store has reached.
   void start_reads();
   void fail_pending_reads();
+  // Sends WatchProgress now. Returns the names of its recipients.
+  [[nodiscard]] std::vector<std::string> advance_watches();
 
  private:
   struct ExecutedRead {

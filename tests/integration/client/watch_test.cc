@@ -134,6 +134,19 @@ TEST_F(WatchTest, WatchWithAFullBufferAdvancesToItsNextChange) {
     EXPECT_EQ(unwrap_result(watch.wait_for_change(kTimeout)).value_or(KeyChange{}).key, key);
 }
 
+TEST_F(WatchTest, CleanStopOfTheLeaderAdvancesAWaitingWatch) {
+  start_cluster({.monitor_count = 1});
+  const Watch watch = unwrap_result(get_client().watch_prefix("watched/"));
+  std::uint64_t version = 0;
+  // The monitor handles the watch's request no later than a read that follows it.
+  for (int round = 0; round < 5; ++round) {
+    unwrap_result(get_client().get_value("other"));
+    version = unwrap_result(get_client().put_value("other", "")).index;
+  }
+  stop_process("monitor.0");
+  wait_until("the watch has passed the other writes", [&] { return watch.get_version() >= version; });
+}
+
 TEST_F(WatchTest, EndsWithItsClient) {
   start_cluster({.monitor_count = 1});
   const Watch watch = unwrap_result(create_client("admin.0")->watch_prefix(""));
