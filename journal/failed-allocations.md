@@ -82,3 +82,8 @@ once as an interval of 30 ms, and 1,000 of OpenSSL's 20,940.
 - In a `dlopen`ed library, an application thread other than the loading one gets its thread-local storage at its first use. The Python module checks that first ([bug 79](bug-079-rocksdb-assertions.md)).
 - `seqlink-monitor`'s own code and RocksDB are not redirected. A failed allocation there ends the monitor, which is a crash that the
   cluster tolerates.
+
+## The compaction of queued payloads could throw
+
+`test_imported_functions` failed after 5eebc66: `SendChannel::compact_range` constructed a `PayloadBuffer` without handling `std::bad_alloc`.
+It now calls `try_allocate_payload_buffer`, and leaves that range uncompacted if memory is short. The test is unchanged.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/allocation.h"
 #include "common/assert.h"
 #include "common/payload_memory.h"
 
@@ -38,6 +39,13 @@ PayloadBuffer::PayloadBuffer(std::size_t size, std::size_t alignment_bytes) : si
   SEQLINK_ASSERT(std::has_single_bit(alignment_bytes), "alignment_bytes {}", alignment_bytes);
   SEQLINK_ASSERT(alignment_bytes <= kMaxPayloadAlignmentBytes, "alignment_bytes {}", alignment_bytes);
   if (size > 0) data_ = allocate_payload_memory(size, alignment_bytes);
+}
+
+std::optional<PayloadBuffer> try_allocate_payload_buffer(std::size_t size) try {
+  if (!restore_memory_reserve()) return std::nullopt;
+  return PayloadBuffer(size);
+} catch (const std::bad_alloc&) {
+  return std::nullopt;
 }
 
 Payload PayloadBuffer::to_payload() && {

@@ -5,6 +5,9 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
+
+#include "seqlink/message.h"
 
 #include "seqlink/types.h"
 
@@ -26,5 +29,8 @@ void discard_heap_block(void* block, std::size_t size);
 
 // Unmaps every free extent. For a caller that stops calling release_idle_payload_memory.
 void release_free_payload_memory();
+
+// Returns nullopt if memory is short. It neither uses the memory reserve nor waits.
+[[nodiscard]] std::optional<PayloadBuffer> try_allocate_payload_buffer(std::size_t size);
 
 }  // namespace seqlink

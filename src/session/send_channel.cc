@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/allocation.h"
+#include "common/payload_memory.h"
 
 namespace seqlink::session {
 
@@ -79,11 +80,12 @@ void SendChannel::compact_range(std::size_t begin_index, std::size_t end_index) 
     total_bytes += payload.size();
   });
   if (payload_count < 2) return;
-  PayloadBuffer buffer(total_bytes);
-  auto position = buffer.get_bytes().begin();
+  std::optional<PayloadBuffer> buffer = try_allocate_payload_buffer(total_bytes);
+  if (!buffer) return;  // The messages keep their payloads.
+  auto position = buffer->get_bytes().begin();
   visit_small_payloads(
       [&](const Payload& payload) { position = std::ranges::copy(payload.get_bytes(), position).out; });
-  const Payload combined = std::move(buffer).to_payload();
+  const Payload combined = std::move(*buffer).to_payload();
   std::size_t offset = 0;
   visit_small_payloads([&](Payload& payload) {
     payload = combined.make_slice(offset, payload.size());
