@@ -25,3 +25,18 @@ Creating the logger at load time would ignore one that the program registers.
 **Test.** All five cases of `ForkInitializationTest` failed before. They pause inside the initializer, by the linker's `--wrap`. The buffers' keys, the locale and the context variable have no test.
 
 **Cost.** `fork` waits for a running initializer, and runs the library's handlers also before the library's first use.
+
+## A regression: fork deadlocked in the application's allocator
+
+**Found by** the tester of these fixes, a model.
+
+**Cause.** The registration at load time put the library's handlers inside the application's. With the allocator locked, the child freed memory, and the parent waited for threads that allocate.
+
+**Fix.** The handlers are registered again at the first use, and only the outermost call has an effect. OpenSSL's are part of the same set, because two racing registrations could invert the lock order.
+
+**Rejected, by reasoning.** Freeing nothing in the child leaves the parent's deadlock.
+
+**Tests.** `OpenSslScopeEndsBeforeTheApplicationLocksItsAllocator` and `ChildHandlerFollowsThatOfTheApplication` failed before.
+
+**What remains, by reading.** An allocator must register its handlers before the library's first use, as in earlier releases. A fork that has begun before the second registration still has the load-time order.
+ThreadSanitizer reports the two orders as an inversion if a program with such an allocator forks both before and after its first use: the test's first version did.

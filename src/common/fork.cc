@@ -12,6 +12,7 @@
 
 #include "common/allocation.h"
 #include "common/file.h"
+#include "common/fork_handlers.h"
 #include "common/fork_safe_static.h"
 
 namespace seqlink {
@@ -34,6 +35,11 @@ DescriptorRegistry& get_registry();
 constinit std::mutex initialization_mutex;
 constinit thread_local int initialization_depth = 0;
 
+constinit std::atomic<const ForkHandlers*> outer_handlers = nullptr;
+constinit thread_local const ForkHandlers* prepared_outer_handlers = nullptr;
+// Each handler runs once for each registration. Only the outermost call has an effect.
+constinit thread_local int handler_depth = 0;
+
 // Not a std::recursive_mutex, which a child cannot unlock because its thread ID differs.
 void lock_initialization() {
   if (initialization_depth++ == 0) initialization_mutex.lock();
@@ -44,6 +50,9 @@ void unlock_initialization() {
 }
 
 void prepare_fork() {
+  if (handler_depth++ > 0) return;
+  prepared_outer_handlers = outer_handlers;
+  if (prepared_outer_handlers != nullptr) prepared_outer_handlers->prepare_fork();
   DescriptorRegistry& registry = get_registry();
   registry.mutex.lock();
   lock_initialization();
@@ -55,6 +64,7 @@ void prepare_fork() {
 // The timeout covers a child that a debugger has stopped.
 void finish_fork_in_parent() {
   constexpr int kTimeoutMs = 1000;
+  if (--handler_depth > 0) return;
   unlock_initialization();
   DescriptorRegistry& registry = get_registry();
   if (registry.has_completion_pipe) {
@@ -64,9 +74,11 @@ void finish_fork_in_parent() {
     ::close(registry.completion_pipe[0]);
   }
   registry.mutex.unlock();
+  if (prepared_outer_handlers != nullptr) prepared_outer_handlers->finish_fork_in_parent();
 }
 
 void finish_fork_in_child() {
+  if (--handler_depth > 0) return;
   unlock_initialization();
   DescriptorRegistry& registry = get_registry();
   ++fork_generation;
@@ -76,13 +88,18 @@ void finish_fork_in_child() {
     for (const int descriptor : registry.completion_pipe) ::close(descriptor);
   }
   registry.mutex.unlock();
+  if (prepared_outer_handlers != nullptr) prepared_outer_handlers->finish_fork_in_child();
+}
+
+void add_handler_registration() {
+  while (::pthread_atfork(&prepare_fork, &finish_fork_in_parent, &finish_fork_in_child) != 0)
+    handle_allocation_failure();
 }
 
 // Never destroyed, because a global's destructor may close a descriptor.
 DescriptorRegistry& get_registry() {
   static DescriptorRegistry* const registry = [] {
-    while (::pthread_atfork(&prepare_fork, &finish_fork_in_parent, &finish_fork_in_child) != 0)
-      handle_allocation_failure();
+    add_handler_registration();
     return new DescriptorRegistry;
   }();
   return *registry;
@@ -93,14 +110,22 @@ DescriptorRegistry& get_registry() {
 
 }  // namespace
 
-StaticInitializationScope::StaticInitializationScope() {
+void set_outer_fork_handlers(const ForkHandlers& handlers) { outer_handlers = &handlers; }
+
+void register_fork_handlers_at_first_use() {
   get_registry();  // The constructor of a global can precede register_fork_handlers.
+  static constinit std::atomic<bool> is_registered = false;  // Has no guard that a child could inherit.
+  if (!is_registered && !is_registered.exchange(true)) add_handler_registration();
+}
+
+StaticInitializationScope::StaticInitializationScope() {
+  register_fork_handlers_at_first_use();
   lock_initialization();
 }
 
 StaticInitializationScope::~StaticInitializationScope() { unlock_initialization(); }
 
-ForkDetector::ForkDetector() : generation_(fork_generation) { get_registry(); }
+ForkDetector::ForkDetector() : generation_(fork_generation) { register_fork_handlers_at_first_use(); }
 
 Result<void> ForkDetector::check_process(std::string_view operation) const {
   if (!is_in_child()) return {};
@@ -111,6 +136,7 @@ Result<void> ForkDetector::check_process(std::string_view operation) const {
 }
 
 FileDescriptor FileDescriptor::create_close_on_fork(const std::function<int()>& open_descriptor) {
+  register_fork_handlers_at_first_use();
   DescriptorRegistry& registry = get_registry();
   const std::lock_guard lock(registry.mutex);
   FileDescriptor file(open_descriptor());

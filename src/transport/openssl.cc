@@ -8,7 +8,7 @@
 #include <atomic>
 #include <thread>
 
-#include "common/fork.h"
+#include "common/fork_handlers.h"
 #include "transport/tls_provider.h"
 
 namespace seqlink::transport {
@@ -47,11 +47,9 @@ void finish_fork_in_child() {
 }
 
 bool register_fork_handlers() {
-  // Prepare handlers run in reverse order. So the open scopes end before the descriptors' lock is taken,
-  // which they may need.
-  std::ignore = ForkDetector();
-  while (::pthread_atfork(&prepare_fork, &finish_fork_in_parent, &finish_fork_in_child) != 0)
-    handle_allocation_failure();
+  // The open scopes end before the descriptors' lock is taken, which they may need.
+  static constexpr ForkHandlers kHandlers{&prepare_fork, &finish_fork_in_parent, &finish_fork_in_child};
+  set_outer_fork_handlers(kHandlers);
   return true;
 }
 
@@ -83,6 +81,7 @@ bool initialize_openssl() {
 bool enter_scope() {
   register_fork_handlers_once();  // The constructor of a global can precede the call at load time.
   if (scope_depth == 0) {
+    register_fork_handlers_at_first_use();
     add_open_scope();
     static const bool is_initialized = initialize_openssl();
     if (!is_initialized || has_cleanup_started) {

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "common/fork.h"
@@ -64,6 +65,31 @@ TEST(ForkInitializationTest, BlockCacheKey) {
 
 TEST(ForkInitializationTest, CipherFunctions) {
   fork_during_first_call([] { std::ignore = AesGcm::get_fastest_library(); });
+}
+
+TEST(ForkInitializationTest, OpenSslScopeEndsBeforeTheApplicationLocksItsAllocator) {
+  static std::mutex allocator_mutex;
+  fork_during_first_call([] {
+    ::alarm(10);
+    const bool is_first_call = std::exchange(should_pause, false);
+    if (is_first_call) {
+      const auto unlock_allocator = [] { allocator_mutex.unlock(); };
+      ASSERT_EQ(::pthread_atfork([] { allocator_mutex.lock(); }, unlock_allocator, unlock_allocator), 0);
+    }
+    const OpenSslScope scope;
+    should_pause = is_first_call;
+    pause_initializer();
+    const std::lock_guard lock(allocator_mutex);  // Models an allocation while fork waits for the scope.
+  });
+}
+
+TEST(ForkInitializationTest, ChildHandlerFollowsThatOfTheApplication) {
+  test::run_in_forked_child([] {
+    static std::uint32_t observed_generation = 0;
+    ASSERT_EQ(::pthread_atfork(nullptr, nullptr, [] { observed_generation = fork_generation; }), 0);
+    std::ignore = ForkDetector();
+    test::run_in_forked_child([] { EXPECT_EQ(observed_generation + 1, fork_generation); });
+  });
 }
 
 }  // namespace
