@@ -15,3 +15,18 @@ A repair by the start itself: an earlier used copy looks the same, and its super
 **Test.** `test_store_with_an_outdated_manifest_is_kept_and_can_be_reinstated` failed before the fix.
 
 **Cost.** A start opens the store twice if the log's base is above 0. The time was not measured.
+
+## A copy that ended before the manifest
+
+**Found by** the tester of these fixes, a model.
+
+**Cause.** `reinstate` tried other manifests only if the store opened, so it failed if `CURRENT` was truncated, or its manifest missing or truncated.
+A failed selection also left `CURRENT` at the oldest manifest and cleared `LAST_BATCH`, by which the only voter detects a lost end of its log.
+
+**Fix.** `corrupt_data` from the store's open also starts the selection. If no manifest is valid, both files are restored.
+A store without `CURRENT` is still refused: the first attempt accepted it, and failed `ReinstateUndoesADamageMarkAndAQuarantineOnlyOfIntactData`.
+
+**Tests.** All three cases of `test_store_without_the_copied_manifest_can_be_reinstated`, and `test_failed_reinstate_leaves_the_store_unchanged`, failed before.
+
+**What remains, by reading.** A kill or an I/O error during the selection restores neither file. The data stays quarantined, and the next `reinstate` selects again.
+The empty `LAST_BATCH` counts as a lower bound, so it only stops showing a log whose end is lost too. The tester's restored disk with a truncated table was not examined.

@@ -141,8 +141,11 @@ class Disk {
   // The same for a copy that an unused disk lacks, so that copying such a disk over this one preserves it.
   [[nodiscard]] virtual Result<std::optional<std::string>> read_superblock_copy() { return std::nullopt; }
   [[nodiscard]] virtual Result<void> write_superblock_copy(std::string_view /*contents*/) { return {}; }
+  // Whether the store `id` has the file CURRENT, with any contents.
+  [[nodiscard]] virtual bool has_current_file(DatabaseId /*id*/) { return false; }
   // Makes the latest manifest of the closed store `id` current with which `verify` does not return
   // corrupt_data. Deletes no record. Errors: that of `verify` for the latest manifest, if none passes.
+  // The store is then unchanged.
   [[nodiscard]] virtual Result<void> select_manifest(DatabaseId /*id*/,
                                                      const std::function<Result<void>()>& verify) {
     return verify();

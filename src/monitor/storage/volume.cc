@@ -325,10 +325,19 @@ Result<void> Volume::reinstate(Disk& disk, const Verifier& verify) {
       may_have_outdated_manifest = is_store_behind_log(*volume);
       return verify(std::move(volume));
     });
-    if (may_have_outdated_manifest) {
-      result = disk.select_manifest((*ids)[index],
-                                    [&] { return open_volume().and_then(verify_store_is_complete); });
-      if (result) result = open_volume().and_then(verify);
+    bool is_store_unreadable = false;  // CURRENT may name a manifest that is missing or incomplete.
+    if (!result && !may_have_outdated_manifest && disk.has_current_file((*ids)[index])) {
+      const Result<StoreState> state = read_closed_store_state(disk, *superblock);
+      is_store_unreadable = !state && state.error().code == ErrorCode::corrupt_data;
+    }
+    if (may_have_outdated_manifest || is_store_unreadable) {
+      const Result<void> selected = disk.select_manifest(
+          (*ids)[index], [&] { return open_volume().and_then(verify_store_is_complete); });
+      if (selected) {
+        result = open_volume().and_then(verify);
+      } else if (may_have_outdated_manifest || selected.error().code != ErrorCode::corrupt_data) {
+        result = selected;
+      }
     }
     if (result) return write_superblock(disk, *superblock);
     if (!first_error) first_error = result.error();

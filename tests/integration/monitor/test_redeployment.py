@@ -103,6 +103,34 @@ def test_store_with_an_outdated_manifest_is_kept_and_can_be_reinstated(cluster, 
     cluster.assert_serves_keys(["first", "large"])
 
 
+@pytest.mark.parametrize("truncated_pattern", [None, "CURRENT", "MANIFEST-*"])
+def test_store_without_the_copied_manifest_can_be_reinstated(cluster, tmp_path, truncated_pattern):
+    store_directory = cluster.data_directory / "db-2"
+    shutil.copytree(store_directory, tmp_path / "unused")
+    cluster.write_in_one_run("first")
+    shutil.copy(tmp_path / "unused/CURRENT", store_directory)
+    if truncated_pattern:
+        [path] = (tmp_path / "unused").glob(truncated_pattern)
+        (store_directory / path.name).write_bytes(path.read_bytes()[:10])
+    cluster.assert_quarantines("db-2")
+    assert cluster.run_offline("reinstate").returncode == 0
+    cluster.assert_serves_keys(["first"])
+
+
+def test_failed_reinstate_leaves_the_store_unchanged(cluster, tmp_path):
+    store_directory = cluster.data_directory / "db-2"
+    shutil.copytree(store_directory, tmp_path / "unused", ignore=lambda *_: ["LAST_BATCH"])
+    cluster.write_in_one_run("first")
+    write_until_log_is_trimmed(cluster)
+    for path in store_directory.glob("MANIFEST-*"):
+        path.write_bytes(b"")
+    shutil.copytree(tmp_path / "unused", store_directory, dirs_exist_ok=True)
+    cluster.assert_quarantines("but the log starts after")
+    expected_files = read_files(store_directory)
+    assert cluster.run_offline("reinstate").returncode == 1
+    assert read_files(store_directory) == expected_files
+
+
 @pytest.mark.parametrize("omitted_names", [[], ["superblock"]])
 def test_backup_distrusts_the_last_batch_of_a_redeployed_restore(cluster, tmp_path, omitted_names):
     config = tomllib.loads((cluster.directory / "monitor.0/seqlink.toml").read_text())
