@@ -39,3 +39,9 @@ After a timeout, the block's end also flushes that session again. The changelog 
 
 **Tests.** The former expected failure, both cases of `test_error_that_a_cancelled_gather_discards_does_not_count_as_a_report`, and `test_flush_that_a_close_ends_does_not_count_as_a_report` failed before.
 `test_error_of_an_awaited_job_needs_a_report_to_the_owner` replaces `test_error_of_an_awaited_job_counts_as_a_report`, which asserted the old rule.
+
+## The changelog omitted the second wait
+
+**Found by** the tester of these fixes, a model.
+
+After a handled timeout of `to_thread(flush)`, the tester's block ended after 5.18 s instead of 0.18 s, with `flush_timeout=5`. The behavior stays, and the changelog now names the wait.

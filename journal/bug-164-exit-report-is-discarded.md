@@ -30,3 +30,10 @@
 **Test.** Both cases of `test_first_use_takes_no_import_lock_that_a_forked_child_could_inherit` failed before.
 
 **Cost.** `import seqlink` imports `typing` and `importlib.util`, and `wait_for_change_async` starts a thread for each 0.1 s that it waits. Neither was measured.
+
+## A regression: the exit abandoned a closing flush
+
+**Found by** the tester of these fixes, a model.
+
+The plain thread inherited `daemon` from the event loop's thread, so 0 of 200 records arrived. The closing flush now has a non-daemon thread.
+`test_exit_waits_for_the_closing_flush_of_a_daemon_thread` failed before.

@@ -11,3 +11,11 @@
 **Test.** `test_watch_does_not_need_the_default_executor` in `test_python_interruptions.py` failed before. The tester's watch returns after 0.0 s.
 
 **Cost.** One thread start for each call that finds no change ready, not measured.
+
+## A regression: idle watches blocked the event loop
+
+**Found by** the tester of these fixes, a model.
+
+The second fix of bug 164 started a thread every 0.1 s, and `Thread.start` blocks until that thread has had the GIL. With 10 watches and a computing thread, `sleep(0.01)` took 96 to 124 ms.
+One thread now polls until a change, an error, a cancellation or the loop's close. It is a daemon thread, because a task that stays pending would otherwise prevent the exit.
+`test_idle_async_watch_starts_one_thread_and_does_not_delay_the_exit` failed before.

@@ -105,6 +105,11 @@ class BufferedWatch : public std::enable_shared_from_this<BufferedWatch> {
     return object;
   }
 
+  [[nodiscard]] bool has_change() {
+    const std::lock_guard lock(mutex_);
+    return !changes_.empty();
+  }
+
   [[nodiscard]] std::uint64_t get_version() {
     get_value_or_raise(fork_detector_.check_process("version"));
     const std::lock_guard lock(mutex_);
@@ -153,6 +158,7 @@ void bind_watch(py::module_& module) {
            [](BufferedWatch& self, double timeout_seconds) {
              const Duration timeout = convert_seconds("timeout", timeout_seconds);
              get_value_or_raise(call_without_gil([&] { return self.fetch_change(timeout); }));
+             return self.has_change();
            })
       .def_property_readonly("version", &BufferedWatch::get_version)
       .def("__iter__", [](py::object self) { return self; })

@@ -19,7 +19,7 @@ from seqlink import UnavailableError
 WATCH_POLL_SECONDS = 0.1  # Bounds how long a cancelled wait occupies its thread.
 
 
-def run_in_thread(function: Callable[[], object]) -> asyncio.Future[object]:
+def run_in_thread(function: Callable[[], object], *, is_daemon: bool) -> asyncio.Future[object]:
     """Starts a thread for `function`. ThreadPoolExecutor would import a module at its first use."""
     future: Future[object] = Future()
     future.set_running_or_notify_cancel()
@@ -30,7 +30,7 @@ def run_in_thread(function: Callable[[], object]) -> asyncio.Future[object]:
         except BaseException as error:
             future.set_exception(error)
 
-    threading.Thread(target=run_function).start()
+    threading.Thread(target=run_function, daemon=is_daemon).start()
     return asyncio.wrap_future(future)
 
 
@@ -61,14 +61,24 @@ async def receive_batch_async(messenger: Any, max_count: int, caller: object) ->
 
 
 async def wait_for_change_async(watch: Any) -> Any:
+    loop = asyncio.get_running_loop()
+    is_waiting = True
+
+    # One thread serves the whole wait, because each Thread.start blocks the event loop.
+    def poll_watch() -> None:
+        while is_waiting and not loop.is_closed() and not watch._fetch_change(WATCH_POLL_SECONDS):
+            pass
+
     await asyncio.sleep(0)
     try:
         while (change := watch.wait_for_change(0)) is None:
             # The default executor may be full of waits for a paused peer.
-            await run_in_thread(lambda: watch._fetch_change(WATCH_POLL_SECONDS))
+            await run_in_thread(poll_watch, is_daemon=True)
     except UnavailableError:
         await asyncio.sleep(WATCH_POLL_SECONDS)  # During an outage, every call raises at once.
         raise
+    finally:
+        is_waiting = False
     return change
 
 
@@ -85,7 +95,7 @@ async def exit_messenger(messenger: Any, exception: BaseException | None) -> Non
 
     try:
         # The default executor may be full of sends that only the close ends.
-        await run_in_thread(flush_and_close)
+        await run_in_thread(flush_and_close, is_daemon=False)
     except BaseException as interruption:
         messenger._finish_exit(interruption, True)  # Closing ends the thread's flush.
         raise

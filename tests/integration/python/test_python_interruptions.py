@@ -702,3 +702,47 @@ sys.addaudithook(lambda event, arguments: event == "import" and imported_names.a
 assert not imported_names, imported_names
 """
     run_python(process_group, program)
+
+
+def test_idle_async_watch_starts_one_thread_and_does_not_delay_the_exit(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    program = """
+import asyncio, seqlink, sys, threading
+watch = seqlink.MonitorClient(sys.argv[1], request_timeout=120).watch_prefix()
+threads, start_thread = [], threading.Thread.start
+threading.Thread.start = lambda thread: (threads.append(thread), start_thread(thread))
+async def start_idle_wait():
+    threads.clear()
+    task = asyncio.create_task(watch.wait_for_change_async())
+    while not threads:
+        await asyncio.sleep(0.01)
+    await asyncio.sleep(0.5)
+    assert len(threads) == 1, threads
+    return task
+loop = asyncio.new_event_loop()
+task = loop.run_until_complete(start_idle_wait())
+task.cancel()
+loop.run_until_complete(asyncio.wait([task]))
+threads[0].join()
+task = loop.run_until_complete(start_idle_wait())
+"""
+    run_python(process_group, program, tmp_path / "cluster/admin.0/seqlink.toml")
+
+
+def test_exit_waits_for_the_closing_flush_of_a_daemon_thread(process_group: ProcessGroup) -> None:
+    program = """
+import asyncio, atexit, seqlink, sys, threading, time
+credentials = seqlink.CertificateAuthority("test").issue_credentials("client")
+async def run_client():
+    async with seqlink.Messenger("client", credentials, flush_timeout=2) as client:
+        client.open_session("absent").send(b"")
+threads, start_thread = [], threading.Thread.start
+threading.Thread.start = lambda thread: (start_thread(thread), threads.append(thread))
+start_thread(threading.Thread(target=asyncio.run, args=[run_client()], daemon=True))
+while not threads:
+    time.sleep(0.01)
+atexit.register(lambda: sys.stderr.write(f"is_flushing={threads[0].is_alive()}"))
+"""
+    assert "is_flushing=False" in run_python(process_group, program)
