@@ -17,7 +17,7 @@ Test: `HistoryReplicaTest.LeaderOfTheNewHistoryExemptsNoReplacedData`, which fai
 ## Still open
 
 The command's monitors still elect that candidate. Their stop can leave no majority, so the tester's script, which expects the write to be served, still fails.
-`HistoryKnownIssueTest` has the expected failure, and the simulator's operator still needs its second recovery.
+`HistoryKnownIssueTest` and `MonitorSeedKnownIssueTest` have the expected failures.
 
 Refusing the vote was argued, not built. A voter cannot tell from a last position whether the candidate has its entries. A monitor that probes again after its sync also copies the returned
 log, so neither log might get a majority, and no status would say why. If it ignored that log, the recovery would give up confirmed writes that it keeps today.

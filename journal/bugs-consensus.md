@@ -21,17 +21,17 @@ The cause, from the trace and the code:
 
 The run violated no safety property. [History identity](history-identity.md#seed-137456) has the fix.
 
-## Fixed in the simulator: `no_progress` after a forced recovery
+## `no_progress` after a forced recovery
 
-Five of 90,000 `node` and 250,000 `core` seeds of release 0.4.0 reported `no_progress`. A model traced each. The product followed its documented rules in all of them.
+Five of 90,000 `node` and 250,000 `core` seeds of release 0.4.0 reported `no_progress`. A model traced each. Two were errors of the simulator.
 
 | Seeds | Trace | Fix |
 | --- | --- | --- |
-| `node` 44085, `core` 70784 and 176033 | A monitor with a more recent log returns before the first election, and wins it. Two monitors that had adopted the less recent log stop. The simulated operator wipes both, which leaves a majority of empty disks | If more than F disks are still empty 1 s after such a wipe, the operator forces another recovery. It permits no further loss |
+| `node` 44085, `core` 70784 and 176033 | A monitor with a more recent log returns before the first election, and wins it. Two monitors that had adopted the less recent log stop. The simulated operator wipes both, which leaves a majority of empty disks | None: this is the open part of [bug 182](bug-182-new-leader-exempts-replaced-data.md). A second recovery by the simulated operator made them pass, and was removed after a reviewer, a model, judged that it hid the bug |
 | `core` 202707 | A follower with a less recent log keeps running through a recovery without loss, and stops at the first append. The operator wiped such monitors only after recoveries with loss | It wipes them after both kinds |
 | `node` 63546 | A second recovery gives up the first one's committed fork. The checker kept that fork, so the clients' versions were 2^40 too high, and their watches got `INVALID_ARGUMENT` | The checker drops the forks that are given up |
 
 The stops are those of [bug 10](bug-010-returning-monitor-discards-lost-write.md): each monitor had data that the kept log would replace by uncommitted entries. None of that data was confirmed in these runs,
 but in `LessRecentLogKeepsAWriteThatALostLeaderConfirmed` such data was, and a monitor cannot tell the two apart. `false_conflict` still judges every stop, and the deadline of `no_progress` is unchanged.
 
-Three `MonitorRegressionTest`s run the five seeds, and failed before.
+Two `MonitorRegressionTest`s run the last two seeds, and failed before. `MonitorSeedKnownIssueTest` expects the first three to fail.

@@ -64,7 +64,6 @@ class FaultInjector {
   // The command reaches each machine at a different time.
   void force_recovery_of(MonitorSet reachable);
   [[nodiscard]] bool have_recovered(MonitorSet machines) const;
-  // Forces another recovery only if too many disks are still empty 1 s after that wipe.
   void wipe_if_conflicting(MonitorId id);
   void schedule_conflict_wipes();
   void repair_conflicts();
@@ -108,7 +107,6 @@ class FaultInjector {
   bool loses_majority_ = false;  // At the end, too many disks are wiped for a recovery without the operator.
   bool gives_up_history_ = false;
   bool initializes_again_ = false;
-  bool is_second_recovery_scheduled_ = false;
   bool has_ended_ = false;
 };
 

@@ -83,16 +83,7 @@ bool FaultInjector::have_recovered(MonitorSet machines) const {
 }
 
 void FaultInjector::wipe_if_conflicting(MonitorId id) {
-  if (!cluster_.get_process(id).has_conflict()) return;
-  cluster_.restart_monitor(id, Damage::empty);
-  if (std::exchange(is_second_recovery_scheduled_, true)) return;
-  random_.schedule_after(1s, [this] {
-    is_second_recovery_scheduled_ = false;
-    if (is_progress_expected({})) return;
-    // The wipes have left more empty disks than the fault budget tolerates.
-    force_recovery_of(get_voting_machines());
-    schedule_conflict_wipes();
-  });
+  if (cluster_.get_process(id).has_conflict()) cluster_.restart_monitor(id, Damage::empty);
 }
 
 void FaultInjector::schedule_conflict_wipes() {
