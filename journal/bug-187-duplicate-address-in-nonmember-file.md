@@ -4,6 +4,8 @@ Found by the tester of the deployment fixes, a model. A member took the address 
 
 **Cause.** The check for duplicates exempts a file's own monitor, so that a successor can take a removed monitor's address. The edit then wrote the duplicate.
 
-**Fix.** The edit skips such a file. A refusal would also stop that successor, because the files do not tell a removed monitor from an issued one.
+**Fix.** The edit deletes the moved monitor's table from such a file. A refusal would also stop that successor, because the files do not tell a removed monitor from an issued one.
+
+**Regression,** from the tester of this fix, a model. The first form skipped the file. Its outdated table then made `monitor add` refuse the address that had become free.
 
 **Test.** `test_file_of_a_nonmember_gets_no_duplicate_of_its_own_address`, which failed before.

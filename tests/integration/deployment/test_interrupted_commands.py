@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import tomllib
 
 import pytest
 from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
@@ -98,7 +99,10 @@ def test_file_of_a_nonmember_gets_no_duplicate_of_its_own_address(tmp_path):
     run_program(SEQLINK, "cluster", "init", "-d", tmp_path, "--monitors=1", "--daemons=1")
     run_program(SEQLINK, "cluster", "issue", "monitor.1", "--address=127.0.0.1:1", "-d", tmp_path)
     config_path = tmp_path / "monitor.1/seqlink.toml"
-    expected_text = config_path.read_text()
+    expected_config = tomllib.loads(config_path.read_text())
+    former_table = expected_config["monitors"].pop(0)
+    assert former_table["name"] == "monitor.0"
     run_program(SEQLINK, "cluster", "set-address", "monitor.0", "127.0.0.1:1", "-d", tmp_path)
-    assert config_path.read_text() == expected_text
+    assert tomllib.loads(config_path.read_text()) == expected_config
     assert '"127.0.0.1:1"' in (tmp_path / "daemon.0/seqlink.toml").read_text()
+    run_program(SEQLINK, "cluster", "set-address", "monitor.1", former_table["address"], "-d", tmp_path)

@@ -132,7 +132,8 @@ Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view n
   SEQLINK_RETURN_IF_ERROR(validate_monitor_addresses(config->messenger.peer_addresses));
   return edit_config_files(layout, [&](std::string& text, const config::TomlTable& root) {
     return check_address_is_unused(root, name, address).and_then([&]() -> Result<void> {
-      if (is_file_of_displaced_monitor(root, name, address)) return {};
+      if (is_file_of_displaced_monitor(root, name, address))
+        return remove_address_from_text(text, root, name);
       return set_address_in_text(text, root, name, address);
     });
   });
