@@ -111,3 +111,15 @@ A fourth model, the tester of the last histories, read the changes after that.
 | e283833 | Stricter |
 | 9fbfbef, e4cd80d | As strict |
 | 2ef3dce | Narrower: the fixture first waits until the channel has been blocked for 100 ms, as [bug 157](bug-157-closed-sessions-hide-paused-channel.md) now requires. Its new test omits `add_session` on a starved machine |
+
+The testers of the last fixes, all models, judged the checks that those fixes changed.
+
+| Commit | Verdict |
+| --- | --- |
+| a744ba5 | Weaker: the simulated operator's second recovery hid [bug 182](bug-182-new-leader-exempts-replaced-data.md). It was removed. The other changes are justified |
+| d2e419d, d973462 | Narrower expected failures. Normal tests cover their former cases |
+| b449062 | Earlier tests remove the new field, and a new test covers it |
+| f8065d2, c10dc04, 2f9c640 | As strict, or stricter |
+| d9edd19 | A new test checks the backup's contents, not its exit status. A similar scenario failed 18 of 20 runs without the fix |
+| 6a864f0 | Inverted: the error of an awaited job no longer counts as a report. The changelog has that break |
+| The ports of the scripts of bugs 16 and 90 | As strict. Both fail on release 0.3.0 |
