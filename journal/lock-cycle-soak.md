@@ -45,3 +45,19 @@ recorder, which indexed every latency record of the run, and showed no growth in
 Run 3 had that fix, a later library and a quieter machine, so it does not show which of them flattened the resident memory.
 Resident memory still rises in steps after a queue peak (one daemon went from 33 to 55 MiB). The remaining growth of the heap was
 not attributed; the recorder keeps a record of each of a daemon's 720 sessions.
+
+## Release 0.4.0
+
+Two runs of 1c35f59 had six cores of their own, beside builds on the others. **Both failed the limit on the trend of anonymous memory,** each for one of five daemons. The second ran twice as long, to tell a leak from a plateau.
+
+| | 30 minutes | 60 minutes |
+| --- | --- | --- |
+| Stalls and other violations | 0, in 367,064,114 messages | 0 |
+| Anonymous memory, median of the first and last quarter | 21-24 MiB, 24-27 MiB | 23-26 MiB, 25-28 MiB |
+| Its trend, against 4,096 KiB | 1,120 to 3,200, and **4,400** | 1,520 to 2,320, and **5,600** |
+| Trend of the allocated heap | 180-280 KiB | 340-400 KiB |
+| Trend of the descriptors | 0 | 0 |
+
+In the longer run, the daemons grew by -0.7 to 0.9 MiB from the second quarter to the last. In the one that failed, the largest mapping had 15,516 KiB at minute 10 and 15,496 KiB at minute 59,
+and one other grew by 2 MiB in the last ten minutes. Its memory rises in small steps and falls in large ones, which the median change overstates. That argues against a leak
+beyond the heap's growth, which is still not attributed. The check and its limits are unchanged.
