@@ -7,3 +7,6 @@ Found by the tester of the recovery fixes, a model. A monitor that started 240 s
 **Fix.** A later announcement of the same sender and ID shortens the report. Another sender's does not, because two monitors can give one ID to different reports.
 
 **Test.** `RollbackReportTest.DelayedAnnouncementDoesNotProlongAReport`, which failed before. No message changed.
+
+**Hole,** from the tester of this fix, a model. With several reports in the queue, a higher ID that extended nothing made the monitor forget the sender. That sender's higher IDs now shorten the report too.
+`DelayedAnnouncementsOfSeveralReportsProlongNone` failed before.

@@ -165,13 +165,15 @@ void Node::adopt_rollback_report(std::uint64_t report_id, Duration remaining) {
 void Node::handle_announced_report(const std::string& sender_name, std::uint64_t report_id,
                                    Duration remaining) {
   const TimePoint previous_expiry_time = rollback_expiry_time_;
-  adopt_rollback_report(report_id, remaining);
-  if (rollback_expiry_time_ != previous_expiry_time) {
-    rollback_report_sender_ = sender_name;
-  } else if (sender_name == rollback_report_sender_ && report_id == rollback_report_id_ &&
-             environment_.get_time() + remaining + kRollbackStoreInterval < rollback_expiry_time_) {
-    set_rollback_expiry(remaining);
+  const TimePoint expiry_time = environment_.get_time() + remaining;
+  if (sender_name == rollback_report_sender_ && report_id >= rollback_report_id_ &&
+      expiry_time <= previous_expiry_time) {
+    rollback_report_id_ = report_id;
+    if (expiry_time + kRollbackStoreInterval < previous_expiry_time) set_rollback_expiry(remaining);
+    return;
   }
+  adopt_rollback_report(report_id, remaining);
+  if (rollback_expiry_time_ != previous_expiry_time) rollback_report_sender_ = sender_name;
 }
 
 void Node::set_rollback_expiry(Duration remaining) {

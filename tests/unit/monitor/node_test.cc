@@ -202,10 +202,14 @@ class RollbackReportTest : public testing::Test {
     }
   }
 
-  void report_lost_write() {
+  void send_report() {
     client::proto::Request probe;
     probe.mutable_find_leader()->mutable_seen_position()->set_index(1000);
     ASSERT_EQ(cluster.execute_request(leader_id, probe).code(), client::proto::CLUSTER_BEHIND);
+  }
+
+  void report_lost_write() {
+    send_report();
     advance_clocks(3s);
   }
 
@@ -262,6 +266,30 @@ TEST_F(RollbackReportTest, DelayedAnnouncementDoesNotProlongAReport) {
   advance_clocks(7s);
   EXPECT_FALSE(is_reported(stopped_id));
   cluster.start_monitor(stopped_id);
+  EXPECT_FALSE(is_reported(stopped_id));
+}
+
+TEST_F(RollbackReportTest, DelayedAnnouncementsOfSeveralReportsProlongNone) {
+  const std::size_t stopped_id = (leader_id + 2) % 3;
+  cluster.stop_monitor(stopped_id);
+  std::vector<NodeCluster::Packet> delayed_packets;
+  cluster.filter_packet = [&](NodeCluster::Packet& packet) {
+    if (packet.sender == leader_id && packet.has_kind(PeerMessageKind::announcement))
+      delayed_packets.push_back({leader_id, stopped_id, packet.message});
+    return true;
+  };
+  for (int count = 0; count < 8; ++count) {
+    send_report();
+    cluster.run_for(230ms);
+  }
+  advance_clocks(3s);
+  cluster.filter_packet = nullptr;
+  advance_clocks(240s);
+  cluster.start_monitor(stopped_id);
+  cluster.packets.insert(cluster.packets.begin(), delayed_packets.begin(), delayed_packets.end());
+  advance_clocks(53s);
+  EXPECT_TRUE(is_reported(stopped_id));
+  advance_clocks(7s);
   EXPECT_FALSE(is_reported(stopped_id));
 }
 
