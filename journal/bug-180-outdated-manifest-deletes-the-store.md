@@ -29,4 +29,7 @@ A store without `CURRENT` is still refused: the first attempt accepted it, and f
 **Tests.** All three cases of `test_store_without_the_copied_manifest_can_be_reinstated`, and `test_failed_reinstate_leaves_the_store_unchanged`, failed before.
 
 **What remains, by reading.** A kill or an I/O error during the selection restores neither file. The data stays quarantined, and the next `reinstate` selects again.
-The empty `LAST_BATCH` counts as a lower bound, so it only stops showing a log whose end is lost too. The tester's restored disk with a truncated table was not examined.
+The tester's restored disk with a truncated table was not examined.
+
+**Regression,** from the tester of the final fixes, a model. A successful selection cleared `LAST_BATCH`. With an empty `CURRENT`, a lost end of the log and a reboot, the only voter then served 20 of 40 keys.
+The selection now keeps the record as an inexact lower bound. `test_selection_of_a_manifest_keeps_the_proof_of_a_lost_log_end` failed before.

@@ -33,8 +33,13 @@ Result<LastBatch> LastBatchFile::read_batch(const std::filesystem::path& directo
   });
 }
 
-Result<void> LastBatchFile::clear_batch(const std::filesystem::path& directory) {
-  return write_file_atomically(directory / kFileName, "");
+Result<void> LastBatchFile::mark_batch_inexact(const std::filesystem::path& directory) {
+  const Result<LastBatch> batch = read_batch(directory);
+  SEQLINK_RETURN_IF_ERROR(batch);
+  ProgressFile file;
+  SEQLINK_RETURN_IF_ERROR(file.open_file(directory / kFileName));
+  SEQLINK_RETURN_IF_ERROR(file.write_record("", batch->metadata));
+  return file.sync_record();
 }
 
 Result<void> LastBatchFile::open_file(const std::filesystem::path& directory) {

@@ -22,8 +22,8 @@ class LastBatchFile {
 
   // A missing or torn file reads as an empty record that is not exact.
   [[nodiscard]] static Result<LastBatch> read_batch(const std::filesystem::path& directory);
-  // Precondition: the store in `directory` is closed.
-  [[nodiscard]] static Result<void> clear_batch(const std::filesystem::path& directory);
+  // The record stays a lower bound. Precondition: the store in `directory` is closed.
+  [[nodiscard]] static Result<void> mark_batch_inexact(const std::filesystem::path& directory);
 
   [[nodiscard]] Result<void> open_file(const std::filesystem::path& directory);
   // See Database::start_replay.

@@ -117,6 +117,19 @@ def test_store_without_the_copied_manifest_can_be_reinstated(cluster, tmp_path, 
     cluster.assert_serves_keys(["first"])
 
 
+def test_selection_of_a_manifest_keeps_the_proof_of_a_lost_log_end(cluster, tmp_path):
+    log_directory = cluster.data_directory / "db-1"
+    cluster.write_in_one_run("first")
+    shutil.copytree(log_directory, tmp_path / "copy")
+    cluster.write_in_one_run("second", signal_number=signal.SIGKILL)
+    shutil.rmtree(log_directory)
+    shutil.copytree(tmp_path / "copy", log_directory)
+    (cluster.data_directory / "db-2/CURRENT").write_bytes(b"")
+    cluster.assert_quarantines("CURRENT")
+    assert cluster.run_offline("reinstate").returncode == 0
+    cluster.assert_quarantines("LAST_BATCH")
+
+
 def test_failed_reinstate_leaves_the_store_unchanged(cluster, tmp_path):
     store_directory = cluster.data_directory / "db-2"
     shutil.copytree(store_directory, tmp_path / "unused", ignore=lambda *_: ["LAST_BATCH"])
