@@ -19,3 +19,6 @@
 The second fix of bug 164 started a thread every 0.1 s, and `Thread.start` blocks until that thread has had the GIL. With 10 watches and a computing thread, `sleep(0.01)` took 96 to 124 ms.
 One thread now polls until a change, an error, a cancellation or the loop's close. It is a daemon thread, because a task that stays pending would otherwise prevent the exit.
 `test_idle_async_watch_starts_one_thread_and_does_not_delay_the_exit` failed before.
+
+**A second regression,** from the tester of the final fixes, a model. The thread of a wait that was pending at the exit kept the program's globals alive, so an unclosed file lost its buffer.
+An `atexit` handler now ends and joins those threads, which delays the exit by up to 0.1 s. `test_pending_async_watch_does_not_prevent_the_finalization_of_globals` failed before.

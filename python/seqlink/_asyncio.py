@@ -7,6 +7,7 @@ queues without the event loop, and a loop over results that are ready would star
 
 # Import only modules that are already loaded: see load_submodule in support.h.
 import asyncio
+import atexit
 import contextvars
 import os
 import threading
@@ -17,6 +18,18 @@ from typing import Any
 from seqlink import UnavailableError
 
 WATCH_POLL_SECONDS = 0.1  # Bounds how long a cancelled wait occupies its thread.
+THREAD_NAME = "seqlink-asyncio"
+
+exit_event = threading.Event()
+
+
+@atexit.register
+def join_threads() -> None:
+    """A running thread references its event loop, and would prevent the finalization of globals."""
+    exit_event.set()
+    for thread in threading.enumerate():
+        if thread.name == THREAD_NAME and thread.daemon and thread.is_alive():
+            thread.join()
 
 
 def run_in_thread(function: Callable[[], object], *, is_daemon: bool) -> asyncio.Future[object]:
@@ -30,7 +43,7 @@ def run_in_thread(function: Callable[[], object], *, is_daemon: bool) -> asyncio
         except BaseException as error:
             future.set_exception(error)
 
-    threading.Thread(target=run_function, daemon=is_daemon).start()
+    threading.Thread(target=run_function, name=THREAD_NAME, daemon=is_daemon).start()
     return asyncio.wrap_future(future)
 
 
@@ -67,7 +80,8 @@ async def wait_for_change_async(watch: Any) -> Any:
     # One thread serves the whole wait, because each Thread.start blocks the event loop.
     def poll_watch() -> None:
         while is_waiting and not loop.is_closed() and not watch._fetch_change(WATCH_POLL_SECONDS):
-            pass
+            if exit_event.is_set():
+                return
 
     await asyncio.sleep(0)
     try:

@@ -746,3 +746,22 @@ while not threads:
 atexit.register(lambda: sys.stderr.write(f"is_flushing={threads[0].is_alive()}"))
 """
     assert "is_flushing=False" in run_python(process_group, program)
+
+
+def test_pending_async_watch_does_not_prevent_the_finalization_of_globals(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    program = """
+import asyncio, seqlink, sys
+watch = seqlink.MonitorClient(sys.argv[1], request_timeout=120).watch_prefix()
+output_file = open(sys.argv[2], "w")
+output_file.write("buffered")
+async def wait_for_change():
+    await watch.wait_for_change_async()
+loop = asyncio.new_event_loop()
+task = loop.create_task(wait_for_change())
+loop.run_until_complete(asyncio.sleep(0.2))
+"""
+    run_python(process_group, program, tmp_path / "cluster/admin.0/seqlink.toml", tmp_path / "output")
+    assert (tmp_path / "output").read_text() == "buffered"
