@@ -38,5 +38,6 @@ Creating the logger at load time would ignore one that the program registers.
 
 **Tests.** `OpenSslScopeEndsBeforeTheApplicationLocksItsAllocator` and `ChildHandlerFollowsThatOfTheApplication` failed before.
 
-**What remains, by reading.** An allocator must register its handlers before the library's first use, as in earlier releases. A fork that has begun before the second registration still has the load-time order.
+**What remains, by reading.** An allocator must register its handlers before the library's first use. Unlike in release 0.3.0, a call such as `set_log_level` counts, and the tester of the final fixes, a model, saw 3 of 3 children hang after one.
+`ForkInitializationKnownIssueTest` is the expected failure. Exempting the logger was not tried: `fork` would then hold the allocator's lock while it waits for an initializer that allocates. A fork that has begun before the second registration still has the load-time order.
 ThreadSanitizer reports the two orders as an inversion if a program with such an allocator forks both before and after its first use: the test's first version did.

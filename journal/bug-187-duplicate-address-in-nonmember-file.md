@@ -9,3 +9,6 @@ Found by the tester of the deployment fixes, a model. A member took the address 
 **Regression,** from the tester of this fix, a model. The first form skipped the file. Its outdated table then made `monitor add` refuse the address that had become free.
 
 **Test.** `test_file_of_a_nonmember_gets_no_duplicate_of_its_own_address`, which failed before.
+
+**Open,** from the tester of the final fixes, a model. No later command restores the deleted table, so that monitor joins with a warning about its member list. No fix was attempted.
+`test_displaced_monitor_lists_every_member_after_its_move` is the expected failure.

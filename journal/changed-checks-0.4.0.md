@@ -123,3 +123,5 @@ The testers of the last fixes, all models, judged the checks that those fixes ch
 | d9edd19 | A new test checks the backup's contents, not its exit status. A similar scenario failed 18 of 20 runs without the fix |
 | 6a864f0 | Inverted: the error of an awaited job no longer counts as a report. The changelog has that break |
 | The ports of the scripts of bugs 16 and 90 | As strict. Both fail on release 0.3.0 |
+| 53f5ea9 | Stricter |
+| 910755b | Slightly weaker: it compares the parsed file, not its text, and accepts the deleted table. That state now has an expected failure |

@@ -5,6 +5,7 @@ import subprocess
 import tomllib
 
 import pytest
+from known_issues import check_promise, known_issue
 from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
@@ -106,3 +107,13 @@ def test_file_of_a_nonmember_gets_no_duplicate_of_its_own_address(tmp_path):
     assert tomllib.loads(config_path.read_text()) == expected_config
     assert '"127.0.0.1:1"' in (tmp_path / "daemon.0/seqlink.toml").read_text()
     run_program(SEQLINK, "cluster", "set-address", "monitor.1", former_table["address"], "-d", tmp_path)
+
+
+@known_issue
+def test_displaced_monitor_lists_every_member_after_its_move(tmp_path):
+    run_program(SEQLINK, "cluster", "init", "-d", tmp_path, "--monitors=1", "--daemons=1")
+    run_program(SEQLINK, "cluster", "issue", "monitor.1", "--address=127.0.0.1:1", "-d", tmp_path)
+    run_program(SEQLINK, "cluster", "set-address", "monitor.0", "127.0.0.1:1", "-d", tmp_path)
+    run_program(SEQLINK, "cluster", "set-address", "monitor.1", "127.0.0.1:2", "-d", tmp_path)
+    tables = tomllib.loads((tmp_path / "monitor.1/seqlink.toml").read_text())["monitors"]
+    check_promise({"name": "monitor.0", "address": "127.0.0.1:1"} in tables, str(tables))

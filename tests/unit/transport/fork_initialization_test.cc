@@ -1,5 +1,6 @@
 // A fork while another thread initializes a static. The test process itself never uses the library, so each
 // of its children starts with uninitialized statics.
+#include <gtest/gtest-spi.h>
 #include <pthread.h>
 
 #include <atomic>
@@ -89,6 +90,18 @@ TEST(ForkInitializationTest, ChildHandlerFollowsThatOfTheApplication) {
     ASSERT_EQ(::pthread_atfork(nullptr, nullptr, [] { observed_generation = fork_generation; }), 0);
     std::ignore = ForkDetector();
     test::run_in_forked_child([] { EXPECT_EQ(observed_generation + 1, fork_generation); });
+  });
+}
+
+TEST(ForkInitializationKnownIssueTest, ChildHandlerFollowsOneThatWasRegisteredAfterALogCall) {
+  test::run_in_forked_child([] {
+    static std::uint32_t observed_generation = 0;
+    set_log_level(LogLevel::error);
+    ASSERT_EQ(::pthread_atfork(nullptr, nullptr, [] { observed_generation = fork_generation; }), 0);
+    std::ignore = ForkDetector();
+    test::run_in_forked_child([] {
+      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(observed_generation + 1, fork_generation), "observed_generation");
+    });
   });
 }
 
