@@ -10,3 +10,6 @@ Found by the tester of the recovery fixes, a model. A monitor that started 240 s
 
 **Hole,** from the tester of this fix, a model. With several reports in the queue, a higher ID that extended nothing made the monitor forget the sender. That sender's higher IDs now shorten the report too.
 `DelayedAnnouncementsOfSeveralReportsProlongNone` failed before.
+
+**Regression,** from the next tester, a model. A sender that restarted with its clock 290 s ahead ended the report on every monitor. A session's reset now ends its right to shorten the report.
+`RestartWithALaterWallTimeShortensNoOtherMonitorsReport` failed before.

@@ -253,6 +253,8 @@ void Node::handle_monitor_disconnect(const std::string& monitor_name) {
 }
 
 void Node::handle_monitor_reset(const std::string& monitor_name) {
+  // A new process takes its report's age from its wall clock, which may have been stepped.
+  if (monitor_name == rollback_report_sender_) rollback_report_sender_.clear();
   if (monitor_name == get_followed_leader()) client_service_->handle_leader_reset();
   handle_monitor_disconnect(monitor_name);
   peers_.erase(monitor_name);

@@ -293,6 +293,18 @@ TEST_F(RollbackReportTest, DelayedAnnouncementsOfSeveralReportsProlongNone) {
   EXPECT_FALSE(is_reported(stopped_id));
 }
 
+TEST_F(RollbackReportTest, RestartWithALaterWallTimeShortensNoOtherMonitorsReport) {
+  report_lost_write();
+  cluster.stop_monitor(leader_id);
+  cluster.wall_times[leader_id] += 290s;
+  cluster.start_monitor(leader_id);
+  for (const std::size_t id : {ahead_id, (leader_id + 2) % 3})
+    cluster.get_node(id).handle_monitor_reset(NodeCluster::get_name(leader_id));
+  advance_clocks(20s);
+  EXPECT_TRUE(is_reported(ahead_id));
+  EXPECT_TRUE(is_reported((leader_id + 2) % 3));
+}
+
 TEST(NodeTest, KeepsNoNameOfADisconnectedClient) {
   NodeCluster cluster(1);
   for (const char* name : {"admin.0#1", "daemon.0#1", "daemon.1", "monitor.8#1", "monitor.9"})
