@@ -22,3 +22,4 @@ One thread now polls until a change, an error, a cancellation or the loop's clos
 
 **A second regression,** from the tester of the final fixes, a model. The thread of a wait that was pending at the exit kept the program's globals alive, so an unclosed file lost its buffer.
 An `atexit` handler now ends and joins those threads, which delays the exit by up to 0.1 s. `test_pending_async_watch_does_not_prevent_the_finalization_of_globals` failed before.
+The next tester, a model, showed that a later exit handler that runs the event loop started the thread again. Such a wait now polls without one, which the test's second case checks.

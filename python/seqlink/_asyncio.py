@@ -86,8 +86,11 @@ async def wait_for_change_async(watch: Any) -> Any:
     await asyncio.sleep(0)
     try:
         while (change := watch.wait_for_change(0)) is None:
-            # The default executor may be full of waits for a paused peer.
-            await run_in_thread(poll_watch, is_daemon=True)
+            if exit_event.is_set():
+                await asyncio.sleep(WATCH_POLL_SECONDS)  # Nothing would join a new thread.
+            else:
+                # The default executor may be full of waits for a paused peer.
+                await run_in_thread(poll_watch, is_daemon=True)
     except UnavailableError:
         await asyncio.sleep(WATCH_POLL_SECONDS)  # During an outage, every call raises at once.
         raise

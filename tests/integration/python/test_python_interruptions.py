@@ -748,18 +748,20 @@ atexit.register(lambda: sys.stderr.write(f"is_flushing={threads[0].is_alive()}")
     assert "is_flushing=False" in run_python(process_group, program)
 
 
+@pytest.mark.parametrize("setup", ["", "atexit.register(loop.run_until_complete, asyncio.sleep(0.05))"])
 def test_pending_async_watch_does_not_prevent_the_finalization_of_globals(
-    process_group: ProcessGroup, tmp_path: Path
+    process_group: ProcessGroup, tmp_path: Path, setup: str
 ) -> None:
     process_group.start_monitors(tmp_path / "cluster")
-    program = """
-import asyncio, seqlink, sys
+    program = f"""
+import asyncio, atexit, seqlink, sys
 watch = seqlink.MonitorClient(sys.argv[1], request_timeout=120).watch_prefix()
 output_file = open(sys.argv[2], "w")
 output_file.write("buffered")
 async def wait_for_change():
     await watch.wait_for_change_async()
 loop = asyncio.new_event_loop()
+{setup}
 task = loop.create_task(wait_for_change())
 loop.run_until_complete(asyncio.sleep(0.2))
 """
