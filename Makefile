@@ -22,8 +22,14 @@ build:
 	cmake --preset release --log-level WARNING -DSEQLINK_BUILD_TESTS=OFF
 	$(BUILD) --target programs
 
-demo: build
+demo:
+	@scripts/install-packages.sh build
+	@mkdir -p build
+	@echo "Building, which takes a few minutes the first time. The output goes to build/demo-build.log."
+	@$(MAKE) --no-print-directory build >build/demo-build.log 2>&1 || { cat build/demo-build.log; exit 1; }
 	build/release/bin/seqlink bench workloads/smoke.toml
+	@echo
+	@echo "Next, start a cluster of your own: build/release/bin/seqlink cluster up"
 
 test: test-packages $(RUFF)
 	scripts/test.sh $(STAGES)

@@ -56,8 +56,8 @@ void record_timeline(Recorder& recorder, std::uint32_t daemon, TimePoint start) 
   }
   for (int second = 0; second < kDurationS; ++second) {
     for (int octave = 0; octave < 6; ++octave) {
-      recorder.record_operation(0, seconds(second), std::chrono::microseconds(100 << octave),
-                                OperationOutcome::completed, true);
+      recorder.record_operation(
+          {.scheduled_time = seconds(second), .latency = std::chrono::microseconds(100 << octave)});
     }
     recorder.record_sample({}, start + seconds(second + 1));
   }

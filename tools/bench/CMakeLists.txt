@@ -3,7 +3,8 @@ find_package(CLI11 REQUIRED)
 pkg_check_modules(nftables REQUIRED IMPORTED_TARGET libnftables)
 
 seqlink_add_library(workload
-  SOURCES workload/fault_plan.cc workload/topology.cc workload/traffic_plan.cc workload/workload.cc
+  SOURCES workload/failure_domain.cc workload/fault_plan.cc workload/topology.cc workload/traffic_plan.cc
+          workload/workload.cc
   PUBLIC seqlink::common
   PRIVATE seqlink::session seqlink::toml_reader)
 
@@ -23,7 +24,8 @@ seqlink_add_executable(seqlink-load
 
 seqlink_add_library(bench
   SOURCES run/benchmark.cc run/event_loop.cc run/fault_injector.cc run/local_cluster.cc run/network.cc
-          run/orchestrator.cc run/placement.cc run/rate_search.cc run/supervised_process.cc run/system_limits.cc
+          run/network_model.cc run/orchestrator.cc run/packet_relay.cc run/placement.cc run/rate_search.cc
+          run/supervised_process.cc run/system_limits.cc
   PUBLIC seqlink::bench_control seqlink::check
   PRIVATE seqlink::client seqlink::deploy seqlink::monitor_load seqlink::transport PkgConfig::nftables)
 

@@ -9,8 +9,9 @@ seqlink_add_library(recorder SOURCES record_file.cc recorder.cc stamp.cc
                     PUBLIC seqlink::common PRIVATE PkgConfig::isal)
 
 seqlink_add_library(check
-  SOURCES completeness_check.cc external_faults.cc history.cc liveness_check.cc process_history.cc report.cc
-          report_html.cc report_sections.cc statistics.cc store_check.cc store_values.cc stream_check.cc
+  SOURCES completeness_check.cc daemon_timeline.cc detection.cc external_faults.cc fault_latency.cc history.cc
+          liveness_check.cc process_history.cc report.cc report_html.cc report_sections.cc statistics.cc
+          store_check.cc store_values.cc stream_check.cc
   PUBLIC seqlink::recorder nlohmann_json::nlohmann_json
   PRIVATE absl::strings PkgConfig::xxhash PkgConfig::zstd)
 

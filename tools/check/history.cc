@@ -17,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunManifest, version, workload, transport, se
                                    inbox_limit_bytes, traffic_names, has_monitor_traffic, start_unix_s,
                                    duration_s, host_index, core_count, local_daemons, local_monitors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, fault_index, kind, at_s, start_unix_s, end_unix_s, daemons,
-                                   monitors)
+                                   monitors, first_side)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureRecord, host_index, descriptions, times_unix_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadRecord, host_index, busy_percents)
 
@@ -25,7 +25,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 constexpr double kMaxDurationS = 1e7;
 
 auto add_path_to_error(const fs::path& path) {
@@ -49,6 +49,11 @@ void upgrade_from_format_1(nlohmann::json& value) {
   if (value["kind"] == "mark_down_reset") value["kind"] = "rebind_reset";
 }
 
+void upgrade_from_format_2(nlohmann::json& value) {
+  value["format_version"] = 3;
+  value["first_side"] = nlohmann::json::array();
+}
+
 template <typename T>
 Result<T> read_json(const fs::path& path) {
   const auto text = read_file(path);
@@ -56,9 +61,10 @@ Result<T> read_json(const fs::path& path) {
   try {
     auto value = nlohmann::json::parse(*text);
     if (value.at("format_version") == 1) upgrade_from_format_1(value);
+    if (value.at("format_version") == 2) upgrade_from_format_2(value);
     if (value.at("format_version") == kFormatVersion) return value.get<T>();
     return make_error(ErrorCode::corrupt_data,
-                      fmt::format("{}: format_version is not 1 or {}", path.string(), kFormatVersion));
+                      fmt::format("{}: format_version is not 1 to {}", path.string(), kFormatVersion));
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::corrupt_data, fmt::format("{}: {}", path.string(), error.what()));
   }
@@ -179,15 +185,34 @@ fs::path find_unused_path(const fs::path& directory, std::string_view prefix, st
 
 }  // namespace
 
+bool Fault::is_transparent() const {
+  return kind == "clock_step" || kind == "slow_network" || kind == "disk_full";
+}
+
 bool Fault::ends_process() const {
   constexpr std::array<std::string_view, 6> kKinds = {"kill",     "restart",    "wipe",
                                                       "rollback", "power_loss", "destroy"};
   return std::ranges::count(kKinds, kind) > 0;
 }
 
+bool Fault::separates_daemons(std::uint32_t left, std::uint32_t right) const {
+  return std::ranges::binary_search(first_side, left) != std::ranges::binary_search(first_side, right) &&
+         std::ranges::count(daemons, left) > 0 && std::ranges::count(daemons, right) > 0;
+}
+
 std::int64_t to_microseconds(double seconds) { return std::llround(std::clamp(seconds, -9e9, 9e9) * 1e6); }
 std::int64_t History::get_start_us() const { return to_microseconds(run.start_unix_s); }
 std::int64_t History::get_end_us() const { return get_start_us() + to_microseconds(run.duration_s); }
+
+bool History::has_operation_details() const {
+  for (const auto& processes : daemons) {
+    for (const ProcessHistory& process : processes) {
+      if (std::ranges::count(process.latencies, LatencyRecord::kUnknownSource, &LatencyRecord::source) > 0)
+        return false;
+    }
+  }
+  return true;
+}
 
 Result<void> write_manifest(const fs::path& history_directory, const RunManifest& manifest) {
   return write_json(history_directory / fmt::format("manifest-{}.json", manifest.host_index), manifest);

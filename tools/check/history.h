@@ -22,6 +22,10 @@ struct Fault : FaultRecord {
 
   // Whether the targets' processes end without a clean exit.
   [[nodiscard]] bool ends_process() const;
+  // Whether it excuses no stall, slow reconnect, mark-down or verdict.
+  [[nodiscard]] bool is_transparent() const;
+  // Whether it cut only a link, with these two daemons on opposite sides.
+  [[nodiscard]] bool separates_daemons(std::uint32_t left, std::uint32_t right) const;
 };
 
 struct History {
@@ -34,6 +38,8 @@ struct History {
   std::map<std::uint32_t, LoadRecord> loads;  // By host index.
   std::vector<std::filesystem::path> dump_paths;
 
+  // Whether the operations' sources and retries were recorded, as they are from history format 3 on.
+  [[nodiscard]] bool has_operation_details() const;
   [[nodiscard]] std::int64_t get_start_us() const;
   [[nodiscard]] std::int64_t get_end_us() const;
 };

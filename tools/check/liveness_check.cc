@@ -1,7 +1,6 @@
 #include "check/liveness_check.h"
 
 #include <algorithm>
-#include <limits>
 #include <set>
 
 #include "seqlink/status.h"
@@ -9,17 +8,9 @@
 namespace seqlink::check {
 namespace {
 
-constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max() / 2;
 constexpr std::int64_t kStallLimitUs = 5'000'000;
 constexpr std::int64_t kReconnectLimitUs = 10'000'000;
-// A fault is timed on one machine, so a daemon on another can see its effects before it starts.
-constexpr std::int64_t kClockToleranceUs = 100'000;
 constexpr std::uint64_t kResidentAllowanceBytes = std::uint64_t{128} << 20;
-
-struct Interval {
-  std::int64_t start_us;
-  std::int64_t end_us;
-};
 
 bool is_mark_down(const Fault& fault) {
   return fault.kind.starts_with("mark_down") || fault.kind.starts_with("rebind");
@@ -29,16 +20,6 @@ bool replaces_connections(const Fault& fault) {
   return fault.ends_process() || fault.kind.starts_with("rebind") || fault.kind == "drop_connections";
 }
 
-// These faults excuse no stall, slow reconnect or mark-down.
-bool is_transparent(const Fault& fault) {
-  return fault.kind == "clock_step" || fault.kind == "slow_network" || fault.kind == "disk_full";
-}
-
-Interval get_interval(const Fault& fault) {
-  return {to_microseconds(fault.start_unix_s), to_microseconds(fault.end_unix_s)};
-}
-
-bool is_connection_event(const EventRecord& event) { return event.kind <= EventKind::reset; }
 std::int64_t get_established_us(const EventRecord& event) { return event.time_us - event.value; }
 
 // The length of the longest part of `interval` that lies outside all of `left` and `right`.
@@ -52,65 +33,6 @@ std::int64_t measure_longest_gap(Interval interval, std::vector<Interval> left,
     interval.start_us = std::max(interval.start_us, excluded.end_us);
   }
   return std::max(longest_us, interval.end_us - interval.start_us);
-}
-
-struct DaemonTimeline {
-  std::map<std::uint32_t, std::vector<EventRecord>> connection_events;  // By peer, in recorded order.
-  std::vector<EventRecord> map_events;
-  std::set<std::pair<std::uint32_t, std::int64_t>> peer_down_events;  // Peer and time.
-  std::set<std::int64_t> backlog_end_times_us;
-  std::vector<const Fault*> faults;
-  std::int64_t clock_tolerance_us = 0;
-  std::vector<Interval> unreachable;  // No process runs, or a fault is in effect.
-  std::vector<Interval> unhealthy;    // The same, and recovery from a fault.
-  std::int64_t end_us = 0;
-
-  [[nodiscard]] std::span<const EventRecord> get_events(std::uint32_t peer) const {
-    const auto entry = connection_events.find(peer);
-    return entry != connection_events.end() ? entry->second : std::span<const EventRecord>();
-  }
-
-  // Effects after this time are attributed to a later fault, or to none.
-  [[nodiscard]] std::int64_t get_horizon_us(Interval fault_interval) const {
-    std::int64_t horizon_us = fault_interval.end_us + kMaxRecoveryUs;
-    for (const Fault* fault : faults) {
-      const std::int64_t start_us = get_interval(*fault).start_us;
-      if (start_us > fault_interval.end_us) horizon_us = std::min(horizon_us, start_us - clock_tolerance_us);
-    }
-    return horizon_us;
-  }
-};
-
-std::vector<DaemonTimeline> build_timelines(const History& history) {
-  std::vector<DaemonTimeline> timelines(history.daemons.size());
-  for (std::size_t daemon = 0; daemon < timelines.size(); ++daemon) {
-    DaemonTimeline& timeline = timelines[daemon];
-    timeline.clock_tolerance_us = history.manifests.size() > 1 ? kClockToleranceUs : 0;
-    for (const ProcessHistory& process : history.daemons[daemon]) {
-      timeline.unreachable.push_back({timeline.end_us, process.record.start_us});
-      timeline.end_us = process.get_end_us();
-      for (const EventRecord& event : process.events) {
-        if (is_connection_event(event) && event.peer < timelines.size()) {
-          timeline.connection_events[event.peer].push_back(event);
-        }
-        if (event.kind == EventKind::marked_down || event.kind == EventKind::marked_up)
-          timeline.map_events.push_back(event);
-        if (event.kind == EventKind::peer_down) timeline.peer_down_events.emplace(event.peer, event.time_us);
-        if (event.kind == EventKind::backlog_end) timeline.backlog_end_times_us.insert(event.time_us);
-      }
-    }
-    timeline.unreachable.push_back({timeline.end_us, kNever});
-    timeline.unhealthy = timeline.unreachable;
-  }
-  for (const Fault& fault : history.faults) {
-    if (is_transparent(fault)) continue;
-    const Interval interval = get_interval(fault);
-    for (const std::uint32_t daemon : fault.daemons) {
-      timelines[daemon].faults.push_back(&fault);
-      if (interval.end_us > interval.start_us) timelines[daemon].unreachable.push_back(interval);
-    }
-  }
-  return timelines;
 }
 
 // When one side of a session had replayed its backlog after `fault`, or kNever.
@@ -148,34 +70,10 @@ std::int64_t find_map_recovery_us(const DaemonTimeline& target, const Fault& fau
   return up_us;
 }
 
-// A peer counts as live unless it was unreachable between the start of the fault and its observation.
-std::optional<std::int64_t> measure_detection(const std::vector<DaemonTimeline>& timelines,
-                                              const Fault& fault) {
-  const Interval interval = get_interval(fault);
-  std::optional<std::int64_t> detection_us;
-  for (const std::uint32_t daemon : fault.daemons) {
-    const std::int64_t horizon_us = timelines[daemon].get_horizon_us(interval);
-    for (const auto& [peer_index, events] : timelines[daemon].connection_events) {
-      const DaemonTimeline& peer = timelines[peer_index];
-      const auto event =
-          peer.peer_down_events.lower_bound({daemon, interval.start_us - peer.clock_tolerance_us});
-      const bool is_observed = event != peer.peer_down_events.end() && *event < std::pair(daemon, horizon_us);
-      const std::int64_t end_us = std::max(interval.start_us, is_observed ? event->second : interval.end_us);
-      const bool is_live = std::ranges::none_of(peer.unreachable, [&](const Interval& outage) {
-        return outage.start_us <= end_us && outage.end_us >= interval.start_us;
-      });
-      if (!is_live) continue;
-      if (!is_observed) return std::nullopt;
-      detection_us = std::max(detection_us.value_or(0), end_us - interval.start_us);
-    }
-  }
-  return detection_us;
-}
-
 FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, const Fault& fault,
                                bool has_backlog_events) {
   const Interval interval = get_interval(fault);
-  FaultRecovery recovery{.detection_us = measure_detection(timelines, fault)};
+  FaultRecovery recovery{.detection = measure_detection(timelines, fault)};
   // Ignores a wait that another fault or a dead process can explain. A wait that lasts until the end of
   // the run counts up to that end.
   const auto add_wait = [&](std::int64_t recovered_us, const DaemonTimeline& left,
@@ -215,14 +113,19 @@ FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, con
 }
 
 // The longest time that one side saw its session down while both ends could reach each other.
-std::int64_t measure_longest_outage(std::span<const EventRecord> events, const DaemonTimeline& daemon,
-                                    const DaemonTimeline& peer) {
+std::int64_t measure_longest_outage(std::span<const EventRecord> events,
+                                    const std::vector<DaemonTimeline>& timelines, std::uint32_t daemon,
+                                    std::uint32_t peer) {
+  std::vector<Interval> unreachable = timelines[daemon].unreachable;
+  for (const Fault* fault : timelines[daemon].faults) {
+    if (fault->separates_daemons(daemon, peer)) unreachable.push_back(get_interval(*fault));
+  }
   std::int64_t longest_us = 0;
   std::int64_t down_us = kNever;
   const auto end_outage = [&](std::int64_t up_us) {
     if (down_us >= up_us) return;
     longest_us =
-        std::max(longest_us, measure_longest_gap({down_us, up_us}, daemon.unreachable, peer.unreachable));
+        std::max(longest_us, measure_longest_gap({down_us, up_us}, unreachable, timelines[peer].unreachable));
   };
   for (const EventRecord& event : events) {
     if (event.kind == EventKind::disconnected || event.kind == EventKind::reset) {
@@ -242,7 +145,7 @@ std::int64_t check_reconnects(const std::vector<DaemonTimeline>& timelines, Find
   std::set<std::pair<std::uint32_t, std::uint32_t>> slow_pairs;
   for (std::uint32_t daemon = 0; daemon < timelines.size(); ++daemon) {
     for (const auto& [peer, events] : timelines[daemon].connection_events) {
-      const std::int64_t outage_us = measure_longest_outage(events, timelines[daemon], timelines[peer]);
+      const std::int64_t outage_us = measure_longest_outage(events, timelines, daemon, peer);
       max_outage_us = std::max(max_outage_us, outage_us);
       if (outage_us <= kReconnectLimitUs || !slow_pairs.insert(std::minmax(daemon, peer)).second) continue;
       findings.add_violation(Violation::slow_reconnect, 1,
@@ -275,6 +178,23 @@ void measure_first_connections(const History& history, const std::vector<DaemonT
   }
 }
 
+// When `receiver` need not confirm the messages of `sender`: while it is unhealthy, and while a request of
+// `sender` waits for a replica that is.
+std::vector<Interval> list_excused_intervals(const std::vector<DaemonTimeline>& timelines,
+                                             std::uint32_t sender, std::uint32_t receiver) {
+  std::vector<Interval> intervals = timelines[receiver].unhealthy;
+  const auto waits = timelines[receiver].replica_waits.find(sender);
+  if (waits == timelines[receiver].replica_waits.end()) return intervals;
+  for (const EventRecord& wait : waits->second) {
+    for (const Interval& unhealthy : timelines[wait.channel].unhealthy) {
+      const Interval overlap{std::max(wait.time_us, unhealthy.start_us),
+                             std::min(wait.time_us + wait.value, unhealthy.end_us)};
+      if (overlap.start_us < overlap.end_us) intervals.push_back(overlap);
+    }
+  }
+  return intervals;
+}
+
 void check_process_events(const History& history, const ProcessHistory& process,
                           const std::vector<DaemonTimeline>& timelines, LivenessSummary& summary,
                           Findings& findings) {
@@ -293,12 +213,13 @@ void check_process_events(const History& history, const ProcessHistory& process,
     } else if (event.kind == EventKind::marked_down && event.time_us < process.get_end_us()) {
       summary.false_mark_down_count += std::ranges::none_of(timeline.faults, [&](const Fault* fault) {
         const Interval interval = get_interval(*fault);
-        return event.time_us >= interval.start_us - timeline.clock_tolerance_us &&
+        return fault->kind != "slow" && event.time_us >= interval.start_us - timeline.clock_tolerance_us &&
                event.time_us <= interval.end_us + kMaxRecoveryUs;
       });
     } else if (event.kind == EventKind::stall && event.peer < timelines.size()) {
-      const std::int64_t stall_us = measure_longest_gap({event.time_us, event.time_us + event.value},
-                                                        timeline.unhealthy, timelines[event.peer].unhealthy);
+      const std::int64_t stall_us =
+          measure_longest_gap({event.time_us, event.time_us + event.value},
+                              list_excused_intervals(timelines, daemon, event.peer), timeline.unhealthy);
       summary.max_stall_us = std::max(summary.max_stall_us, stall_us);
       if (stall_us < kStallLimitUs || !stalled_peers.insert(event.peer).second) continue;
       findings.add_violation(
@@ -316,12 +237,14 @@ LivenessSummary check_liveness(const History& history, Findings& findings) {
   LivenessSummary summary;
   for (const Fault& fault : history.faults) {
     FaultRecovery& recovery = summary.recoveries.emplace_back();
-    if (is_transparent(fault)) continue;
+    if (fault.is_transparent()) continue;
     recovery = measure_recovery(timelines, fault, history.run.version != kFirstVersion);
     Interval interval = get_interval(fault);
     interval.end_us += std::min(recovery.duration_us, kMaxRecoveryUs);
     for (const std::uint32_t daemon : fault.daemons) timelines[daemon].unhealthy.push_back(interval);
   }
+  for (const DaemonTimeline& timeline : timelines)
+    summary.false_verdict_count += count_false_verdicts(timeline);
   measure_first_connections(history, timelines, summary);
   summary.max_reconnect_us = check_reconnects(timelines, findings);
   for (const auto& processes : history.daemons) {

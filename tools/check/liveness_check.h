@@ -3,24 +3,19 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
+#include "check/detection.h"
 #include "check/findings.h"
 #include "check/history.h"
 
 namespace seqlink::check {
 
-// The longest time that a target counts as unhealthy after the end of its fault.
-inline constexpr std::int64_t kMaxRecoveryUs = 10'000'000;
-
 struct FaultRecovery {
   std::int64_t duration_us = 0;
   bool is_complete = true;  // False if a session or target had not recovered when the run ended.
-  // From the start of the fault until every live peer of its targets had seen them down. Empty if one did
-  // not.
-  std::optional<std::int64_t> detection_us;
+  FaultDetection detection;
 };
 
 struct LivenessSummary {
@@ -30,6 +25,7 @@ struct LivenessSummary {
   std::int64_t max_reconnect_us = 0;
   std::int64_t max_stall_us = 0;  // Stalls under 5 s are not recorded.
   std::uint64_t false_mark_down_count = 0;
+  std::uint64_t false_verdict_count = 0;
   std::map<std::string, std::uint64_t> reset_counts;  // By reason. Both ends of a session count.
 };
 

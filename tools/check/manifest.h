@@ -46,6 +46,8 @@ struct FaultRecord {
   double end_unix_s = 0;                // Equals start_unix_s if the fault has no duration.
   std::vector<std::uint32_t> daemons;   // Targets that were hit.
   std::vector<std::uint32_t> monitors;  // Targets that were hit.
+  // If the fault cut only the link between two groups of `daemons`: the daemons of one group, sorted.
+  std::vector<std::uint32_t> first_side;
 };
 
 // The processes of one machine that ended by themselves, or did not end when told to.

@@ -1,4 +1,5 @@
 // The records of one process in memory, and their two file formats: raw and packed. Pure functions.
+// The readers also accept the files of earlier releases.
 #pragma once
 
 #include <span>
@@ -30,7 +31,7 @@ struct ProcessHistory {
 // Returns no element if the process was killed before it wrote its first record, and otherwise one.
 [[nodiscard]] Result<std::vector<ProcessHistory>> parse_process_file(std::string_view bytes);
 
-// Merges the latency records of all `processes` into the first.
+// Moves the latency records of all `processes` to the first, and merges those with equal keys.
 [[nodiscard]] std::string encode_pack(std::vector<ProcessHistory> processes);
 [[nodiscard]] Result<std::vector<ProcessHistory>> decode_pack(std::string_view bytes);
 

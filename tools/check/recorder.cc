@@ -293,6 +293,23 @@ void Recorder::record_peer_down(std::uint32_t peer_index, TimePoint now) {
   state_->append_event(EventKind::peer_down, now, peer_index);
 }
 
+void Recorder::record_peer_unresponsive(std::uint32_t peer_index, TimePoint now, bool is_first_state) {
+  state_->append_event(EventKind::peer_unresponsive, now, peer_index, is_first_state ? 1 : 0);
+}
+
+void Recorder::record_peer_responsive(std::uint32_t peer_index, TimePoint now) {
+  state_->append_event(EventKind::peer_responsive, now, peer_index);
+}
+
+void Recorder::record_replica_wait(std::uint32_t client_index, std::uint32_t replica_index,
+                                   TimePoint start_time, TimePoint now) {
+  state_->file->append_record(EventRecord{.time_us = to_unix_microseconds(start_time),
+                                          .value = duration_cast<microseconds>(now - start_time).count(),
+                                          .peer = client_index,
+                                          .kind = EventKind::replica_wait,
+                                          .channel = static_cast<std::uint16_t>(replica_index)});
+}
+
 void Recorder::record_refusals(std::uint32_t peer_index, std::uint32_t operation_count,
                                TimePoint scheduled_time) {
   state_->append_event(EventKind::refusal, scheduled_time, peer_index, operation_count);
@@ -300,18 +317,19 @@ void Recorder::record_refusals(std::uint32_t peer_index, std::uint32_t operation
 
 void Recorder::record_backlog_end(TimePoint now) { state_->append_event(EventKind::backlog_end, now); }
 
-void Recorder::record_operation(std::size_t traffic_index, Duration scheduled_offset, Duration latency,
-                                OperationOutcome outcome, bool is_healthy) {
-  if (scheduled_offset < Duration::zero()) return;
-  if (outcome == OperationOutcome::refused) latency = kRefusedLatency;
+void Recorder::record_operation(const FinishedOperation& operation) {
+  if (operation.scheduled_time < Duration::zero()) return;
+  const OperationOutcome outcome = operation.outcome;
+  const Duration latency = outcome == OperationOutcome::refused ? kRefusedLatency : operation.latency;
   const auto latency_ns = static_cast<std::uint64_t>(
       std::clamp<std::int64_t>(std::chrono::nanoseconds(latency).count(), 1LL << LatencyRecord::kMinOctave,
                                1LL << LatencyRecord::kMaxOctave));
   const LatencyRecord empty_record{
-      .second = static_cast<std::uint32_t>(scheduled_offset / std::chrono::seconds(1)),
-      .traffic_index = static_cast<std::uint16_t>(traffic_index),
-      .is_healthy = is_healthy,
-      .octave = static_cast<std::uint8_t>(std::bit_width(latency_ns) - 1)};
+      .second = static_cast<std::uint32_t>(operation.scheduled_time / std::chrono::seconds(1)),
+      .traffic_index = static_cast<std::uint16_t>(operation.traffic_index),
+      .is_healthy = operation.is_healthy,
+      .octave = static_cast<std::uint8_t>(std::bit_width(latency_ns) - 1),
+      .source = operation.source};
 
   const std::lock_guard lock(state_->mutex);
   // The checker adds up records with equal keys, so the index may forget them. That bounds its size in a long
@@ -324,6 +342,7 @@ void Recorder::record_operation(std::size_t traffic_index, Duration scheduled_of
   ++record->counts[(latency_ns >> (record->octave - LatencyRecord::kBucketBits)) % record->counts.size()];
   if (outcome == OperationOutcome::refused) ++record->refused_count;
   if (outcome == OperationOutcome::reset) ++record->reset_count;
+  if (operation.is_retried) ++record->retried_count;
 }
 
 void Recorder::record_sample(const MessengerMetrics& metrics, TimePoint now) {

@@ -22,6 +22,18 @@ struct HandleState;
 
 enum class OperationOutcome { completed, refused, reset };
 
+struct FinishedOperation {
+  std::size_t traffic_index = 0;
+  // The daemon that started it, or another of that machine that is the target of exactly the same faults.
+  // Operations with equal sources share their records, which keeps a history small.
+  std::uint32_t source = 0;
+  Duration scheduled_time{};  // From the start of the measured interval.
+  Duration latency{};         // Ignored for a refused operation, which counts as 60 s.
+  OperationOutcome outcome = OperationOutcome::completed;
+  bool is_healthy = true;
+  bool is_retried = false;  // One of its requests failed over.
+};
+
 using ChannelCounters = std::array<std::uint64_t, kChannelCount>;
 
 class Recorder {
@@ -64,15 +76,21 @@ class Recorder {
   // Call when the cluster map first shows this daemon up, and at each later change.
   void record_map_state(bool is_up, TimePoint now);
   void record_peer_down(std::uint32_t peer_index, TimePoint now);
+  // Call when this daemon gets the verdict to fail over from the peer, and when that verdict ends.
+  // `is_first_state`: this process has never seen the peer without it.
+  void record_peer_unresponsive(std::uint32_t peer_index, TimePoint now, bool is_first_state = false);
+  void record_peer_responsive(std::uint32_t peer_index, TimePoint now);
+  // Since `start_time`, this daemon has not confirmed a request of the client because the replica has not
+  // answered.
+  void record_replica_wait(std::uint32_t client_index, std::uint32_t replica_index, TimePoint start_time,
+                           TimePoint now);
   // The operations were scheduled in the same second as `scheduled_time`.
   void record_refusals(std::uint32_t peer_index, std::uint32_t operation_count, TimePoint scheduled_time);
   // Call when a fault's target is up, and every request that it scheduled before that has ended.
   void record_backlog_end(TimePoint now);
 
-  // `scheduled_offset` counts from the start of the measured interval; a negative one is ignored.
-  // `latency` is ignored for a refused operation, which counts as 60 s.
-  void record_operation(std::size_t traffic_index, Duration scheduled_offset, Duration latency,
-                        OperationOutcome outcome, bool is_healthy);
+  // Ignores an operation of the warm-up.
+  void record_operation(const FinishedOperation& operation);
 
   // Stores `metrics` with the process's CPU time, peak resident memory and delivery totals. Call at every
   // whole second of the run, at both ends of the measured interval, and before mark_clean_exit.

@@ -9,7 +9,7 @@
 
 namespace seqlink::check {
 
-inline constexpr std::string_view kProcessFileMagic = "SQLHIST1";
+inline constexpr std::string_view kProcessFileMagic = "SQLHIST3";
 inline constexpr std::string_view kProcessFileExtension = ".records";
 // The daemon_index of the process that runs the key-value clients.
 inline constexpr std::uint32_t kClientIndex = 65535;
@@ -81,6 +81,12 @@ enum class EventKind : std::uint16_t {
   backlog_end,  // After a fault, the daemon is up and its earlier requests are answered.
   withdrawal,   // value: handle * 2^32 + counter, of a call whose callback says that it was never sent.
   refusal,      // value: operations of one second that were refused because of the queue for `peer`.
+  // This daemon got the verdict to fail over from `peer`. value: 1 if that was the first state it saw.
+  peer_unresponsive,
+  peer_responsive,  // That verdict has ended.
+  // value: microseconds, from time_us, for which a request of `peer` has stayed unconfirmed because it waits
+  // for the replica whose daemon index is in `channel`.
+  replica_wait,
 };
 
 struct EventRecord {
@@ -89,7 +95,7 @@ struct EventRecord {
   std::int64_t value;
   std::uint32_t peer;
   EventKind kind;
-  std::uint16_t channel;  // Of a withdrawal.
+  std::uint16_t channel;  // Of a withdrawal or a replica_wait.
 };
 
 // Totals since the process started.
@@ -107,7 +113,8 @@ struct LatencyRecord {
   static constexpr unsigned kBucketBits = 5;
   static constexpr unsigned kMinOctave = 10;
   static constexpr unsigned kMaxOctave = 45;
-  std::uint32_t second;  // In which the operations were scheduled.
+  static constexpr std::uint32_t kUnknownSource = kClientIndex;  // Packs before format 3 merged all sources.
+  std::uint32_t second;                                          // In which the operations were scheduled.
   std::uint16_t traffic_index;
   std::uint8_t is_healthy;
   std::uint8_t octave;
@@ -115,10 +122,13 @@ struct LatencyRecord {
   std::uint32_t refused_count;
   std::uint32_t reset_count;
   std::array<std::uint32_t, 1U << kBucketBits> counts;
+  std::uint32_t source;  // See FinishedOperation.
+  std::uint32_t retried_count;
 
+  // Requires a `second` below 2^24, which the limit on a run's duration ensures.
   [[nodiscard]] std::uint64_t get_key() const {
-    return std::uint64_t{second} << 32 | std::uint64_t{traffic_index} << 16 | std::uint64_t{is_healthy} << 8 |
-           octave;
+    return std::uint64_t{source} << 48 | std::uint64_t{second} << 24 | std::uint64_t{traffic_index} << 8 |
+           std::uint64_t{is_healthy} << 7 | octave;
   }
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "check/completeness_check.h"
+#include "check/fault_latency.h"
 #include "check/liveness_check.h"
 #include "check/statistics.h"
 #include "check/store_check.h"
@@ -44,6 +45,7 @@ void add_process_totals(const History& history, const LivenessSummary& liveness,
   report["max_stall_ms"] = static_cast<double>(liveness.max_stall_us) / 1000;
   report["max_handshake_ms"] = static_cast<double>(total.max_handshake_us) / 1000;
   report["false_mark_downs"] = liveness.false_mark_down_count;
+  report["false_unresponsive"] = liveness.false_verdict_count;
 }
 
 Report list_faults(const History& history, const LivenessSummary& liveness) {
@@ -54,11 +56,15 @@ Report list_faults(const History& history, const LivenessSummary& liveness) {
                       {"at_s", round_figure(fault.at_s)},
                       {"duration_s", round_figure(fault.end_unix_s - fault.start_unix_s)},
                       {"targets", fault.daemons.size() + fault.monitors.size()},
+                      {"monitor_targets", fault.monitors.size()},
                       {"recovery_ms", static_cast<double>(liveness.recoveries[index].duration_us) / 1000},
                       {"recovered", liveness.recoveries[index].is_complete},
                       {"external", fault.is_external}});
-    if (const auto detection_us = liveness.recoveries[index].detection_us)
-      faults.back()["detection_ms"] = static_cast<double>(*detection_us) / 1000;
+    const FaultDetection& detection = liveness.recoveries[index].detection;
+    if (detection.down_us) faults.back()["detection_ms"] = static_cast<double>(*detection.down_us) / 1000;
+    if (detection.unresponsive_us)
+      faults.back()["unresponsive_ms"] = static_cast<double>(*detection.unresponsive_us) / 1000;
+    faults.back()["unresponsive_targets"] = detection.unresponsive_target_count;
     if (fault.monitors.empty()) continue;
     const std::int64_t end_us = to_microseconds(fault.end_unix_s);
     if (const auto commit_us = find_next_commit_us(history, end_us))
@@ -137,6 +143,7 @@ Result<Report> build_report(const std::vector<std::filesystem::path>& history_di
   add_throughput(*history, report, timeline);
   report["faults"] = list_faults(*history, liveness);
   add_traffic(*history, liveness, report, timeline);
+  add_fault_latencies(*history, liveness, report);
   add_refusing_sessions(*history, liveness, report);
   add_process_totals(*history, liveness, report);
   report["monitor"] = *std::move(monitor);

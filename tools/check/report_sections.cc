@@ -5,11 +5,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 namespace seqlink::check {
 namespace {
 
-std::string format_field(const Report& object, const char* key) { return format_number(object.at(key)); }
+// A missing or null figure is a dash.
+std::string format_field(const Report& object, const std::string& key) {
+  return object.contains(key) && !object.at(key).is_null() ? format_number(object.at(key)) : "-";
+}
 
 std::string format_mib(const Report& object, const char* key) {
   return format_number(object.at(key).get<double>() / (1 << 20)) + " MiB";
@@ -32,7 +36,9 @@ ReportSection make_totals_section(const Report& report) {
            {"connections replaced while blocked", field("connections_replaced_while_blocked")},
            {"session resets", field("session_resets")},
            {"longest reconnect", field("max_reconnect_ms") + " ms"},
-           {"false mark-downs", field("false_mark_downs")}}};
+           {"false mark-downs", field("false_mark_downs")},
+           {"false unresponsive verdicts", field("false_unresponsive")},
+           {"retried operations", field("retried_operations")}}};
 }
 
 ReportSection make_traffic_section(const Report& report) {
@@ -61,25 +67,95 @@ ReportSection make_refusal_section(const Report& report) {
                                 session.at("receiver").at("daemon").dump()),
                     format_field(session, "refused"), format_field(session, "quiet_refused")});
     for (const char* side : {"sender", "receiver"}) {
-      const Report& percent = session.at(side).at("host_busy_percent");
       row.push_back(format_field(session.at(side), "cores"));
-      row.push_back(percent.is_null() ? "-" : format_number(percent));
+      row.push_back(format_field(session.at(side), "host_busy_percent"));
     }
   }
   return section;
 }
 
 ReportSection make_fault_section(const Report& report) {
-  ReportSection section{
-      "Faults", true, {{"kind", "at (s)", "duration (s)", "targets", "detection (ms)", "recovery (ms)"}}};
+  ReportSection section{"Faults",
+                        true,
+                        {{"kind", "at (s)", "duration (s)", "targets", "unresponsive (ms)", "detection (ms)",
+                          "recovery (ms)"}}};
   for (const Report& fault : report.at("faults")) {
     section.rows.push_back({fault.at("kind").get<std::string>() + (fault.at("external") ? " (external)" : ""),
                             format_field(fault, "at_s"), format_field(fault, "duration_s"),
-                            format_field(fault, "targets"),
-                            fault.contains("detection_ms") ? format_field(fault, "detection_ms") : "-",
+                            format_field(fault, "targets"), format_field(fault, "unresponsive_ms"),
+                            format_field(fault, "detection_ms"),
                             (fault.at("recovered") ? "" : "over ") + format_field(fault, "recovery_ms")});
   }
   return section;
+}
+
+std::string format_fault_name(const Report& fault) {
+  return fmt::format("{} at {} s", fault.at("kind").get<std::string>(), format_field(fault, "at_s"));
+}
+
+ReportSection make_surviving_section(const Report& report) {
+  ReportSection section{"Operations of surviving sources (latency in ms)",
+                        true,
+                        {{"fault", "traffic", "worst 1 s p99", "max", "refused", "reset"}}};
+  for (const Report& fault : report.at("faults")) {
+    for (const auto& traffic : report.at("traffic").items()) {
+      auto& row = section.rows.emplace_back(std::vector{format_fault_name(fault), traffic.key()});
+      for (const char* key :
+           {"surviving_worst_second_p99_ms", "surviving_max_ms", "surviving_refused", "surviving_reset"})
+        row.push_back(format_field(fault.at(key), traffic.key()));
+    }
+  }
+  return section;
+}
+
+ReportSection make_network_section(const Report& network) {
+  const auto field = [&](const char* key) { return format_field(network, key); };
+  return {"Emulated network",
+          false,
+          {{"packets", field("packets")},
+           {"dropped by loss_percent", field("lost_packets")},
+           {"dropped by packets_per_s", field("rate_limited_packets")},
+           {"dropped by an overloaded relay", field("overrun_packets")},
+           {"relayed over 5 ms late", field("late_packets")},
+           {"relay CPU per packet", field("cpu_us_per_packet") + " us"}}};
+}
+
+// Names the faults on daemons whose figure `key` of stream `name` is at least `minimum`, the highest first.
+std::string list_faults_reaching(const Report& report, const char* key, const std::string& name,
+                                 double minimum) {
+  constexpr std::size_t kMaxNameCount = 3;
+  std::multimap<double, std::string, std::greater<>> ranking;
+  for (const Report& fault : report.at("faults")) {
+    const double value = fault.at(key).at(name);
+    if (value >= minimum && fault.at("targets") != fault.at("monitor_targets"))
+      ranking.emplace(value, format_fault_name(fault));
+  }
+  std::vector<std::string> names;
+  for (const auto& [value, fault_name] : ranking) {
+    if (names.size() < kMaxNameCount) names.push_back("the " + fault_name);
+  }
+  if (ranking.size() > names.size()) names.push_back(fmt::format("{} more", ranking.size() - names.size()));
+  return fmt::format("{}", fmt::join(names, " and "));
+}
+
+// Says which faults coincide with a stream's high p99 and with its reset operations.
+void describe_fault_effects(const Report& report, const std::string& name, std::vector<std::string>& lines) {
+  constexpr double kHighLatencyFactor = 3;
+  const Report& traffic = report.at("traffic").at(name);
+  const double p99_ms = traffic.at("p99_ms");
+  const double quiet_p99_ms = traffic.at("quiet_p99_ms");
+  const std::string slow_faults =
+      list_faults_reaching(report, "worst_second_p99_ms", name, p99_ms / kHighLatencyFactor);
+  if (quiet_p99_ms > 0 && p99_ms > kHighLatencyFactor * quiet_p99_ms && !slow_faults.empty()) {
+    lines.push_back(fmt::format("{}: the p99 of {} ms comes from {}; without a fault it is {} ms", name,
+                                format_number(p99_ms), slow_faults, format_number(quiet_p99_ms)));
+  }
+  if (const std::string faults = list_faults_reaching(report, "reset", name, 1); !faults.empty()) {
+    lines.push_back(fmt::format(
+        "{}: {} operations were reset during {}, and {} without a fault", name,
+        format_number(traffic.at("reset").get<double>() - traffic.at("quiet_reset").get<double>()), faults,
+        format_field(traffic, "quiet_reset")));
+  }
 }
 
 ReportSection make_monitor_section(const Report& monitor) {
@@ -135,7 +211,11 @@ std::vector<ReportSection> list_report_sections(const Report& report) {
   std::vector<ReportSection> sections{make_totals_section(report)};
   if (!report.at("traffic").empty()) sections.push_back(make_traffic_section(report));
   if (!report.at("refusing_sessions").empty()) sections.push_back(make_refusal_section(report));
-  if (!report.at("faults").empty()) sections.push_back(make_fault_section(report));
+  if (!report.at("faults").empty()) {
+    sections.push_back(make_fault_section(report));
+    sections.push_back(make_surviving_section(report));
+  }
+  if (report.contains("network")) sections.push_back(make_network_section(report.at("network")));
   if (report.at("monitors") != 0) sections.push_back(make_monitor_section(report.at("monitor")));
   ReportSection& violations = sections.emplace_back(ReportSection{"Violations"});
   for (const auto& violation : report.at("violations").items()) {
@@ -161,6 +241,8 @@ std::vector<std::string> describe_verdict(const Report& report) {
   std::vector<std::string> lines{fmt::format("{} ({} messages checked)", kResults.at(get_exit_status(report)),
                                              format_field(report, "checked_messages"))};
   if (report.at("monitor").value("syncs", 0) == 0) lines.emplace_back("P5 was not tested: no monitor synced");
+  for (const auto& traffic : report.at("traffic").items())
+    describe_fault_effects(report, traffic.key(), lines);
   for (const Report& detail : report.at("violation_details")) lines.push_back(detail);
   for (const Report& error : report.at("errors")) lines.push_back("error: " + error.get<std::string>());
   return lines;

@@ -44,25 +44,6 @@ void add_usage(Usage& usage, const std::vector<ProcessHistory>& processes, std::
   }
 }
 
-std::size_t count_seconds(const History& history) {
-  return static_cast<std::size_t>(std::ceil(history.run.duration_s));
-}
-
-// The seconds from the start of a fault until its recovery.
-std::vector<std::size_t> list_fault_seconds(const History& history, const LivenessSummary& liveness,
-                                            std::size_t fault_index) {
-  const Fault& fault = history.faults[fault_index];
-  const double end_s =
-      fault.end_unix_s - history.run.start_unix_s +
-      static_cast<double>(std::min(liveness.recoveries[fault_index].duration_us, kMaxRecoveryUs)) / 1e6;
-  std::vector<std::size_t> seconds;
-  for (std::size_t second = 0; second < count_seconds(history); ++second) {
-    const auto start_s = static_cast<double>(second);
-    if (start_s + 1 > fault.at_s && start_s <= std::max(end_s, fault.at_s)) seconds.push_back(second);
-  }
-  return seconds;
-}
-
 template <typename Predicate>
 std::vector<bool> find_faulted_seconds(const History& history, const LivenessSummary& liveness,
                                        Predicate is_included) {
@@ -168,6 +149,28 @@ void add_host_load(const History& history, const std::vector<bool>& is_faulted, 
 
 }  // namespace
 
+std::size_t count_seconds(const History& history) {
+  return static_cast<std::size_t>(std::ceil(history.run.duration_s));
+}
+
+std::vector<std::size_t> list_fault_seconds(const History& history, const LivenessSummary& liveness,
+                                            std::size_t fault_index) {
+  const Fault& fault = history.faults[fault_index];
+  const FaultRecovery& recovery = liveness.recoveries[fault_index];
+  // A killed daemon has no recovery, but peers send to it until they have the verdict.
+  const double end_s =
+      std::max(
+          fault.end_unix_s + static_cast<double>(std::min(recovery.duration_us, kMaxRecoveryUs)) / 1e6,
+          fault.start_unix_s + static_cast<double>(recovery.detection.unresponsive_us.value_or(0)) / 1e6) -
+      history.run.start_unix_s;
+  std::vector<std::size_t> seconds;
+  for (std::size_t second = 0; second < count_seconds(history); ++second) {
+    const auto start_s = static_cast<double>(second);
+    if (start_s + 1 > fault.at_s && start_s <= std::max(end_s, fault.at_s)) seconds.push_back(second);
+  }
+  return seconds;
+}
+
 double round_figure(double value) { return std::round(value * 1000) / 1000; }
 
 void LatencyHistogram::add_record(const LatencyRecord& record) {
@@ -179,6 +182,7 @@ void LatencyHistogram::add_record(const LatencyRecord& record) {
   }
   refused_count_ += record.refused_count;
   reset_count_ += record.reset_count;
+  retried_count_ += record.retried_count;
 }
 
 double LatencyHistogram::compute_percentile_ms(double fraction) const {
@@ -279,6 +283,10 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
     }
   }
   report["traffic"] = timeline["traffic"] = Report::object();
+  std::uint64_t retried_count = 0;
+  const auto get_retry_figure = [&](std::uint64_t count) {
+    return history.has_operation_details() ? Report(count) : Report();
+  };
   for (std::size_t index = 0; index < traffics.size(); ++index) {
     const auto& [all, healthy, quiet, all_by_second, healthy_by_second] = traffics[index];
     const std::vector<double> p99_by_second = list_percentiles(all_by_second, 0.99);
@@ -289,6 +297,7 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
     report["traffic"][name] = {{"completed", count_completed(all)},
                                {"refused", all.get_refused_count()},
                                {"reset", all.get_reset_count()},
+                               {"retried", get_retry_figure(all.get_retried_count())},
                                {"p50_ms", all.compute_percentile_ms(0.5)},
                                {"p99_ms", all.compute_percentile_ms(0.99)},
                                {"p999_ms", all.compute_percentile_ms(0.999)},
@@ -298,7 +307,9 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
                                {"healthy_p99_ms", healthy.compute_percentile_ms(0.99)},
                                {"healthy_max_ms", healthy.compute_percentile_ms(1)},
                                {"quiet_p99_ms", quiet.compute_percentile_ms(0.99)},
-                               {"quiet_refused", quiet.get_refused_count()}};
+                               {"quiet_refused", quiet.get_refused_count()},
+                               {"quiet_reset", quiet.get_reset_count()}};
+    retried_count += all.get_retried_count();
     timeline["traffic"][name] = {{"p50_ms", list_percentiles(all_by_second, 0.5)},
                                  {"p99_ms", p99_by_second},
                                  {"healthy_p99_ms", list_percentiles(healthy_by_second, 0.99)}};
@@ -308,11 +319,16 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
     }
     for (std::size_t fault_index = 0; fault_index < history.faults.size(); ++fault_index) {
       double p99_ms = 0;
-      for (const std::size_t second : list_fault_seconds(history, liveness, fault_index))
+      std::uint64_t reset_count = 0;
+      for (const std::size_t second : list_fault_seconds(history, liveness, fault_index)) {
         p99_ms = std::max(p99_ms, p99_by_second[second]);
+        reset_count += all_by_second[second].get_reset_count();
+      }
       report["faults"][fault_index]["worst_second_p99_ms"][name] = p99_ms;
+      report["faults"][fault_index]["reset"][name] = reset_count;
     }
   }
+  report["retried_operations"] = get_retry_figure(retried_count);
 }
 
 void add_refusing_sessions(const History& history, const LivenessSummary& liveness, Report& report) {

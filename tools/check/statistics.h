@@ -20,6 +20,7 @@ class LatencyHistogram {
   [[nodiscard]] std::uint64_t get_count() const { return count_; }
   [[nodiscard]] std::uint64_t get_refused_count() const { return refused_count_; }
   [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_; }
+  [[nodiscard]] std::uint64_t get_retried_count() const { return retried_count_; }
 
  private:
   struct Octave {
@@ -31,7 +32,15 @@ class LatencyHistogram {
   std::uint64_t count_ = 0;
   std::uint64_t refused_count_ = 0;
   std::uint64_t reset_count_ = 0;
+  std::uint64_t retried_count_ = 0;
 };
+
+// Of the measured interval, rounded up.
+[[nodiscard]] std::size_t count_seconds(const History& history);
+// The seconds from the start of a fault until its recovery and its last verdict, in ascending order.
+[[nodiscard]] std::vector<std::size_t> list_fault_seconds(const History& history,
+                                                          const LivenessSummary& liveness,
+                                                          std::size_t fault_index);
 
 // Rounds to three decimal places.
 [[nodiscard]] double round_figure(double value);

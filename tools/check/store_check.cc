@@ -20,8 +20,6 @@ namespace {
 
 using RequestList = std::vector<const RequestRecord*>;
 
-constexpr std::int64_t kNever = std::numeric_limits<std::int64_t>::max();
-
 bool is_confirmed_write(const RequestRecord& request) {
   return request.is_write != 0 && request.outcome == RequestOutcome::succeeded;
 }

@@ -25,9 +25,10 @@ class BenchTest : public testing::Test {
   // Writes a workload of 6 daemons on 3 hosts with one replicated stream, followed by `more_toml`. Returns
   // the command that runs it.
   [[nodiscard]] std::vector<std::string> prepare_command(double duration_s, int monitor_count,
-                                                         std::string_view more_toml = "") const {
-    EXPECT_TRUE(
-        write_file_atomically(get_path("workload.toml"), fmt::format(R"(
+                                                         std::string_view more_toml = "",
+                                                         std::string_view cluster_toml = "") const {
+    EXPECT_TRUE(write_file_atomically(get_path("workload.toml"),
+                                      fmt::format(R"(
       name = "test"
       warmup_s = 0.5
       duration_s = {}
@@ -35,7 +36,7 @@ class BenchTest : public testing::Test {
       daemons = 6
       peers_per_daemon = 5
       daemons_per_host = 2
-      monitors = {}
+      monitors = {}{}
       [[traffic]]
       name = "writes"
       pattern = "replicate"
@@ -43,7 +44,7 @@ class BenchTest : public testing::Test {
       rate_per_daemon = 100
       sizes = [[0, 1], [4096, 8], [65536, 1]]
       {})",
-                                                                     duration_s, monitor_count, more_toml)));
+                                                  duration_s, monitor_count, cluster_toml, more_toml)));
     return {kProgram, "bench", get_path("workload.toml"), "--data-directory", get_path("data")};
   }
 

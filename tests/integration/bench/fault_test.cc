@@ -1,4 +1,5 @@
 // Each fault kind hits its targets, has its visible effect, and breaks no promise.
+#include "check/history.h"
 #include "integration/bench/bench_fixture.h"
 
 namespace seqlink::test {
@@ -77,6 +78,108 @@ TEST_F(BenchTest, FailoverCompletesEveryWriteAfterAKill) {
   EXPECT_EQ(report.at("faults").at(0).at("targets"), 1);
   EXPECT_EQ(report.at("traffic").at("writes").at("reset"), 0);
   EXPECT_EQ(report.at("traffic").at("writes").at("refused"), 0);
+  EXPECT_EQ(report.at("faults").at(0).at("unresponsive_ms"), report.at("faults").at(0).at("detection_ms"));
+}
+
+// The two streams use separate channels.
+constexpr std::string_view kClientWrites = R"(
+  [[traffic]]
+  name = "failing_over"
+  pattern = "client_write"
+  rate_per_daemon = 20
+  sizes = [[4096, 1]]
+  failover = true
+  [[traffic]]
+  name = "waiting"
+  pattern = "client_write"
+  rate_per_daemon = 20
+  sizes = [[4096, 1]]
+  channel = 4
+)";
+
+TEST_F(BenchTest, ClientWriteFailsOverFromAPausedReplicaAndIsUnhealthyWhileItWaits) {
+  const nlohmann::json report = run_for_report(
+      prepare_command(11, 3, std::string(kClientWrites) + format_fault("pause", "daemons", 10)));
+  const nlohmann::json& fault = report.at("faults").at(0);
+  EXPECT_LT(fault.at("surviving_max_ms").at("failing_over"),
+            fault.at("unresponsive_ms").get<double>() + 2000);
+  EXPECT_GT(fault.at("surviving_max_ms").at("waiting"), 9000);
+  EXPECT_GT(report.at("traffic").at("failing_over").at("retried"), 0);
+  EXPECT_EQ(report.at("traffic").at("waiting").at("retried"), 0);
+  EXPECT_EQ(report.at("session_resets"), 0);
+}
+
+TEST_F(BenchTest, ClientWriteFailsOverFromAKilledReplicaAndOtherwiseFails) {
+  const nlohmann::json traffic =
+      run_for_report(prepare_command(3, 3, std::string(kClientWrites) + format_fault("kill", "daemons")))
+          .at("traffic");
+  EXPECT_EQ(traffic.at("failing_over").at("reset"), 0);
+  EXPECT_GT(traffic.at("waiting").at("reset"), 0);
+}
+
+TEST_F(BenchTest, ClientWriteFailsOverFromAReplicaWhoseSessionIsReset) {
+  const nlohmann::json traffic =
+      run_for_report(
+          prepare_command(2, 0, std::string(kClientWrites) + format_fault("restart", "daemons", 0.5)))
+          .at("traffic");
+  EXPECT_EQ(traffic.at("failing_over").at("reset"), 0);
+  EXPECT_GT(traffic.at("waiting").at("reset"), 0);
+}
+
+TEST_F(BenchTest, PowerLossOfAZoneClosesNoConnectionUntilItsRestart) {
+  std::vector<std::string> command =
+      prepare_command(3, 3, format_fault("power_loss", "zones", 1.5), "\nzones = 3");
+  command.insert(command.end(), {"--history", get_path("history")});
+  const nlohmann::json report = run_for_report(command);
+  EXPECT_EQ(report.at("faults").at(0).at("targets"), 3);
+  EXPECT_EQ(report.at("faults").at(0).at("monitor_targets"), 1);
+  EXPECT_GE(report.at("session_resets"), 2 * 4);
+  const check::History history = check::load_history({get_path("history")}, std::nullopt).value();
+  // The targets are killed before this time. The recorded end follows the removal of the packet filter.
+  const std::int64_t planned_end_us = history.get_start_us() + 2'000'000;
+  for (const auto& processes : history.daemons) {
+    for (const check::EventRecord& event : processes.front().events) {
+      EXPECT_FALSE(event.kind == check::EventKind::disconnected && event.time_us > history.get_start_us() &&
+                   event.time_us < planned_end_us);
+    }
+  }
+}
+
+TEST_F(BenchTest, FaultWithTheLeaderHitsDaemonsAndOneMonitor) {
+  const nlohmann::json fault =
+      run_for_report(prepare_command(2, 3, format_fault("pause", "hosts", 1) + "with_leader = true"))
+          .at("faults")
+          .at(0);
+  EXPECT_EQ(fault.at("targets"), 3);
+  EXPECT_EQ(fault.at("monitor_targets"), 1);
+}
+
+TEST_F(BenchTest, PartitionBetweenTwoZonesBreaksOnlyTheConnectionsBetweenThem) {
+  const nlohmann::json report = run_for_report(prepare_command(8, 0, R"(
+    [[fault]]
+    at_s = 0
+    kind = "partition"
+    target = "zones"
+    count = 2
+    between_targets = true
+    duration_s = 7.5)",
+                                                               "\nzones = 3"));
+  EXPECT_GT(report.at("faults").at(0).at("surviving_max_ms").at("writes"), 6000);
+  // 4 sessions cross the link, and 8 lead to the third zone.
+  EXPECT_GE(report.at("handshakes"), kSessionCount + 4);
+  EXPECT_LT(report.at("handshakes"), kSessionCount + 4 + 8);
+  EXPECT_EQ(report.at("session_resets"), 0);
+}
+
+TEST_F(BenchTest, SlowFaultDelaysHandlersOrPacketsUntilItsEnd) {
+  const nlohmann::json report = run_for_report(
+      prepare_command(4, 0,
+                      format_fault("slow", "daemons", 0.5, 0) + "handler_delay_ms = 200\n" +
+                          format_fault("slow", "daemons", 0.5, 2) + "packet_delay_ms = 100\n"));
+  for (const nlohmann::json& fault : report.at("faults"))
+    EXPECT_GE(fault.at("surviving_worst_second_p99_ms").at("writes"), 200);
+  // Half of the writes involve a given daemon, so a delay that outlasted its fault would raise the median.
+  EXPECT_LT(report.at("traffic").at("writes").at("p50_ms"), 200);
 }
 
 TEST_P(DaemonFaultTest, FailoverRepeatsTheWritesOfAResetSession) {

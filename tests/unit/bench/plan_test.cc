@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "bench/workload/failure_domain.h"
 #include "bench/workload/fault_plan.h"
 #include "bench/workload/traffic_plan.h"
 
@@ -123,6 +124,49 @@ TEST(FaultPlanTest, HostTargetHitsEveryDaemonOfTheHost) {
       selector.select_targets({1, {.target = FaultTarget::hosts, .count = 1}});
   ASSERT_EQ(targets.size(), 12);
   EXPECT_EQ(targets.front() / 12, targets.back() / 12);
+}
+
+TEST(FailureDomainTest, EveryZoneHasDaemonsAndContainsItsMonitorsRacks) {
+  for (std::uint32_t daemon_count = 2; daemon_count < 60; ++daemon_count) {
+    ClusterSpec cluster{.daemon_count = daemon_count, .daemons_per_host = 2, .hosts_per_rack = 3};
+    for (cluster.zone_count = 1; cluster.zone_count <= cluster.get_rack_count(); ++cluster.zone_count) {
+      std::set<std::uint32_t> zones;
+      for (std::uint32_t daemon = 0; daemon < daemon_count; ++daemon)
+        zones.insert(get_daemon_domain(cluster, FaultTarget::zones, daemon));
+      ASSERT_EQ(zones.size(), cluster.zone_count);
+      ASSERT_EQ(count_domains(cluster, FaultTarget::zones), cluster.zone_count);
+      for (std::uint32_t monitor = 0; monitor < kMaxMonitorCount; ++monitor) {
+        const std::uint32_t first_daemon =
+            6 * get_monitor_domain(cluster, FaultTarget::racks, monitor).value();
+        ASSERT_LT(first_daemon, daemon_count);
+        ASSERT_EQ(get_daemon_domain(cluster, FaultTarget::zones, first_daemon),
+                  get_monitor_domain(cluster, FaultTarget::zones, monitor));
+      }
+    }
+  }
+}
+
+TEST(FaultPlanTest, ZoneTargetHitsItsDaemonsAndMonitorsAndTheLeaderAsConfigured) {
+  Workload workload = make_workload(144, 4);
+  workload.cluster.hosts_per_rack = 2;
+  workload.cluster.zone_count = 3;
+  workload.cluster.monitor_count = 6;
+  workload.faults = {{.target = FaultTarget::zones, .count = 1}, {.target = FaultTarget::racks, .count = 1}};
+  EXPECT_EQ(list_fault_occurrences(workload)[1].daemons.size(), 24);
+  FaultOccurrence fault = list_fault_occurrences(workload)[0];
+  ASSERT_EQ(fault.daemons.size(), 48);
+  const std::uint32_t zone = fault.daemons.front() / 48;
+  EXPECT_EQ(fault.daemons.back() / 48, zone);
+
+  const auto select_monitors = [&](std::optional<bool> includes_leader, std::uint32_t leader) {
+    fault.spec.includes_leader = includes_leader;
+    return FaultTargetSelector(workload).select_accompanying_monitors(fault, std::span(&leader, 1));
+  };
+  EXPECT_THAT(select_monitors(std::nullopt, zone + 1), ElementsAre(zone, zone + 3));
+  EXPECT_THAT(select_monitors(true, zone + 1), ElementsAre(zone, zone + 1, zone + 3));
+  EXPECT_THAT(select_monitors(false, zone), ElementsAre(zone + 3));
+  fault.spec.kind = FaultKind::mark_down;
+  EXPECT_THAT(select_monitors(std::nullopt, zone), ElementsAre());
 }
 
 TEST(FaultPlanTest, RoleTargetHitsOnlyMonitorsInThatRole) {

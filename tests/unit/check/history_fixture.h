@@ -48,12 +48,18 @@ class HistoryFixture : public testing::Test {
   // Replaces any running process of `daemon`, without a clean exit.
   void start_daemon(std::uint32_t daemon) { recorders[daemon] = Recorder::create(directory, daemon).value(); }
 
-  void add_fault(const std::string& kind, double at_s, double duration_s,
-                 std::vector<std::uint32_t> daemons) {
+  void add_fault(const std::string& kind, double at_s, double duration_s, std::vector<std::uint32_t> daemons,
+                 std::vector<std::uint32_t> first_side = {}) {
     const double start_unix_s = manifest.start_unix_s + at_s;
-    ASSERT_TRUE(append_fault(
-        directory, 0,
-        {fault_count++, kind, at_s, start_unix_s, start_unix_s + duration_s, std::move(daemons)}));
+    ASSERT_TRUE(append_fault(directory, 0,
+                             {fault_count++,
+                              kind,
+                              at_s,
+                              start_unix_s,
+                              start_unix_s + duration_s,
+                              std::move(daemons),
+                              {},
+                              std::move(first_side)}));
   }
 
   std::filesystem::path write_external_faults(const std::string& text) {

@@ -55,9 +55,12 @@ TEST(PackTest, RestoresDecreasingAndExtremeValuesAndKeepsTheOrderOfOneSendersRun
 TEST_F(HistoryTest, PackingKeepsTheReport) {
   deliver_counters(send_messages(0, recorders[0]->open_handle(1), 4), {1, 3, 3});
   for (const std::uint32_t daemon : {0, 1}) {
-    recorders[daemon]->record_operation(0, {}, to_duration(0.01 + daemon * 0.001), OperationOutcome::reset,
-                                        true);
+    recorders[daemon]->record_operation({.source = daemon,
+                                         .latency = to_duration(0.01 + daemon * 0.001),
+                                         .outcome = OperationOutcome::reset,
+                                         .is_retried = true});
   }
+  add_fault("pause", 0, 1, {1});
   const Report report = finish_and_report();
   ASSERT_TRUE(pack_history(directory));
   EXPECT_FALSE(exists(directory / "process-0-1.records"));
@@ -167,8 +170,9 @@ TEST_F(HistoryTest, OneFleetMachinePacksIntoUnder200KiB) {
     for (int second = 0; second < 120; ++second) {
       recorder.record_sample({}, get_time(second + draw_fraction(random) / 10));
       for (int count = 0; count < 200; ++count) {
-        recorder.record_operation(0, to_duration(second), to_duration(draw_latency_s(random)),
-                                  OperationOutcome::completed, count % 20 != 0);
+        recorder.record_operation({.scheduled_time = to_duration(second),
+                                   .latency = to_duration(draw_latency_s(random)),
+                                   .is_healthy = count % 20 != 0});
       }
     }
   }

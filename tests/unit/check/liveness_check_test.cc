@@ -64,6 +64,47 @@ TEST_F(LivenessCheckTest, DetectsStallWhileAnotherDaemonIsPaused) {
   expect_violations({{"stalled", 1}});
 }
 
+// Daemon 1 is the primary of client 0, and leaves its request unconfirmed from 10 s to 26 s.
+class ReplicaWaitTest : public LivenessCheckTest {
+ protected:
+  ReplicaWaitTest() {
+    manifest.daemon_count = 4;
+    start_daemon(2);
+    start_daemon(3);
+    delay_confirmation(10, 26);
+  }
+};
+
+TEST_F(ReplicaWaitTest, AcceptsStallWhileTheReplicaIsPaused) {
+  add_fault("pause", 10, 16, {2});
+  recorders[1]->record_replica_wait(0, 2, get_time(10), get_time(26));
+  expect_violations({});
+}
+
+TEST_F(ReplicaWaitTest, DetectsStallBehindAHealthyReplica) {
+  add_fault("pause", 10, 16, {3});
+  recorders[1]->record_replica_wait(0, 2, get_time(10), get_time(26));
+  expect_violations({{"stalled", 1}});
+}
+
+TEST_F(ReplicaWaitTest, DetectsStallThatOutlastsTheReplicasPause) {
+  add_fault("pause", 10, 10, {2});
+  recorders[1]->record_replica_wait(0, 2, get_time(10), get_time(26));
+  expect_violations({{"stalled", 1}});
+}
+
+TEST_F(ReplicaWaitTest, DetectsStallThatOutlastsTheWait) {
+  add_fault("pause", 10, 16, {2});
+  recorders[1]->record_replica_wait(0, 2, get_time(10), get_time(20));
+  expect_violations({{"stalled", 1}});
+}
+
+TEST_F(ReplicaWaitTest, DetectsStallWhileOnlyAnotherClientWaitsForTheReplica) {
+  add_fault("pause", 10, 16, {2});
+  recorders[1]->record_replica_wait(3, 2, get_time(10), get_time(26));
+  expect_violations({{"stalled", 1}});
+}
+
 TEST_F(LivenessCheckTest, DetectsSlowReconnectOncePerSession) {
   record_outage(5, 16);
   expect_violations({{"slow_reconnect", 1}});

@@ -13,8 +13,10 @@ class ReportTest : public HistoryFixture {
   void record_operations(int count, double scheduled_s, double latency_ms,
                          OperationOutcome outcome = OperationOutcome::completed, bool is_healthy = true) {
     for (int index = 0; index < count; ++index) {
-      recorders[index % 2]->record_operation(0, to_duration(scheduled_s), to_duration(latency_ms / 1000),
-                                             outcome, is_healthy);
+      recorders[index % 2]->record_operation({.scheduled_time = to_duration(scheduled_s),
+                                              .latency = to_duration(latency_ms / 1000),
+                                              .outcome = outcome,
+                                              .is_healthy = is_healthy});
     }
   }
 };
@@ -94,6 +96,19 @@ TEST(ReleasedHistoryTest, HistoryOfFormat1GivesTheFiguresThatItsReleaseReported)
   for (const char* key : {"checked_messages", "violations", "errors", "handshakes", "monitor"})
     EXPECT_EQ(nlohmann::json(report[key]), nlohmann::json(expected[key])) << key;
   EXPECT_EQ(report["faults"][0]["recovery_ms"], expected["faults"][0]["recovery_ms"]);
+}
+
+TEST(ReleasedHistoryTest, HistoryOfFormat2GivesEveryFigureThatItsReleaseReported) {
+  const std::filesystem::path directory = SEQLINK_SOURCE_DIRECTORY "/tests/unit/check/history-0.4.0";
+  const Report expected = Report::parse(read_file(directory / "report.json").value()).flatten();
+  const Report report = build_report({directory}).value();
+  const Report figures = report.flatten();
+  for (const auto& figure : expected.items())
+    EXPECT_EQ(figures.at(figure.key()), figure.value()) << figure.key();
+  // Its verdict was `down`, and its pack names neither sources nor retries.
+  EXPECT_EQ(report["faults"][0].at("unresponsive_ms"), report["faults"][0].at("detection_ms"));
+  EXPECT_TRUE(report["faults"][0]["surviving_max_ms"]["writes"].is_null());
+  EXPECT_TRUE(report["retried_operations"].is_null());
 }
 
 TEST_F(ReportTest, CountsARefusedOperationAsSixtySeconds) {

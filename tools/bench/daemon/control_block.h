@@ -73,6 +73,8 @@ struct alignas(64) DaemonSlot {
   // The orchestrator sets it to the latest possible end of a recovery, and the daemon lowers it to the
   // actual.
   std::atomic<TimePoint> unhealthy_until;
+  std::atomic<Duration> handler_delay;  // Added to each handler by `slow` faults.
+  std::uint32_t recorded_source = 0;    // See check::FinishedOperation::source.
 
   // Written by the daemon, in a cache line that its peers do not read.
   alignas(64) std::atomic<Phase> completed_phase;
@@ -82,6 +84,9 @@ struct alignas(64) DaemonSlot {
   std::atomic<std::uint64_t> reset_operation_count;
 };
 static_assert(std::atomic<TimePoint>::is_always_lock_free);
+// With --upgrade-from, the previous release's daemons map the same file, so new members must take unused
+// bytes.
+static_assert(offsetof(DaemonSlot, unhealthy_until) == 104 && sizeof(DaemonSlot) == 192);
 
 class ControlBlock {
  public:

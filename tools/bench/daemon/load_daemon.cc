@@ -131,6 +131,7 @@ void LoadDaemon::run_handler(std::uint32_t peer_index, const Message& message, D
   if (const TimePoint blocked_until = slot_.handlers_blocked_until; blocked_until != TimePoint{}) {
     std::this_thread::sleep_until(blocked_until);
   }
+  std::this_thread::sleep_for(slot_.handler_delay.load());
   std::unique_lock lock(application_mutex_, std::defer_lock);
   if (application.lock_hold_time > Duration::zero()) lock.lock();
   if (application.handler_cpu_time > Duration::zero()) consume_cpu_time(application.handler_cpu_time);
@@ -150,11 +151,20 @@ void LoadDaemon::handle_reset(std::uint32_t peer_index, const ResetNotice& notic
 
 void LoadDaemon::handle_session_available(std::uint32_t peer_index) { tracker_.open_session(peer_index); }
 
-void LoadDaemon::handle_peer_map_state(std::uint32_t peer_index, bool is_up) {
-  generator_.set_peer_map_state(peer_index, is_up);
-  tracker_.set_peer_map_state(peer_index, is_up);
-  if (std::exchange(peers_[peer_index].is_up, is_up) && !is_up && context_.get_phase() < Phase::closing)
-    context_.recorder->record_peer_down(context_.get_peer_daemon_index(peer_index), Clock::now());
+void LoadDaemon::handle_peer_map_state(std::uint32_t peer_index, PeerMapState state) {
+  PeerState& peer = peers_[peer_index];
+  const std::uint32_t daemon_index = context_.get_peer_daemon_index(peer_index);
+  const bool was_up = std::exchange(peer.is_up, state.is_up);
+  const std::optional<bool> was_unresponsive = std::exchange(peer.is_unresponsive, state.is_unresponsive);
+  if (context_.get_phase() < Phase::closing) {
+    const TimePoint now = Clock::now();
+    if (was_up && !state.is_up) context_.recorder->record_peer_down(daemon_index, now);
+    if (state.is_unresponsive && was_unresponsive != true)
+      context_.recorder->record_peer_unresponsive(daemon_index, now, !was_unresponsive.has_value());
+    if (!state.is_unresponsive && was_unresponsive == true)
+      context_.recorder->record_peer_responsive(daemon_index, now);
+  }
+  tracker_.set_peer_unresponsive(peer_index, state.is_unresponsive);
 }
 
 void LoadDaemon::handle_own_map_state(bool is_up) {
@@ -216,6 +226,7 @@ TimePoint LoadDaemon::update_recovery(TimePoint now) {
 TimePoint LoadDaemon::update_samples(TimePoint now) {
   if (now < next_sample_time_) return next_sample_time_;
   for (std::uint32_t index = 0; index < peers_.size(); ++index) tracker_.update_confirmations(index, false);
+  tracker_.record_replica_waits(now);
   record_sample(now);
 
   const TimePoint start_time = context_.get_start_time();
@@ -244,7 +255,10 @@ TimePoint LoadDaemon::update_drain(TimePoint now) {
   lock_holder_ = {};
   bool is_complete = generator_.is_finished();
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
-    if (context_.get_peer_slot(index).is_dead) continue;
+    if (context_.get_peer_slot(index).is_dead) {
+      tracker_.cancel_replica_calls(index);
+      continue;
+    }
     if (tracker_.has_backlog(index)) is_complete = false;
     if (phase == Phase::confirming && !tracker_.update_confirmations(index, true)) is_complete = false;
   }

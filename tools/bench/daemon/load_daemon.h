@@ -31,6 +31,7 @@ class LoadDaemon final : public SessionHandler {
     std::atomic<TimePoint> connected_since = TimePoint::min();
     bool has_connected = false;            // Dispatch thread.
     bool is_up = false;                    // Dispatch thread.
+    std::optional<bool> is_unresponsive;   // Dispatch thread. Empty until the map shows the peer.
     std::uint32_t reset_fault_number = 0;  // Main thread.
   };
 
@@ -42,7 +43,7 @@ class LoadDaemon final : public SessionHandler {
   void handle_session_available(std::uint32_t peer_index) override;
   void handle_unanswerable_message(std::uint32_t peer_index, const Message& message) override;
   void handle_connection_change(std::uint32_t peer_index, const ConnectionChange& change) override;
-  void handle_peer_map_state(std::uint32_t peer_index, bool is_up) override;
+  void handle_peer_map_state(std::uint32_t peer_index, PeerMapState state) override;
   void handle_own_map_state(bool is_up) override;
 
   void run_handler(std::uint32_t peer_index, const Message& message, Delivery* delivery);

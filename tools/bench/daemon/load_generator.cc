@@ -13,13 +13,9 @@ constexpr int kMaxPeerDrawCount = 32;
 }  // namespace
 
 LoadGenerator::LoadGenerator(const DaemonContext& context, Transport& transport, OperationTracker& tracker)
-    : context_(context),
-      transport_(transport),
-      tracker_(tracker),
-      avoidance_times_(context.get_peer_count()) {
+    : context_(context), transport_(transport), tracker_(tracker) {
   const Workload& workload = context.workload;
   const std::uint32_t daemon_index = context.arguments.daemon_index;
-  for (auto& time : avoidance_times_) time = TimePoint::max();
   for (std::uint32_t index = 0; index < workload.traffic.size(); ++index) {
     std::optional<SourcePlan> plan =
         TrafficPlan(workload, context.topology, index).get_source_plan(daemon_index);
@@ -86,14 +82,11 @@ std::shared_ptr<Operation> LoadGenerator::draw_operation(Share& share, Duration 
   operation->payload = &stream.payloads.draw_payload(share.random);
   operation->candidate_peer_indexes = stream.plan.ranked_peer_indexes;
 
-  const TimePoint current_time =
-      context_.get_start_time() + now + (stream.traffic.has_failover ? kAvoidanceDelay : Duration::zero());
+  const TimePoint current_time = context_.get_start_time() + now;
   auto& peers = operation->peer_indexes;
   const auto add_peer = [&](std::uint32_t peer_index, bool should_avoid_down_peer) {
     if (peers.size() == stream.traffic.fanout || std::ranges::count(peers, peer_index) > 0) return;
-    if (should_avoid_down_peer &&
-        avoidance_times_[peer_index].load(std::memory_order_relaxed) <= current_time)
-      return;
+    if (should_avoid_down_peer && tracker_.is_avoided(peer_index, stream.traffic, current_time)) return;
     peers.push_back(peer_index);
   };
   for (std::uint32_t count = 0;
@@ -169,15 +162,6 @@ void LoadGenerator::refuse_remaining_operations() {
       for (; share.next_time <= now; advance_arrival(share))
         tracker_.refuse_operation(*draw_operation(share, share.next_time, now));
     }
-  }
-}
-
-void LoadGenerator::set_peer_map_state(std::uint32_t peer_index, bool is_up) {
-  std::atomic<TimePoint>& time = avoidance_times_[peer_index];
-  if (is_up) {
-    time = TimePoint::max();
-  } else if (time.load() == TimePoint::max()) {
-    time = Clock::now() + kAvoidanceDelay;
   }
 }
 

@@ -29,12 +29,7 @@ class LoadGenerator {
   // Refuses the operations that were never started. Precondition: no worker runs.
   void refuse_remaining_operations();
 
-  // Safe from any thread. New operations avoid a peer that has been down for kAvoidanceDelay.
-  void set_peer_map_state(std::uint32_t peer_index, bool is_up);
-
  private:
-  static constexpr Duration kAvoidanceDelay = std::chrono::seconds(2);
-
   struct Stream {
     std::uint16_t index;
     const TrafficSpec& traffic;
@@ -76,7 +71,6 @@ class LoadGenerator {
   Transport& transport_;
   OperationTracker& tracker_;
   std::vector<Stream> streams_;
-  std::vector<std::atomic<TimePoint>> avoidance_times_;  // By peer index.
   std::atomic<std::size_t> unfinished_worker_count_;
   std::deque<Worker> workers_;
 };

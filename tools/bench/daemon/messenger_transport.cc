@@ -5,6 +5,7 @@
 #include <latch>
 #include <unordered_map>
 
+#include "bench/workload/failure_domain.h"
 #include "common/assert.h"
 #include "common/log.h"
 #include "common/result.h"
@@ -12,6 +13,9 @@
 
 namespace seqlink::bench {
 namespace {
+
+// The only definition of the verdict. Failover, unresponsive_ms and false_unresponsive all follow it.
+bool should_fail_over_from(const DaemonInfo& daemon) { return daemon.state != DaemonState::up; }
 
 class MessengerTransport final : public SessionTransport {
  public:
@@ -135,7 +139,14 @@ class MessengerTransport final : public SessionTransport {
                          .host = fmt::format("host.{}", slot.host_index),
                          .advertised_ip = slot.address.load_address().ip,
                          .rebind_ports = {slot.first_port, slot.last_port}};
-    for (std::uint32_t index = 0; index < context_.workload.cluster.monitor_count; ++index) {
+    const ClusterSpec& cluster = context_.workload.cluster;
+    const auto add_label = [&](const char* key, FaultTarget level) {
+      config.labels[key] =
+          fmt::format("{}.{}", key, get_daemon_domain(cluster, level, context_.arguments.daemon_index));
+    };
+    if (cluster.hosts_per_rack > 0) add_label("rack", FaultTarget::racks);
+    if (cluster.zone_count > 0) add_label("zone", FaultTarget::zones);
+    for (std::uint32_t index = 0; index < cluster.monitor_count; ++index) {
       config.monitors.emplace(get_monitor_name(index),
                               context_.control.get_header().monitor_addresses[index].load_address());
     }
@@ -204,7 +215,8 @@ class MessengerTransport final : public SessionTransport {
     for (const DaemonInfo& daemon : changes.daemons) {
       const bool is_up = daemon.state == DaemonState::up;
       if (const auto index = find_peer_index(daemon.name)) {
-        handler_.handle_peer_map_state(*index, is_up);
+        handler_.handle_peer_map_state(*index,
+                                       {.is_up = is_up, .is_unresponsive = should_fail_over_from(daemon)});
       } else if (daemon.name == context_.transport_config.name) {
         handler_.handle_own_map_state(is_up && daemon.incarnation == messenger_->get_incarnation());
       }

@@ -101,7 +101,7 @@ void OperationTracker::start_operation(const std::shared_ptr<Operation>& operati
   });
   if (has_full_queue) return refuse_operation(*operation);
 
-  const bool should_avoid_down_peer = can_fail_over(*operation);
+  const bool should_avoid_down_peer = can_fail_over(operation->stream_index);
   for (const std::uint32_t peer_index : operation->peer_indexes) {
     if (!submit_request(peer_index, operation, should_avoid_down_peer))
       fail_over_request(peer_index, operation);
@@ -112,7 +112,7 @@ bool OperationTracker::submit_request(std::uint32_t peer_index, const std::share
                                       bool should_avoid_down_peer) {
   Link& link = links_[peer_index];
   const std::lock_guard lock(link.mutex);
-  if (should_avoid_down_peer && link.is_down) return false;
+  if (should_avoid_down_peer && link.is_unresponsive()) return false;
   const bool has_waiting_request =
       !link.queues.empty() && !link.queues[operation->stream_index].requests.empty();
   if (has_waiting_request || !send_request(peer_index, operation))
@@ -220,6 +220,8 @@ void OperationTracker::handle_reply(std::uint32_t peer_index, const LoadHeader& 
     operation = std::move(request->second);
     link.unanswered_requests.erase(request);
   }
+  if (header.is_retried) operation->is_retried = true;
+  if (header.has_unhealthy_replica) operation->has_unhealthy_replica = true;
   if (header.kind == LoadHeader::Kind::failure_reply)
     return finish_operation(*operation, OperationOutcome::reset, context_.get_run_time());
   if (++operation->reply_count < operation->peer_indexes.size()) return;
@@ -257,7 +259,8 @@ void OperationTracker::handle_reset(std::uint32_t peer_index, const ResetNotice&
 
   const Duration now = context_.get_run_time();
   for (const auto& [request_id, operation] : unanswered_requests) {
-    if (can_fail_over(*operation)) {
+    if (can_fail_over(operation->stream_index)) {
+      operation->is_retried = true;
       fail_over_request(peer_index, operation);
     } else {
       finish_operation(*operation, OperationOutcome::reset, now);
@@ -276,9 +279,11 @@ void OperationTracker::handle_reset(std::uint32_t peer_index, const ResetNotice&
 
 void OperationTracker::finish_one_way_operation(std::uint32_t peer_index, const LoadHeader& header,
                                                 OperationOutcome outcome) {
-  Operation operation{.stream_index = header.stream_index,
-                      .scheduled_time = header.scheduled_time,
-                      .peer_indexes = {peer_index}};
+  Operation operation{
+      .stream_index = header.stream_index,
+      .scheduled_time = header.scheduled_time,
+      .remote_source = outcome == OperationOutcome::completed ? &context_.get_peer_slot(peer_index) : nullptr,
+      .peer_indexes = {peer_index}};
   finish_operation(operation, outcome, context_.get_run_time());
 }
 
@@ -286,14 +291,21 @@ void OperationTracker::finish_operation(Operation& operation, OperationOutcome o
   if (operation.is_finished.exchange(true)) return;
   const TimePoint scheduled_at = context_.get_start_time() + operation.scheduled_time;
   const auto was_healthy = [&](const DaemonSlot& slot) { return slot.unhealthy_until.load() < scheduled_at; };
-  const bool is_healthy = was_healthy(context_.get_own_slot()) &&
+  const bool is_healthy = !operation.has_unhealthy_replica && was_healthy(context_.get_own_slot()) &&
                           std::ranges::all_of(operation.peer_indexes, [&](std::uint32_t peer_index) {
                             return was_healthy(context_.get_peer_slot(peer_index));
                           });
   // Between machines, a one-way latency includes the difference of their clocks, which can make it negative.
   const Duration latency = std::max(Duration::zero(), end_time - operation.scheduled_time);
-  context_.recorder->record_operation(operation.stream_index, operation.scheduled_time, latency, outcome,
-                                      is_healthy);
+  const DaemonSlot& source =
+      operation.remote_source != nullptr ? *operation.remote_source : context_.get_own_slot();
+  context_.recorder->record_operation({.traffic_index = operation.stream_index,
+                                       .source = source.recorded_source,
+                                       .scheduled_time = operation.scheduled_time,
+                                       .latency = latency,
+                                       .outcome = outcome,
+                                       .is_healthy = is_healthy,
+                                       .is_retried = operation.is_retried});
   outcome_counts_[static_cast<std::size_t>(outcome)].fetch_add(1, std::memory_order_relaxed);
   if (operation.on_finished != nullptr) (*operation.on_finished)();
 }
@@ -305,7 +317,10 @@ bool OperationTracker::has_backlog(std::uint32_t peer_index, Duration time) {
     return !queues.replies.empty() ||
            (!queues.requests.empty() && queues.requests.front()->scheduled_time < time);
   };
-  return std::ranges::any_of(link.queues, is_waiting) ||
+  const bool has_replica_call =
+      !link.replica_calls.empty() &&
+      link.replica_calls.begin()->second.start_time - context_.get_start_time() < time;
+  return has_replica_call || std::ranges::any_of(link.queues, is_waiting) ||
          std::ranges::any_of(link.unanswered_requests,
                              [&](const auto& entry) { return entry.second->scheduled_time < time; });
 }

@@ -1,8 +1,8 @@
 // Sends the requests of operations, answers peers' requests, and records every message and outcome.
 //
-// Each peer has a mutex, under which a message is stamped, sent and recorded. No other lock is taken under
-// it, and an operation with on_finished is finished only after it is released. Every function is safe from
-// any thread.
+// Each peer has a mutex, under which a message is stamped, sent and recorded. No other peer's mutex is taken
+// under it, and an operation with on_finished is finished only after it is released. Every function is safe
+// from any thread.
 //
 // Except in a client_write, a reply shares its request's channel. If it meets backpressure, it waits as a
 // small record and its request is confirmed, so two daemons that flood each other cannot deadlock.
@@ -14,6 +14,7 @@
 #include <atomic>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -29,6 +30,7 @@ namespace seqlink::bench {
 struct Operation {
   std::uint16_t stream_index = 0;
   Duration scheduled_time{};
+  const DaemonSlot* remote_source = nullptr;  // Set if the receiver of a one-way operation records it.
   const CheckedPayload* payload = nullptr;
   absl::InlinedVector<std::uint32_t, 4> peer_indexes;
   std::span<const std::uint32_t> candidate_peer_indexes;  // Where a request may fail over to.
@@ -37,6 +39,8 @@ struct Operation {
 
   std::atomic<std::uint32_t> reply_count = 0;
   std::atomic<bool> is_finished = false;
+  std::atomic<bool> is_retried = false;             // A request failed over, here or at its primary.
+  std::atomic<bool> has_unhealthy_replica = false;  // Its primary waited for the target of a fault.
 };
 
 struct OperationCounts {
@@ -53,7 +57,10 @@ class OperationTracker {
   // Does nothing if the peer has a session, or once the run is closing.
   void open_session(std::uint32_t peer_index);
   void close_session(std::uint32_t peer_index);
-  void set_peer_map_state(std::uint32_t peer_index, bool is_up);
+  // With the verdict, the peer's requests of `failover` streams move to other peers.
+  void set_peer_unresponsive(std::uint32_t peer_index, bool is_unresponsive);
+  // Whether new operations of `traffic` should choose another peer, or another replica.
+  [[nodiscard]] bool is_avoided(std::uint32_t peer_index, const TrafficSpec& traffic, TimePoint now) const;
 
   // Refuses the operation if one of its peers already has `queue_capacity` waiting requests of its stream.
   void start_operation(const std::shared_ptr<Operation>& operation, std::size_t queue_capacity);
@@ -71,6 +78,10 @@ class OperationTracker {
   [[nodiscard]] bool has_backlog(std::uint32_t peer_index, Duration time = Duration::max());
   // Records what the peer has confirmed. Returns whether that is everything.
   bool update_confirmations(std::uint32_t peer_index, bool should_request_confirmation);
+  // Records which clients' requests have waited for which replicas. Call once a second.
+  void record_replica_waits(TimePoint now);
+  // Fails the writes that wait for a replica. Precondition: the replica is dead, so no reply is dropped.
+  void cancel_replica_calls(std::uint32_t replica_index);
   // Ends the remaining operations. Precondition: the transport has stopped.
   void abandon_operations();
 
@@ -91,9 +102,10 @@ class OperationTracker {
       receipt = 0x80,  // Ends a closed-loop one-way operation. The recorder does not count it as a message.
     };
     Kind kind = Kind::probe;
-    std::uint8_t unused_byte = 0;
+    bool is_retried = false;  // This and has_unhealthy_replica: in the reply to a client_write.
     std::uint16_t stream_index = 0;
-    std::uint32_t unused_word = 0;
+    bool has_unhealthy_replica = false;
+    std::array<std::uint8_t, 3> unused_bytes{};
     std::uint64_t request_id = 0;
     Duration scheduled_time{};
     Duration delivery_time{};  // In a receipt.
@@ -104,18 +116,29 @@ class OperationTracker {
     std::list<std::shared_ptr<Operation>> requests;
   };
 
+  struct PendingWrite;
+
+  // A primary's call to a replica, until its callback has run.
+  struct ReplicaCall {
+    std::shared_ptr<PendingWrite> write;
+    CallHandle handle;
+    TimePoint start_time;
+    bool is_replaced = false;  // The write has failed over, and ignores the result.
+  };
+
   struct Link {
+    [[nodiscard]] bool is_unresponsive() const { return unresponsive_since.load() != TimePoint::max(); }
+
     std::mutex mutex;
-    check::HandleState* handle = nullptr;  // Null while the peer has no session.
-    std::atomic<bool> is_down = false;     // Changes under `mutex`.
+    check::HandleState* handle = nullptr;                          // Null while the peer has no session.
+    std::atomic<TimePoint> unresponsive_since = TimePoint::max();  // Changes under `mutex`.
     std::uint64_t next_request_id = 1;
     std::unordered_map<std::uint64_t, std::shared_ptr<Operation>> unanswered_requests;
+    std::map<std::uint64_t, ReplicaCall> replica_calls;  // By request ID, so the oldest is first.
     std::vector<StreamQueues> queues;  // What met backpressure, by stream. Empty until something does.
     std::uint32_t unrecorded_refusal_count = 0;  // All were scheduled in the second of refusal_time.
     Duration refusal_time{};
   };
-
-  struct PendingWrite;
 
   // These eight require the link's mutex.
   bool send_stamped(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
@@ -134,15 +157,27 @@ class OperationTracker {
                       bool should_avoid_down_peer);
 
   // operation_tracker_failover.cc
-  [[nodiscard]] bool can_fail_over(const Operation& operation) const;
+  [[nodiscard]] bool can_fail_over(std::uint16_t stream_index) const;
   [[nodiscard]] std::optional<std::uint32_t> claim_replacement_peer(Operation& operation);
-  // Submits the request to a peer that is up and has not had it. Without one, it waits for `peer_index`.
+  // Submits the request to a responsive peer that has not had it. Without one, it waits for `peer_index`.
   void fail_over_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation);
 
   // operation_tracker_client_write.cc
   void replicate_write(std::uint32_t client_index, const LoadHeader& header, std::uint32_t payload_checksum,
                        Delivery& delivery);
   void answer_primary(std::uint32_t primary_index, LoadHeader header, const Delivery& delivery);
+  [[nodiscard]] std::optional<std::uint32_t> claim_replica(PendingWrite& write,
+                                                           bool should_avoid_peers) const;
+  // Calls the replica or, if its session has ended, a replacement.
+  void forward_write(std::uint32_t replica_index, const std::shared_ptr<PendingWrite>& write);
+  [[nodiscard]] Expected<void, ErrorCode> call_replica(std::uint32_t replica_index,
+                                                       const std::shared_ptr<PendingWrite>& write);
+  void handle_replica_result(std::uint32_t replica_index, std::uint64_t request_id, const CallResult& result);
+  // Returns the replica to call instead. Without one, the write fails.
+  [[nodiscard]] std::optional<std::uint32_t> handle_replica_error(PendingWrite& write, ErrorCode error);
+  [[nodiscard]] std::optional<std::uint32_t> claim_replacement_replica(PendingWrite& write) const;
+  void fail_over_replica_calls(std::uint32_t replica_index);
+  void update_write_health(PendingWrite& write, std::uint32_t replica_index) const;
   void count_replica_result(PendingWrite& write, bool has_succeeded);
 
   [[nodiscard]] const CheckedPayload& draw_reply_payload(const LoadHeader& header) const;

@@ -1,13 +1,19 @@
-// Moves the requests of `failover` streams away from a peer that is down, or whose session was reset.
+// Moves the requests of `failover` streams away from an unresponsive peer, or one whose session was reset.
 #include <algorithm>
 
 #include "bench/daemon/operation_tracker.h"
 
 namespace seqlink::bench {
 
-bool OperationTracker::can_fail_over(const Operation& operation) const {
-  return context_.workload.traffic[operation.stream_index].has_failover &&
-         context_.get_phase() < Phase::closing;
+bool OperationTracker::is_avoided(std::uint32_t peer_index, const TrafficSpec& traffic, TimePoint now) const {
+  constexpr Duration kAvoidanceDelay = std::chrono::seconds(2);
+  const Link& link = links_[peer_index];
+  return traffic.has_failover ? link.is_unresponsive()
+                              : link.unresponsive_since.load() <= now - kAvoidanceDelay;
+}
+
+bool OperationTracker::can_fail_over(std::uint16_t stream_index) const {
+  return context_.workload.traffic[stream_index].has_failover && context_.get_phase() < Phase::closing;
 }
 
 std::optional<std::uint32_t> OperationTracker::claim_replacement_peer(Operation& operation) {
@@ -15,7 +21,7 @@ std::optional<std::uint32_t> OperationTracker::claim_replacement_peer(Operation&
   for (std::size_t count = 0; count < operation.candidate_peer_indexes.size(); ++count) {
     const std::uint32_t index =
         operation.candidate_peer_indexes[failover_cursor_++ % operation.candidate_peer_indexes.size()];
-    if (links_[index].is_down || std::ranges::count(operation.peer_indexes, index) > 0 ||
+    if (links_[index].is_unresponsive() || std::ranges::count(operation.peer_indexes, index) > 0 ||
         std::ranges::count(operation.replacement_peer_indexes, index) > 0)
       continue;
     return operation.replacement_peer_indexes.emplace_back(index);
@@ -31,14 +37,17 @@ void OperationTracker::fail_over_request(std::uint32_t peer_index,
   submit_request(peer_index, operation, /*should_avoid_down_peer=*/false);
 }
 
-void OperationTracker::set_peer_map_state(std::uint32_t peer_index, bool is_up) {
+void OperationTracker::set_peer_unresponsive(std::uint32_t peer_index, bool is_unresponsive) {
   Link& link = links_[peer_index];
   std::vector<std::shared_ptr<Operation>> operations;
   {
     const std::lock_guard lock(link.mutex);
-    if (link.is_down.exchange(!is_up) || is_up) return;
+    if (link.is_unresponsive() == is_unresponsive) return;
+    link.unresponsive_since = is_unresponsive ? Clock::now() : TimePoint::max();
+    if (!is_unresponsive) return;
     const auto take_operation = [&](const std::shared_ptr<Operation>& operation) {
-      if (!can_fail_over(*operation)) return false;
+      if (!can_fail_over(operation->stream_index)) return false;
+      operation->is_retried = true;
       operations.push_back(operation);
       return true;
     };
@@ -46,6 +55,7 @@ void OperationTracker::set_peer_map_state(std::uint32_t peer_index, bool is_up) 
     for (StreamQueues& queues : link.queues) queues.requests.remove_if(take_operation);
   }
   for (const auto& operation : operations) fail_over_request(peer_index, operation);
+  fail_over_replica_calls(peer_index);
 }
 
 }  // namespace seqlink::bench

@@ -8,6 +8,11 @@
 
 namespace seqlink::bench {
 
+struct PeerMapState {
+  bool is_up = false;
+  bool is_unresponsive = false;  // The verdict on which a source fails over.
+};
+
 class SessionHandler : public TransportHandler {
  public:
   // Takes the place of handle_message.
@@ -19,7 +24,7 @@ class SessionHandler : public TransportHandler {
   // A message of a session that ended before this process opened it. It cannot be answered.
   virtual void handle_unanswerable_message(std::uint32_t peer_index, const Message& message) = 0;
   virtual void handle_connection_change(std::uint32_t peer_index, const ConnectionChange& change) = 0;
-  virtual void handle_peer_map_state(std::uint32_t peer_index, bool is_up) = 0;
+  virtual void handle_peer_map_state(std::uint32_t peer_index, PeerMapState state) = 0;
   virtual void handle_own_map_state(bool is_up) = 0;
 };
 

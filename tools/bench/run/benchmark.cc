@@ -128,6 +128,11 @@ Result<void> wait_for_previous_processes(const fs::path& run_directory) {
 }
 
 Result<int> run_on_one_of_many_hosts(const BenchOptions& options, RunConfig config) {
+  if (config.workload.needs_packet_relay() || has_fault_kind(config.workload, FaultKind::power_loss)) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "--hosts supports neither [network] nor packet_delay_ms nor power_loss: inject them from outside");
+  }
   auto placement = load_multi_host_placement(options.hosts_path, config.workload.cluster, options.host_index);
   SEQLINK_RETURN_IF_ERROR(placement);
   config.placement = std::move(*placement);
@@ -242,9 +247,10 @@ Result<int> run_on_this_host(const BenchOptions& options, RunConfig config) {
   if (!options.history_directory.empty())
     SEQLINK_RETURN_IF_ERROR(check_directory_is_empty("--history", options.history_directory));
   const Result<void> isolation = enter_network_namespace();
-  if (has_fault_kind(config.workload, FaultKind::partition)) {
+  if (has_fault_kind(config.workload, FaultKind::partition) ||
+      has_fault_kind(config.workload, FaultKind::power_loss) || config.workload.needs_packet_relay()) {
     SEQLINK_RETURN_IF_ERROR(isolation.and_then(check_partition_support).map_error([](Error error) {
-      error.message = "partition faults: " + error.message;
+      error.message = "network faults and conditions: " + error.message;
       return error;
     }));
   }

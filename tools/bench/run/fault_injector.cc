@@ -8,6 +8,7 @@
 
 #include "bench/run/network.h"
 #include "bench/run/progress.h"
+#include "bench/workload/failure_domain.h"
 #include "common/result.h"
 
 namespace seqlink::bench {
@@ -25,15 +26,19 @@ constexpr Duration kRoleAgreementDelay = 500ms;
 // Between machines: a mark-down that another machine requests can end before its local start time.
 constexpr Duration kClockTolerance = 100ms;
 
-bool is_restart(FaultKind kind) {
-  return kind == FaultKind::restart || kind == FaultKind::wipe || kind == FaultKind::rollback;
-}
-
+// Whether every connection of a target is replaced.
 bool breaks_connections(const FaultSpec& spec) {
+  if (spec.kind == FaultKind::slow || spec.is_between_targets) return false;
   if (spec.kind == FaultKind::pause || spec.kind == FaultKind::partition) {
     return spec.duration > MessengerConfig().connection_timeout;
   }
   return is_mark_down(spec.kind) ? is_rebind(spec.kind) : spec.kind != FaultKind::slow_consumer;
+}
+
+std::vector<std::string> list_ips(const std::vector<ClusterProcess*>& processes) {
+  std::vector<std::string> ips;
+  std::ranges::transform(processes, std::back_inserter(ips), &ClusterProcess::ip);
+  return ips;
 }
 
 fs::path get_snapshot_path(const ClusterProcess& process) {
@@ -66,11 +71,12 @@ void raise_time(std::atomic<TimePoint>& time, TimePoint minimum) {
 }  // namespace
 
 FaultInjector::FaultInjector(const RunConfig& config, LocalCluster& cluster, EventLoop& loop,
-                             MonitorClient* monitor_client)
+                             MonitorClient* monitor_client, PacketRelay* relay)
     : config_(config),
       cluster_(cluster),
       loop_(loop),
       monitor_client_(monitor_client),
+      relay_(relay),
       topology_(config.workload.cluster, config.workload.seed),
       occurrences_(list_fault_occurrences(config.workload)),
       selector_(config.workload) {}
@@ -91,7 +97,7 @@ void FaultInjector::schedule_fault(std::size_t position) {
   const TimePoint time = start_time_ + occurrence.spec.start_time;
   loop_.schedule_event(time, [=, this, &occurrence]() -> Result<void> {
     const bool has_role =
-        occurrence.spec.target == FaultTarget::leader || occurrence.spec.target == FaultTarget::sync_provider;
+        is_role_target(occurrence.spec.target) || occurrence.spec.includes_leader.has_value();
     if (has_role && monitor_client_ != nullptr && time >= replay_end_time_) {
       ++pending_request_count_;
       find_monitors_in_role(occurrence, std::min(time + kRoleTimeout, end_time_));
@@ -105,16 +111,13 @@ void FaultInjector::schedule_fault(std::size_t position) {
 
 Result<void> FaultInjector::take_rollback_snapshots() {
   std::set<ClusterProcess*> processes;
-  FaultTargetSelector selector(config_.workload);
   for (const FaultOccurrence& occurrence : occurrences_) {
-    const std::vector<std::uint32_t> targets = selector.select_targets(occurrence);
-    if (occurrence.spec.kind != FaultKind::rollback) continue;
+    const FaultSpec& spec = occurrence.spec;
+    if (spec.kind != FaultKind::rollback) continue;
     // Which monitors a fault hits depends on their roles at that time.
-    if (is_monitor_target(occurrence.spec.target)) {
+    if ((spec.target != FaultTarget::daemons && spec.target != FaultTarget::hosts) || spec.includes_leader)
       processes.insert(cluster_.get_local_monitors().begin(), cluster_.get_local_monitors().end());
-    } else {
-      for (const std::uint32_t target : targets) processes.insert(&cluster_.get_daemons()[target]);
-    }
+    for (const std::uint32_t target : occurrence.daemons) processes.insert(&cluster_.get_daemons()[target]);
   }
   for (const ClusterProcess* process : processes) {
     if (!process->process) continue;
@@ -136,7 +139,7 @@ void FaultInjector::find_monitors_in_role(const FaultOccurrence& occurrence, Tim
       const auto status = std::ranges::find(statuses, get_monitor_name(index), &MonitorStatus::name);
       if (status == statuses.end()) continue;
       const bool is_leader = status->state == "leader" && status->term == highest_term;
-      if (target == FaultTarget::leader ? is_leader : !status->sync_requesters.empty())
+      if (target == FaultTarget::sync_provider ? !status->sync_requesters.empty() : is_leader)
         indexes.push_back(index);
     }
     return indexes;
@@ -166,28 +169,34 @@ Result<void> FaultInjector::begin_fault(const FaultOccurrence& occurrence,
   const TimePoint planned_time = start_time_ + spec.start_time;
   ActiveFault fault{.occurrence = occurrence, .is_replayed = planned_time < replay_end_time_};
   fault.start_time = fault.is_replayed ? planned_time : Clock::now();
-  // A fault that waited for a monitor's role keeps its full duration.
-  const TimePoint effective_time = monitors_in_role.empty() ? planned_time : fault.start_time;
+  // A fault on monitors that waited for a role keeps its full duration. One on daemons keeps its planned end,
+  // on which the targets of later faults depend.
+  const TimePoint effective_time =
+      monitors_in_role.empty() || !is_monitor_target(spec.target) ? planned_time : fault.start_time;
   const TimePoint planned_end_time = std::min(effective_time + spec.duration, end_time_);
   fault.end_time = std::max(fault.start_time, planned_end_time);
   fault.occurrence.spec.duration += effective_time - planned_time;
-  // Packets between machines are not ours to drop.
-  if (spec.kind != FaultKind::partition || !config_.placement.is_multi_host) {
-    fault.targets = selector_.select_targets(fault.occurrence, monitors_in_role);
+  if (spec.kind == FaultKind::partition && config_.placement.is_multi_host) {
+    // Packets between machines are not ours to drop.
+  } else if (is_monitor_target(spec.target)) {
+    fault.targets.monitors = selector_.select_targets(fault.occurrence, monitors_in_role);
+  } else {
+    fault.targets = {occurrence.daemons,
+                     selector_.select_accompanying_monitors(occurrence, monitors_in_role)};
   }
+  // Earlier faults have stopped every daemon of all other candidates.
+  if (spec.is_between_targets && list_side(fault, false).daemons.empty()) fault.targets = {};
 
-  std::vector<std::string> ips;
-  for (const std::uint32_t index : fault.targets) {
-    SEQLINK_RETURN_IF_ERROR(apply_fault(fault, get_target(spec, index)));
-    ips.push_back(get_target(spec, index).ip);
-  }
-  if (spec.kind == FaultKind::partition && !ips.empty())
-    SEQLINK_RETURN_IF_ERROR(add_partition(occurrence.number, ips, spec.is_one_way));
-  if (is_restart(spec.kind) || spec.kind == FaultKind::pause || spec.kind == FaultKind::partition) {
-    loop_.schedule_event(planned_end_time, [this, fault] { return end_fault(fault); });
+  if (const std::vector<ClusterProcess*> processes = list_processes(fault.targets); !processes.empty()) {
+    for (ClusterProcess* process : processes) SEQLINK_RETURN_IF_ERROR(apply_fault(fault, *process));
+    SEQLINK_RETURN_IF_ERROR(apply_network_fault(fault));
+    if (spec.kind == FaultKind::power_loss) schedule_power_off(fault, planned_end_time);
+    if (is_restart(spec.kind) || spec.kind == FaultKind::pause || spec.kind == FaultKind::partition ||
+        spec.kind == FaultKind::slow)
+      loop_.schedule_event(planned_end_time, [this, fault] { return end_fault(fault); });
   }
   if (is_mark_down(spec.kind) && monitor_client_ != nullptr && config_.placement.has_client &&
-      !fault.is_replayed && !fault.targets.empty()) {
+      !fault.is_replayed && !fault.targets.daemons.empty()) {
     request_mark_down(fault);
     return {};
   }
@@ -212,6 +221,7 @@ Result<void> FaultInjector::apply_fault(const ActiveFault& fault, ClusterProcess
     raise_time(slot->unhealthy_until, end_time + kMaxRecoveryTime);
     if (spec.kind == FaultKind::kill) slot->is_dead = true;
     if (spec.kind == FaultKind::slow_consumer) raise_time(slot->handlers_blocked_until, fault.end_time);
+    slot->handler_delay = slot->handler_delay.load() + spec.handler_delay;
     if (spec.kind == FaultKind::drop_connections) slot->abort_fault_number = fault.occurrence.number;
     if (is_rebind(spec.kind) && config_.workload.cluster.monitor_count == 0) {
       const std::uint16_t port = slot->address.port;
@@ -220,27 +230,64 @@ Result<void> FaultInjector::apply_fault(const ActiveFault& fault, ClusterProcess
   }
   if (spec.kind == FaultKind::kill || is_restart(spec.kind)) target.is_held_down = true;
   if (!target.process) return {};
-  if (target.is_held_down) target.process->request_kill();
-  if (spec.kind == FaultKind::pause) target.process->send_signal(SIGSTOP);
-  if (spec.kind == FaultKind::drop_connections && target.slot == nullptr)
-    return target.process->abort_connections();
+  if (spec.kind == FaultKind::pause || spec.kind == FaultKind::power_loss) {
+    target.process->send_signal(SIGSTOP);
+  } else if (target.is_held_down) {
+    target.process->request_kill();
+  } else if (spec.kind == FaultKind::drop_connections && target.slot == nullptr) {
+    SEQLINK_RETURN_IF_ERROR(target.process->stop_and_abort_connections());
+    target.process->send_signal(SIGCONT);
+  }
   return {};
+}
+
+Result<void> FaultInjector::apply_network_fault(const ActiveFault& fault) {
+  const FaultSpec& spec = fault.occurrence.spec;
+  const std::uint32_t number = fault.occurrence.number;
+  const std::vector<std::string> ips = list_ips(list_processes(fault.targets));
+  if (spec.packet_delay > Duration::zero()) return relay_->add_delay(ips, spec.packet_delay);
+  if (spec.kind == FaultKind::power_loss) return add_total_partition(number, ips);
+  if (spec.kind != FaultKind::partition) return {};
+  if (!spec.is_between_targets) return add_partition(number, ips, spec.is_one_way);
+  return add_link_partition(number, list_ips(list_processes(list_side(fault, true))),
+                            list_ips(list_processes(list_side(fault, false))));
+}
+
+// The targets are stopped and cut off already. Ending them takes CPU time that a real power loss would not
+// take from the survivors, so it is spread over the second half of the fault. Without the abort, their
+// sockets would outlive them, and send their data and a FIN once the partition has ended.
+void FaultInjector::schedule_power_off(const ActiveFault& fault, TimePoint end_time) {
+  const std::vector<ClusterProcess*> targets = list_processes(fault.targets);
+  const Duration interval = (fault.end_time - fault.start_time) / (2 * std::ssize(targets));
+  TimePoint time = end_time;
+  for (ClusterProcess* target : targets) {
+    time -= interval;
+    loop_.schedule_event(time, [target] {
+      return target->process->stop_and_abort_connections().map([&] { target->process->kill_and_wait(); });
+    });
+  }
 }
 
 Result<void> FaultInjector::end_fault(const ActiveFault& fault) {
   const FaultSpec& spec = fault.occurrence.spec;
-  if (fault.targets.empty()) return {};
-  if (spec.kind == FaultKind::partition) SEQLINK_RETURN_IF_ERROR(remove_partition(fault.occurrence.number));
+  const std::vector<ClusterProcess*> processes = list_processes(fault.targets);
+  if (spec.packet_delay > Duration::zero())
+    SEQLINK_RETURN_IF_ERROR(relay_->add_delay(list_ips(processes), -spec.packet_delay));
+  if (spec.kind == FaultKind::partition || spec.kind == FaultKind::power_loss)
+    SEQLINK_RETURN_IF_ERROR(remove_partition(fault.occurrence.number));
   const TimePoint end_time = Clock::now();
   const bool is_end_replayed = fault.end_time < replay_end_time_;
-  for (const std::uint32_t index : fault.targets) {
-    ClusterProcess& target = get_target(spec, index);
+  for (ClusterProcess* process : processes) {
+    ClusterProcess& target = *process;
+    if (target.slot != nullptr)
+      target.slot->handler_delay = target.slot->handler_delay.load() - spec.handler_delay;
     if (is_restart(spec.kind)) target.is_held_down = false;
     if (!target.process || is_end_replayed) continue;
     if (spec.kind == FaultKind::pause) target.process->send_signal(SIGCONT);
     if (!is_restart(spec.kind)) continue;
     target.process->kill_and_wait();
-    if (spec.kind != FaultKind::restart) fs::remove_all(target.data_directory);
+    if (spec.kind == FaultKind::wipe || spec.kind == FaultKind::rollback)
+      fs::remove_all(target.data_directory);
     if (spec.kind == FaultKind::rollback)
       copy_data_directory(get_snapshot_path(target), target.data_directory);
     SEQLINK_RETURN_IF_ERROR(start_process(target));
@@ -251,8 +298,8 @@ Result<void> FaultInjector::end_fault(const ActiveFault& fault) {
 
 void FaultInjector::request_mark_down(const ActiveFault& fault) {
   std::vector<std::string> names;
-  names.reserve(fault.targets.size());
-  for (const std::uint32_t index : fault.targets) names.push_back(get_daemon_name(index));
+  names.reserve(fault.targets.daemons.size());
+  for (const std::uint32_t index : fault.targets.daemons) names.push_back(get_daemon_name(index));
   ++pending_request_count_;
   loop_.run_in_background<Result<MapEpoch>>(
       [this, names] { return monitor_client_->mark_daemons_down(names); },
@@ -261,10 +308,11 @@ void FaultInjector::request_mark_down(const ActiveFault& fault) {
         if (epoch)
           max_mark_down_commit_time_ = std::max(max_mark_down_commit_time_, Clock::now() - fault.start_time);
         if (!epoch)
-          print_warning(fmt::format("mark down {} daemons: {}", fault.targets.size(), epoch.error().message));
+          print_warning(
+              fmt::format("mark down {} daemons: {}", fault.targets.daemons.size(), epoch.error().message));
         const bool was_applied = epoch || epoch.error().code == ErrorCode::outcome_unknown;
         if (was_applied) notify_daemons(fault);
-        record_fault(fault, was_applied ? std::span(fault.targets) : std::span<const std::uint32_t>());
+        record_fault(fault, was_applied ? fault.targets : Targets());
         return Result<void>();
       });
 }
@@ -275,8 +323,8 @@ void FaultInjector::notify_daemons(const ActiveFault& fault) {
   const bool affects_peers =
       closes_sessions(spec.kind) || (is_rebind(spec.kind) && config_.workload.cluster.monitor_count == 0);
   const std::span<ClusterProcess> daemons = cluster_.get_daemons();
-  std::vector<std::uint32_t> recipients = fault.targets;
-  for (const std::uint32_t index : fault.targets) {
+  std::vector<std::uint32_t> recipients = fault.targets.daemons;
+  for (const std::uint32_t index : fault.targets.daemons) {
     if (is_rebind(spec.kind)) daemons[index].slot->rebind_fault_number = fault.occurrence.number;
     if (closes_sessions(spec.kind)) daemons[index].slot->reset_fault_number = fault.occurrence.number;
     if (affects_peers) std::ranges::copy(topology_.get_peers(index), std::back_inserter(recipients));
@@ -288,38 +336,63 @@ void FaultInjector::notify_daemons(const ActiveFault& fault) {
   }
 }
 
-void FaultInjector::record_fault(const ActiveFault& fault, std::span<const std::uint32_t> hit_targets) {
+void FaultInjector::record_fault(const ActiveFault& fault, const Targets& hit_targets) {
   if (fault.is_replayed) return;
   const FaultSpec& spec = fault.occurrence.spec;
-  print_progress(fmt::format("{:7.1f} s  fault: {} hit {} {}", to_seconds(fault.start_time - start_time_),
-                             to_string(spec.kind), hit_targets.size(),
-                             is_monitor_target(spec.target) ? "monitor(s)" : "daemon(s)"));
+  std::vector<std::string> counts;
+  if (!is_monitor_target(spec.target))
+    counts.push_back(fmt::format("{} daemon(s)", hit_targets.daemons.size()));
+  if (is_monitor_target(spec.target) || !hit_targets.monitors.empty())
+    counts.push_back(fmt::format("{} monitor(s)", hit_targets.monitors.size()));
+  print_progress(fmt::format("{:7.1f} s  fault: {} hit {}", to_seconds(fault.start_time - start_time_),
+                             to_string(spec.kind), fmt::join(counts, " and ")));
   append_record(fault, hit_targets, fault.end_time);
 }
 
-void FaultInjector::append_record(const ActiveFault& fault, std::span<const std::uint32_t> hit_targets,
+void FaultInjector::append_record(const ActiveFault& fault, const Targets& hit_targets,
                                   TimePoint end_time) const {
   const FaultSpec& spec = fault.occurrence.spec;
   check::FaultRecord record{.fault_index = fault.occurrence.number,
                             .kind = std::string(to_string(spec.kind)),
                             .at_s = to_seconds(spec.start_time),
                             .start_unix_s = check::to_unix_seconds(fault.start_time),
-                            .end_unix_s = check::to_unix_seconds(end_time)};
-  (is_monitor_target(spec.target) ? record.monitors : record.daemons)
-      .assign(hit_targets.begin(), hit_targets.end());
+                            .end_unix_s = check::to_unix_seconds(end_time),
+                            .daemons = hit_targets.daemons,
+                            .monitors = hit_targets.monitors};
+  if (spec.is_between_targets) record.first_side = list_side(fault, true).daemons;
   const Result<void> result =
       check::append_fault(config_.history_directory, config_.placement.host_index, record);
   if (!result) print_warning(result.error().message);
 }
 
-ClusterProcess& FaultInjector::get_target(const FaultSpec& spec, std::uint32_t index) const {
-  return is_monitor_target(spec.target) ? cluster_.get_monitors()[index] : cluster_.get_daemons()[index];
+std::vector<ClusterProcess*> FaultInjector::list_processes(const Targets& targets) const {
+  std::vector<ClusterProcess*> processes;
+  processes.reserve(targets.monitors.size() + targets.daemons.size());
+  for (const std::uint32_t index : targets.monitors) processes.push_back(&cluster_.get_monitors()[index]);
+  for (const std::uint32_t index : targets.daemons) processes.push_back(&cluster_.get_daemons()[index]);
+  return processes;
 }
 
-std::vector<std::uint32_t> FaultInjector::list_local_targets(const ActiveFault& fault) const {
-  std::vector<std::uint32_t> targets = fault.targets;
-  std::erase_if(targets,
-                [&](std::uint32_t index) { return !get_target(fault.occurrence.spec, index).process; });
+FaultInjector::Targets FaultInjector::list_side(const ActiveFault& fault, bool is_first) const {
+  Targets side = fault.targets;
+  if (side.daemons.empty()) return side;
+  const ClusterSpec& cluster = config_.workload.cluster;
+  const FaultTarget level = fault.occurrence.spec.target;
+  const std::uint32_t first_domain = get_daemon_domain(cluster, level, side.daemons.front());
+  std::erase_if(side.daemons, [&](std::uint32_t index) {
+    return (get_daemon_domain(cluster, level, index) == first_domain) != is_first;
+  });
+  std::erase_if(side.monitors, [&](std::uint32_t index) {
+    return (get_monitor_domain(cluster, level, index) == first_domain) != is_first;
+  });
+  return side;
+}
+
+FaultInjector::Targets FaultInjector::list_local_targets(const ActiveFault& fault) const {
+  Targets targets = fault.targets;
+  std::erase_if(targets.daemons, [&](std::uint32_t index) { return !cluster_.get_daemons()[index].process; });
+  std::erase_if(targets.monitors,
+                [&](std::uint32_t index) { return !cluster_.get_monitors()[index].process; });
   return targets;
 }
 

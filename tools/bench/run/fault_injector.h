@@ -8,6 +8,7 @@
 
 #include "bench/run/event_loop.h"
 #include "bench/run/local_cluster.h"
+#include "bench/run/packet_relay.h"
 #include "bench/workload/fault_plan.h"
 #include "bench/workload/topology.h"
 #include "check/manifest.h"
@@ -17,9 +18,10 @@ namespace seqlink::bench {
 
 class FaultInjector {
  public:
-  // `monitor_client` is null if this machine neither runs a monitor nor the client.
+  // `monitor_client` is null if this machine neither runs a monitor nor the client. `relay` is null unless
+  // the workload needs one.
   FaultInjector(const RunConfig& config, LocalCluster& cluster, EventLoop& loop,
-                MonitorClient* monitor_client);
+                MonitorClient* monitor_client, PacketRelay* relay);
 
   // Schedules the faults. Those that are already due are only replayed into the control block, as a machine
   // that rejoins needs.
@@ -30,9 +32,14 @@ class FaultInjector {
   [[nodiscard]] Duration get_max_mark_down_commit_time() const { return max_mark_down_commit_time_; }
 
  private:
+  struct Targets {
+    std::vector<std::uint32_t> daemons;
+    std::vector<std::uint32_t> monitors;
+  };
+
   struct ActiveFault {
     FaultOccurrence occurrence;
-    std::vector<std::uint32_t> targets;
+    Targets targets;
     TimePoint start_time;
     TimePoint end_time;
     bool is_replayed = false;
@@ -44,20 +51,24 @@ class FaultInjector {
   Result<void> begin_fault(const FaultOccurrence& occurrence,
                            std::span<const std::uint32_t> monitors_in_role);
   Result<void> apply_fault(const ActiveFault& fault, ClusterProcess& target);
+  Result<void> apply_network_fault(const ActiveFault& fault);
+  void schedule_power_off(const ActiveFault& fault, TimePoint end_time);
   Result<void> end_fault(const ActiveFault& fault);
   void request_mark_down(const ActiveFault& fault);
   void notify_daemons(const ActiveFault& fault);
-  void record_fault(const ActiveFault& fault, std::span<const std::uint32_t> hit_targets);
-  void append_record(const ActiveFault& fault, std::span<const std::uint32_t> hit_targets,
-                     TimePoint end_time) const;
+  void record_fault(const ActiveFault& fault, const Targets& hit_targets);
+  void append_record(const ActiveFault& fault, const Targets& hit_targets, TimePoint end_time) const;
 
-  [[nodiscard]] ClusterProcess& get_target(const FaultSpec& spec, std::uint32_t index) const;
-  [[nodiscard]] std::vector<std::uint32_t> list_local_targets(const ActiveFault& fault) const;
+  [[nodiscard]] std::vector<ClusterProcess*> list_processes(const Targets& targets) const;
+  // Of a partition between two targets: the processes of the first one, or of the second.
+  [[nodiscard]] Targets list_side(const ActiveFault& fault, bool is_first) const;
+  [[nodiscard]] Targets list_local_targets(const ActiveFault& fault) const;
 
   const RunConfig& config_;
   LocalCluster& cluster_;
   EventLoop& loop_;
   MonitorClient* monitor_client_;
+  PacketRelay* relay_;
   Topology topology_;
   std::vector<FaultOccurrence> occurrences_;
   FaultTargetSelector selector_;

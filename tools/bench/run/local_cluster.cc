@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <map>
 
 #include "bench/run/progress.h"
+#include "bench/workload/fault_plan.h"
 #include "bench/workload/topology.h"
 #include "check/manifest.h"
 #include "cli/deploy/child_process.h"
@@ -31,6 +33,22 @@ Result<std::filesystem::path> find_program(const std::string& name,
 // Every machine of a run has the same authority, and so derives the same identifier.
 std::string derive_cluster_id(const CertificateAuthority& authority) {
   return fmt::format("{:016x}", std::hash<std::string>{}(authority.certificate_pem));
+}
+
+// For each daemon, the first daemon of its machine that is the target of exactly the same faults.
+std::vector<std::uint32_t> list_recorded_sources(const RunConfig& config) {
+  std::vector<std::vector<std::uint32_t>> fault_numbers(config.workload.cluster.daemon_count);
+  for (const FaultOccurrence& fault : list_fault_occurrences(config.workload)) {
+    for (const std::uint32_t daemon : fault.daemons) fault_numbers[daemon].push_back(fault.number);
+  }
+  std::map<std::pair<std::string, std::vector<std::uint32_t>>, std::uint32_t> first_daemons;
+  std::vector<std::uint32_t> sources(fault_numbers.size());
+  for (std::uint32_t daemon = 0; daemon < sources.size(); ++daemon) {
+    const std::string machine =
+        config.placement.is_multi_host ? config.placement.daemons[daemon].address.ip : "";
+    sources[daemon] = first_daemons.try_emplace({machine, fault_numbers[daemon]}, daemon).first->second;
+  }
+  return sources;
 }
 
 }  // namespace
@@ -74,6 +92,7 @@ Result<void> LocalCluster::add_daemons() {
   SEQLINK_RETURN_IF_ERROR(program);
   const auto first_program = find_program(program->filename(), config_.previous_program_directory);
   SEQLINK_RETURN_IF_ERROR(first_program);
+  const std::vector<std::uint32_t> recorded_sources = list_recorded_sources(config_);
   for (std::uint32_t index = 0; index < daemons_.size(); ++index) {
     const ProcessPlacement& placement = config_.placement.daemons[index];
     ClusterProcess& daemon = daemons_[index];
@@ -83,6 +102,7 @@ Result<void> LocalCluster::add_daemons() {
     daemon.slot->first_port = placement.address.port;
     daemon.slot->last_port = placement.last_port;
     daemon.slot->host_index = index / config_.workload.cluster.daemons_per_host;
+    daemon.slot->recorded_source = recorded_sources[index];
     daemon.slot->listens_on_any_ip = placement.listens_on_any_ip;
     if (!placement.is_local) continue;
 
@@ -158,8 +178,11 @@ Result<void> LocalCluster::write_monitor_files(std::uint32_t monitor_index) cons
       derive_cluster_id(authority_), name,
       to_string(get_listen_address(placement.address, placement.listens_on_any_ip)),
       config_.security == Security::crc ? "crc" : "encrypted");
-  if (const auto& traffic = config_.workload.monitor_traffic; traffic && traffic->retained_log_mib)
+  if (const auto& traffic = config_.workload.monitor_traffic; traffic && traffic->retained_log_mib) {
     text += fmt::format("\n[monitor]\nretained_log_mib = {}\n", *traffic->retained_log_mib);
+    if (traffic->max_retained_log_mib)
+      text += fmt::format("max_retained_log_mib = {}\n", *traffic->max_retained_log_mib);
+  }
   for (std::uint32_t index = 0; index < monitors.size(); ++index) {
     text += fmt::format("\n[[monitors]]\nname = \"{}\"\naddress = \"{}\"\n", get_monitor_name(index),
                         to_string(monitors[index].address));

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/if_tun.h>
+#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <nftables/libnftables.h>
 #include <sched.h>
@@ -11,7 +13,7 @@
 
 #include <memory>
 
-#include "common/file.h"
+#include "bench/workload/workload.h"
 #include "common/result.h"
 
 namespace seqlink::bench {
@@ -38,13 +40,82 @@ Result<void> enter_user_and_network_namespace() {
   return write_proc_file("/proc/self/gid_map", fmt::format("{0} {0} 1", group));
 }
 
-Result<void> enable_loopback_interface() {
-  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  ifreq request{.ifr_ifrn = {"lo"}};
-  request.ifr_flags = IFF_UP | IFF_LOOPBACK | IFF_RUNNING;
-  if (!socket || ::ioctl(socket.get(), SIOCSIFFLAGS, &request) != 0)
-    return make_system_error("enable interface lo");
+// Sets the interface up, with one 32-bit IFLA attribute. In a user namespace, the kernel permits IFLA_TXQLEN,
+// but not the equivalent ioctl.
+Result<void> enable_interface(const std::string& name, std::uint16_t attribute_type, std::uint32_t value) {
+  struct {
+    nlmsghdr header;
+    ifinfomsg link;
+    rtattr attribute;
+    std::uint32_t value;
+  } request{
+      {.nlmsg_len = sizeof(request), .nlmsg_type = RTM_SETLINK, .nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK},
+      {.ifi_index = static_cast<int>(::if_nametoindex(name.c_str())),
+       .ifi_flags = IFF_UP,
+       .ifi_change = IFF_UP},
+      {.rta_len = RTA_LENGTH(sizeof(value)), .rta_type = attribute_type},
+      value};
+  struct {
+    nlmsghdr header;
+    nlmsgerr result;
+  } response{};
+  const std::string operation = "enable interface " + name;
+  const FileDescriptor socket(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (!socket || ::send(socket.get(), &request, sizeof(request), 0) < 0 ||
+      ::recv(socket.get(), &response, sizeof(response), 0) < 0)
+    return make_system_error(operation);
+  if (response.result.error != 0) return make_system_error(operation, -response.result.error);
   return {};
+}
+
+// The input hook drops silently. The output hook returns EPERM to the sender.
+Result<void> add_filter_table(std::uint32_t partition_id, std::span<const std::string> isolated_ips,
+                              std::string_view input_rules, std::string_view output_rules = "") {
+  std::string commands = fmt::format(
+      "table ip partition_{} {{\n"
+      "  set isolated {{ type ipv4_addr; elements = {{ {} }}; }}\n"
+      "  chain input {{ type filter hook input priority 0; {} }}\n",
+      partition_id, fmt::join(isolated_ips, ", "), input_rules);
+  if (!output_rules.empty())
+    commands += fmt::format("  chain output {{ type filter hook output priority 0; {} }}\n", output_rules);
+  return run_nftables_commands(commands + "}\n");
+}
+
+}  // namespace
+
+Result<void> enter_network_namespace() {
+  if (::unshare(CLONE_NEWNET) != 0) SEQLINK_RETURN_IF_ERROR(enter_user_and_network_namespace());
+  return set_loopback_mtu(NetworkSpec().mtu_bytes);
+}
+
+Result<void> check_partition_support() {
+  const std::string unused_ip = "127.255.255.254";
+  SEQLINK_RETURN_IF_ERROR(add_partition(0, std::span(&unused_ip, 1), false));
+  return remove_partition(0);
+}
+
+Result<void> add_partition(std::uint32_t partition_id, std::span<const std::string> isolated_ips,
+                           bool is_one_way) {
+  std::string rules = "ip saddr @isolated ip daddr != @isolated drop;";
+  if (!is_one_way) rules += "ip daddr @isolated ip saddr != @isolated drop;";
+  return add_filter_table(partition_id, isolated_ips, rules);
+}
+
+Result<void> add_link_partition(std::uint32_t partition_id, std::span<const std::string> first_ips,
+                                std::span<const std::string> second_ips) {
+  const std::string second_set = fmt::format("{{ {} }}", fmt::join(second_ips, ", "));
+  return add_filter_table(
+      partition_id, first_ips,
+      fmt::format("ip saddr @isolated ip daddr {0} drop; ip daddr @isolated ip saddr {0} drop;", second_set));
+}
+
+Result<void> add_total_partition(std::uint32_t partition_id, std::span<const std::string> ips) {
+  // At the input hook, a packet that the relay delays could arrive after the partition has ended.
+  return add_filter_table(partition_id, ips, "ip daddr @isolated drop;", "ip saddr @isolated drop;");
+}
+
+Result<void> remove_partition(std::uint32_t partition_id) {
+  return run_nftables_commands(fmt::format("delete table ip partition_{}\n", partition_id));
 }
 
 Result<void> run_nftables_commands(const std::string& commands) {
@@ -57,37 +128,25 @@ Result<void> run_nftables_commands(const std::string& commands) {
   return {};
 }
 
-}  // namespace
+Result<void> set_loopback_mtu(std::uint32_t mtu_bytes) { return enable_interface("lo", IFLA_MTU, mtu_bytes); }
 
-Result<void> enter_network_namespace() {
-  if (::unshare(CLONE_NEWNET) != 0) SEQLINK_RETURN_IF_ERROR(enter_user_and_network_namespace());
-  return enable_loopback_interface();
-}
-
-Result<void> check_partition_support() {
-  const std::string unused_ip = "127.255.255.254";
-  SEQLINK_RETURN_IF_ERROR(add_partition(0, std::span(&unused_ip, 1), false));
-  return remove_partition(0);
-}
-
-Result<void> add_partition(std::uint32_t partition_id, std::span<const std::string> isolated_ips,
-                           bool is_one_way) {
-  // The input hook drops silently. The output hook would return EPERM to the sender.
-  return run_nftables_commands(
-      fmt::format("table ip partition_{} {{\n"
-                  "  set isolated {{ type ipv4_addr; elements = {{ {} }}; }}\n"
-                  "  chain input {{\n"
-                  "    type filter hook input priority 0;\n"
-                  "    ip saddr @isolated ip daddr != @isolated drop\n"
-                  "    {}\n"
-                  "  }}\n"
-                  "}}\n",
-                  partition_id, fmt::join(isolated_ips, ", "),
-                  is_one_way ? "" : "ip daddr @isolated ip saddr != @isolated drop"));
-}
-
-Result<void> remove_partition(std::uint32_t partition_id) {
-  return run_nftables_commands(fmt::format("delete table ip partition_{}\n", partition_id));
+Result<FileDescriptor> create_tap_device(const std::string& name) {
+  constexpr std::uint32_t kQueuePacketCount = 16384;
+  FileDescriptor device(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  if (!device) return make_system_error("open /dev/net/tun");
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_flags = IFF_TAP | IFF_NO_PI;
+  if (::ioctl(device.get(), TUNSETIFF, &request) != 0) return make_system_error("create TAP device " + name);
+  // A new namespace inherits rp_filter, and the kernel uses the higher of the device's value and that of
+  // `all`.
+  SEQLINK_RETURN_IF_ERROR(write_proc_file("/proc/sys/net/ipv4/conf/all/rp_filter", "0"));
+  for (const auto& [key, value] :
+       {std::pair("rp_filter", "0"), {"route_localnet", "1"}, {"accept_local", "1"}})
+    SEQLINK_RETURN_IF_ERROR(
+        write_proc_file(fmt::format("/proc/sys/net/ipv4/conf/{}/{}", name, key).c_str(), value));
+  SEQLINK_RETURN_IF_ERROR(enable_interface(name, IFLA_TXQLEN, kQueuePacketCount));
+  return device;
 }
 
 }  // namespace seqlink::bench

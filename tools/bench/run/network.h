@@ -1,10 +1,11 @@
-// The private network namespace of a single-machine run, and partitions inside it.
+// The private network namespace of a single-machine run, and its packet filters and devices.
 #pragma once
 
 #include <cstdint>
 #include <span>
 #include <string>
 
+#include "common/file.h"
 #include "seqlink/error.h"
 
 namespace seqlink::bench {
@@ -21,6 +22,18 @@ namespace seqlink::bench {
 // Drops the packets from `isolated_ips` to other addresses and, unless `is_one_way`, those in reverse.
 [[nodiscard]] Result<void> add_partition(std::uint32_t partition_id,
                                          std::span<const std::string> isolated_ips, bool is_one_way);
+// Drops only the packets between the two groups.
+[[nodiscard]] Result<void> add_link_partition(std::uint32_t partition_id,
+                                              std::span<const std::string> first_ips,
+                                              std::span<const std::string> second_ips);
+// Drops every packet from or to `ips`.
+[[nodiscard]] Result<void> add_total_partition(std::uint32_t partition_id, std::span<const std::string> ips);
 [[nodiscard]] Result<void> remove_partition(std::uint32_t partition_id);
+
+[[nodiscard]] Result<void> run_nftables_commands(const std::string& commands);
+[[nodiscard]] Result<void> set_loopback_mtu(std::uint32_t mtu_bytes);
+// Creates a TAP device that accepts packets with loopback addresses. The descriptor does not block, and
+// closing it removes the device.
+[[nodiscard]] Result<FileDescriptor> create_tap_device(const std::string& name);
 
 }  // namespace seqlink::bench

@@ -32,6 +32,7 @@ constexpr Duration kConfirmationTime = 3s;
 constexpr Duration kMultiHostCatchUpTime = 6s;
 constexpr Duration kRestartDelay = 1s;
 constexpr std::uint32_t kStartWindowSizePerCore = 8;  // A smaller window leaves cores idle.
+constexpr std::uint32_t kCoresPerRelayThread = 2;
 constexpr std::uint32_t kStartProgressInterval = 500;
 
 double to_milliseconds(Duration duration) { return 1e3 * to_seconds(duration); }
@@ -115,19 +116,28 @@ class Orchestrator {
 
   Result<RunOutcome> run() {
     loop_.set_child_exit_handler([this] { return reap_processes(); });
+    SEQLINK_RETURN_IF_ERROR(create_packet_relay());
     SEQLINK_RETURN_IF_ERROR(create_monitor_clients());
-    injector_.emplace(config_, cluster_, loop_, monitor_client_.get());
+    injector_.emplace(config_, cluster_, loop_, monitor_client_.get(), relay_.get());
     SEQLINK_RETURN_IF_ERROR(config_.placement.is_multi_host ? start_at_given_time() : start_when_connected());
     SEQLINK_RETURN_IF_ERROR(run_load());
     SEQLINK_RETURN_IF_ERROR(drain_daemons());
     cluster_.set_phase(Phase::exiting);
     SEQLINK_RETURN_IF_ERROR(wait_for_exit(cluster_.get_local_daemons()));
     SEQLINK_RETURN_IF_ERROR(stop_monitors());
+    if (relay_) outcome_.measurements["network"] = relay_->get_statistics();
     return std::move(outcome_);
   }
 
  private:
   [[nodiscard]] TimePoint get_end_time() const { return start_time_ + config_.workload.duration; }
+
+  Result<void> create_packet_relay() {
+    if (!config_.workload.needs_packet_relay()) return {};
+    return PacketRelay::create(config_.workload, config_.placement,
+                               std::max(1U, count_usable_cores() / kCoresPerRelayThread))
+        .map([this](std::unique_ptr<PacketRelay> relay) { relay_ = std::move(relay); });
+  }
 
   Result<void> create_monitor_clients() {
     if (cluster_.get_monitors().empty() ||
@@ -278,6 +288,7 @@ class Orchestrator {
   Result<void> set_start_time(TimePoint warmup_start_time) {
     start_time_ = warmup_start_time + config_.workload.warmup;
     cluster_.get_control_header().start_time = start_time_;
+    if (relay_) relay_->set_start_time(start_time_);
     cluster_.set_phase(Phase::running);
     injector_->schedule_faults(start_time_);
     return check::write_manifest(config_.history_directory, make_manifest(config_, start_time_));
@@ -438,6 +449,7 @@ class Orchestrator {
 
   const RunConfig& config_;
   LocalCluster& cluster_;
+  std::unique_ptr<PacketRelay> relay_;
   std::unique_ptr<MonitorClient> monitor_client_;
   std::unique_ptr<check::MonitorLoad> monitor_load_;
   std::optional<FaultInjector> injector_;

@@ -67,7 +67,7 @@ void SupervisedProcess::kill_and_wait() {
   child_.kill_process();
 }
 
-Result<void> SupervisedProcess::abort_connections() {
+Result<void> SupervisedProcess::stop_and_abort_connections() {
   if (!is_running()) return {};
   const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, child_.get_pid(), 0)));
   if (!process) return make_system_error("pidfd_open");
@@ -86,7 +86,6 @@ Result<void> SupervisedProcess::abort_connections() {
     }
     abort_if_tcp_connection(duplicate.get());
   }
-  send_signal(SIGCONT);
   return result;
 }
 

@@ -31,8 +31,8 @@ class SupervisedProcess {
   // Sends SIGKILL without waiting.
   void request_kill();
   void kill_and_wait();
-  // Resets each of the process's TCP connections, while it is stopped.
-  [[nodiscard]] Result<void> abort_connections();
+  // Stops the process, and resets each of its TCP connections. The caller then continues or kills it.
+  [[nodiscard]] Result<void> stop_and_abort_connections();
 
   // Reaps the process if it has ended. Fails, with its last line of output, unless it ended with status 0,
   // by SIGTERM or by request_kill.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "bench/workload/failure_domain.h"
 #include "bench/workload/random.h"
 
 namespace seqlink::bench {
@@ -17,17 +18,9 @@ std::uint32_t get_target_count(const FaultSpec& spec, std::uint32_t population) 
 
 // Returns when a target runs again.
 Duration get_resume_time(const FaultSpec& spec) {
-  switch (spec.kind) {
-    case FaultKind::kill:
-      return Duration::max();
-    case FaultKind::pause:
-    case FaultKind::restart:
-    case FaultKind::wipe:
-    case FaultKind::rollback:
-      return spec.start_time + spec.duration;
-    default:
-      return spec.start_time;
-  }
+  if (spec.kind == FaultKind::kill) return Duration::max();
+  return spec.kind == FaultKind::pause || is_restart(spec.kind) ? spec.start_time + spec.duration
+                                                                : spec.start_time;
 }
 
 }  // namespace
@@ -60,6 +53,10 @@ std::vector<FaultOccurrence> list_fault_occurrences(const Workload& workload) {
   occurrences.reserve(specs.size());
   for (const auto& [time, spec] : specs)
     occurrences.push_back({static_cast<std::uint32_t>(occurrences.size() + 1), spec});
+  FaultTargetSelector selector(workload);
+  for (FaultOccurrence& occurrence : occurrences) {
+    if (!is_monitor_target(occurrence.spec.target)) occurrence.daemons = selector.select_targets(occurrence);
+  }
   return occurrences;
 }
 
@@ -75,30 +72,47 @@ std::vector<std::uint32_t> FaultTargetSelector::select_targets(
   std::vector<Duration>& resume_times =
       is_monitor_target(spec.target) ? monitor_resume_times_ : daemon_resume_times_;
   const auto process_count = static_cast<std::uint32_t>(resume_times.size());
-  const bool has_role = spec.target == FaultTarget::leader || spec.target == FaultTarget::sync_provider;
+  const bool has_role = is_role_target(spec.target);
   const auto is_candidate = [&](std::uint32_t process) {
     if (spec.target_index.value_or(process) != process) return false;
     return has_role ? std::ranges::count(monitors_in_role, process) > 0
                     : resume_times[process] <= spec.start_time;
   };
 
-  // A group is a host, or a single process.
-  const std::uint32_t group_size = spec.target == FaultTarget::hosts ? cluster_.daemons_per_host : 1;
-  const std::uint32_t group_count = (process_count + group_size - 1) / group_size;
+  const bool has_monitors = is_monitor_target(spec.target);
+  const std::uint32_t group_count = has_monitors ? process_count : count_domains(cluster_, spec.target);
+  std::vector<std::vector<std::uint32_t>> groups(group_count);
+  for (std::uint32_t process = 0; process < process_count; ++process) {
+    if (is_candidate(process))
+      groups[has_monitors ? process : get_daemon_domain(cluster_, spec.target, process)].push_back(process);
+  }
   std::uint32_t remaining_groups = get_target_count(spec, group_count);
   std::vector<std::uint32_t> targets;
   for (const std::uint32_t group :
        Random(seed_, SeedDomain::faults, {fault.number}).draw_permutation(group_count)) {
-    const std::size_t previous_size = targets.size();
-    const std::uint32_t group_end = std::min(process_count, (group + 1) * group_size);
-    for (std::uint32_t process = group * group_size; process < group_end; ++process) {
-      if (is_candidate(process)) targets.push_back(process);
-    }
-    if (targets.size() > previous_size && --remaining_groups == 0) break;
+    targets.insert(targets.end(), groups[group].begin(), groups[group].end());
+    if (!groups[group].empty() && --remaining_groups == 0) break;
   }
   for (const std::uint32_t target : targets) resume_times[target] = get_resume_time(spec);
   std::ranges::sort(targets);
   return targets;
+}
+
+std::vector<std::uint32_t> FaultTargetSelector::select_accompanying_monitors(
+    const FaultOccurrence& fault, std::span<const std::uint32_t> leaders) {
+  const FaultSpec& spec = fault.spec;
+  std::vector<std::uint32_t> monitors;
+  for (std::uint32_t monitor = 0; monitor < cluster_.monitor_count && can_hit_monitors(spec); ++monitor) {
+    bool is_target = std::ranges::any_of(fault.daemons, [&](std::uint32_t daemon) {
+      return get_daemon_domain(cluster_, spec.target, daemon) ==
+             get_monitor_domain(cluster_, spec.target, monitor);
+    });
+    if (std::ranges::count(leaders, monitor) > 0) is_target = spec.includes_leader.value_or(is_target);
+    if (!is_target || monitor_resume_times_[monitor] > spec.start_time) continue;
+    monitor_resume_times_[monitor] = get_resume_time(spec);
+    monitors.push_back(monitor);
+  }
+  return monitors;
 }
 
 bool is_closing_side(std::uint64_t seed, std::uint32_t fault_number, std::uint32_t daemon_index,

@@ -12,8 +12,9 @@ namespace seqlink::bench {
 
 // One repetition of a [[fault]].
 struct FaultOccurrence {
-  std::uint32_t number = 0;  // From 1, in order of start_time.
-  FaultSpec spec;            // With this repetition's start_time.
+  std::uint32_t number = 0;            // From 1, in order of start_time.
+  FaultSpec spec;                      // With this repetition's start_time.
+  std::vector<std::uint32_t> daemons;  // Its targets, sorted. Monitors are chosen when it starts.
 };
 
 // Adds one restart of each daemon and monitor, in a random order, at equal intervals.
@@ -26,10 +27,14 @@ class FaultTargetSelector {
  public:
   explicit FaultTargetSelector(const Workload& workload);
 
-  // Returns sorted daemon indexes for `daemons` and `hosts`, and monitor indexes otherwise. For `leader`
+  // Returns sorted indexes: of monitors if is_monitor_target, and otherwise of daemons. For `leader`
   // and `sync_provider`, `monitors_in_role` lists the candidates. Call in order of start_time.
   [[nodiscard]] std::vector<std::uint32_t> select_targets(
       const FaultOccurrence& fault, std::span<const std::uint32_t> monitors_in_role = {});
+  // Returns the monitors that a fault on daemons also hits: those of its racks or zones, and `leaders` as
+  // includes_leader says.
+  [[nodiscard]] std::vector<std::uint32_t> select_accompanying_monitors(
+      const FaultOccurrence& fault, std::span<const std::uint32_t> leaders);
 
  private:
   ClusterSpec cluster_;

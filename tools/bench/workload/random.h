@@ -21,7 +21,9 @@ enum class SeedDomain : std::uint64_t {
   faults,
   closing_side,
   lock,
-  payloads
+  payloads,
+  packets,
+  delay_spikes
 };
 
 // SplitMix64.

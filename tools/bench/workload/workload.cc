@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "bench/workload/failure_domain.h"
 #include "common/result.h"
 #include "config/toml_reader.h"
 #include "session/memory_budget.h"
@@ -17,6 +18,7 @@ using config::TomlTable;
 constexpr std::int64_t kMebibyte = std::int64_t{1} << 20;
 constexpr std::int64_t kMaxPayloadBytes = 64 * kMebibyte;
 constexpr double kMaxSeconds = 86400;
+constexpr double kMaxDelayMilliseconds = 10000;
 constexpr double kMaxRate = 1e8;
 constexpr double kMaxSkew = 16;
 constexpr std::size_t kMaxStreamCount = 64;
@@ -25,9 +27,10 @@ constexpr double kMaxFaultRepetitions = 100000;
 // In the order of the enumerators.
 const std::vector<std::string_view>& get_fault_kind_names() {
   static const std::vector<std::string_view> names{
-      "pause",     "kill",          "restart",         "wipe",
-      "rollback",  "mark_down",     "mark_down_reset", "drop_connections",
-      "partition", "slow_consumer", "rebind",          "rebind_reset"};
+      "pause",      "kill",          "restart",         "wipe",
+      "rollback",   "mark_down",     "mark_down_reset", "drop_connections",
+      "partition",  "slow_consumer", "rebind",          "rebind_reset",
+      "power_loss", "slow"};
   return names;
 }
 
@@ -48,6 +51,11 @@ Duration read_seconds(const TomlTable& table, std::string_view key, double minim
   return to_duration(table.get_number(key, minimum, maximum).value_or(default_value));
 }
 
+Duration read_delay(const TomlTable& table, std::string_view key, Duration default_value = {}) {
+  const std::optional<double> milliseconds = table.get_number(key, 0, kMaxDelayMilliseconds);
+  return milliseconds ? to_duration(*milliseconds / 1e3) : default_value;
+}
+
 void require_one_of(const TomlTable& table, std::string_view first_key, std::string_view second_key) {
   if (table.has_key(first_key) && table.has_key(second_key)) {
     table.report_error(second_key, fmt::format("cannot be combined with {}", first_key));
@@ -65,7 +73,35 @@ ClusterSpec read_cluster(const TomlTable& table) {
   cluster.monitor_count = read_count(table, "monitors", 0, kMaxMonitorCount, cluster.monitor_count);
   cluster.daemons_per_host =
       read_count(table, "daemons_per_host", 1, kMaxDaemonCount, cluster.daemons_per_host);
+  cluster.hosts_per_rack = read_count(table, "hosts_per_rack", 1, kMaxDaemonCount, 0);
+  cluster.zone_count = read_count(table, "zones", 1, cluster.get_rack_count(), 0);
   return cluster;
+}
+
+NetworkSpec read_network(const TomlTable& table) {
+  using namespace std::chrono_literals;
+  // journal/network-emulation.md derives these values from runs on 200 machines.
+  constexpr NetworkSpec kFleetProfile{.delay = 1500us,
+                                      .jitter = 8ms,
+                                      .packets_per_second = 35000,
+                                      .queue_packet_count = 10000,
+                                      .spike_duration = 300ms,
+                                      .spike_period = 20s,
+                                      .mtu_bytes = 60000};
+  const NetworkSpec base = table.get_choice("profile", {"fleet"}) ? kFleetProfile : NetworkSpec();
+  const NetworkSpec network{
+      .delay = read_delay(table, "delay_ms", base.delay),
+      .jitter = read_delay(table, "jitter_ms", base.jitter),
+      .loss_percent = table.get_number("loss_percent", 0, 50).value_or(base.loss_percent),
+      .packets_per_second = table.get_number("packets_per_s", 1, kMaxRate).value_or(base.packets_per_second),
+      .queue_packet_count = read_count(table, "queue_packets", 1, 100000, base.queue_packet_count),
+      .spike_duration = read_delay(table, "spike_ms", base.spike_duration),
+      .spike_period = read_seconds(table, "spike_period_s", 1e-3, kMaxSeconds, to_seconds(base.spike_period)),
+      .mtu_bytes = read_count(table, "mtu", 1280, 65536, base.mtu_bytes),
+  };
+  if (2 * network.spike_duration > network.spike_period)
+    table.report_error("spike_ms", "exceeds half of spike_period_s");
+  return network;
 }
 
 ApplicationSpec read_application(const TomlTable& table) {
@@ -205,7 +241,11 @@ MonitorTrafficSpec read_monitor_traffic(const TomlTable& table) {
       .key_count = read_count(table, "keys", 1, 100000000, 10000),
       .key_skew = table.get_number("key_skew", 0, kMaxSkew).value_or(0),
       .retained_log_mib = table.get_integer("retained_log_mib", 1, 4096),
+      .max_retained_log_mib = table.get_integer("max_retained_log_mib", 1, 4096),
   };
+  if (traffic.max_retained_log_mib &&
+      traffic.retained_log_mib.value_or(INT64_MAX) > *traffic.max_retained_log_mib)
+    table.report_error("max_retained_log_mib", "needs a retained_log_mib that is at most as large");
   if (traffic.preload_mib > 0 && traffic.value_bytes == 0)
     table.report_error("preload_mib", "needs a positive value_bytes");
   return traffic;
@@ -216,7 +256,8 @@ void check_fault_keys(const TomlTable& table, const FaultSpec& fault) {
   const auto report_inapplicable = [&](std::string_view key) {
     table.report_error(key, fmt::format("this value does not apply to kind \"{}\"", to_string(kind)));
   };
-  if (kind == FaultKind::pause || kind == FaultKind::partition || kind == FaultKind::slow_consumer) {
+  if (kind == FaultKind::pause || kind == FaultKind::partition || kind == FaultKind::slow_consumer ||
+      kind == FaultKind::power_loss || kind == FaultKind::slow) {
     table.require_keys({"duration_s"});
   }
   if ((is_mark_down(kind) || kind == FaultKind::kill || kind == FaultKind::drop_connections) &&
@@ -226,6 +267,29 @@ void check_fault_keys(const TomlTable& table, const FaultSpec& fault) {
   if (fault.is_one_way && kind != FaultKind::partition) report_inapplicable("one_way");
   if ((is_mark_down(kind) || kind == FaultKind::slow_consumer) && is_monitor_target(fault.target))
     report_inapplicable("target");
+  if (fault.is_between_targets && kind != FaultKind::partition) report_inapplicable("between_targets");
+  if (fault.includes_leader && !can_hit_monitors(fault)) report_inapplicable("with_leader");
+  for (const char* key : {"handler_delay_ms", "packet_delay_ms"}) {
+    if (table.has_key(key) && kind != FaultKind::slow) report_inapplicable(key);
+  }
+  if (kind == FaultKind::slow && fault.handler_delay + fault.packet_delay == Duration::zero())
+    table.report_error("kind", "\"slow\" needs a positive handler_delay_ms or packet_delay_ms");
+}
+
+void check_fault_target(const TomlTable& table, const FaultSpec& fault, const ClusterSpec& cluster) {
+  if (fault.target == FaultTarget::racks && cluster.hosts_per_rack == 0)
+    table.report_error("target", "\"racks\" needs cluster.hosts_per_rack");
+  if (fault.target == FaultTarget::zones && cluster.zone_count == 0)
+    table.report_error("target", "\"zones\" needs cluster.zones");
+  for (const char* key : {"between_targets", "with_leader", "handler_delay_ms"}) {
+    if (table.has_key(key) && is_monitor_target(fault.target))
+      table.report_error(key, "needs the target daemons, hosts, racks or zones");
+  }
+  if (!fault.is_between_targets) return;
+  if (fault.count != 2 || count_domains(cluster, fault.target) < 2)
+    table.report_error("between_targets", "needs count = 2, and a cluster with at least two such targets");
+  if (fault.is_one_way || fault.includes_leader)
+    table.report_error("between_targets", "cannot be combined with one_way or with_leader");
 }
 
 FaultSpec read_fault(const TomlTable& table, const Workload& workload) {
@@ -233,16 +297,19 @@ FaultSpec read_fault(const TomlTable& table, const Workload& workload) {
   FaultSpec fault{
       .start_time = read_seconds(table, "at_s", 0, to_seconds(workload.duration)),
       .kind = read_enumerator<FaultKind>(table, "kind", get_fault_kind_names()),
-      .target = read_enumerator<FaultTarget>(table, "target",
-                                             {"daemons", "hosts", "monitors", "leader", "sync_provider"}),
+      .target = read_enumerator<FaultTarget>(
+          table, "target", {"daemons", "hosts", "racks", "zones", "monitors", "leader", "sync_provider"}),
       .fraction = table.get_number("fraction", 0, 1).value_or(1),
       .count = read_count(table, "count", 1, 1000000, 0),
       .duration = read_seconds(table, "duration_s", 0, kMaxSeconds),
       .repeat_period = read_seconds(table, "repeat_every_s", 0, kMaxSeconds),
       .is_one_way = table.get_boolean("one_way").value_or(false),
+      .is_between_targets = table.get_boolean("between_targets").value_or(false),
+      .includes_leader = table.get_boolean("with_leader"),
+      .handler_delay = read_delay(table, "handler_delay_ms"),
+      .packet_delay = read_delay(table, "packet_delay_ms"),
   };
-  const bool has_role = fault.target == FaultTarget::leader || fault.target == FaultTarget::sync_provider;
-  if (has_role && !table.has_key("count") && !table.has_key("fraction")) {
+  if (is_role_target(fault.target) && !table.has_key("count") && !table.has_key("fraction")) {
     fault.count = 1;
   } else {
     require_one_of(table, "count", "fraction");
@@ -253,6 +320,7 @@ FaultSpec read_fault(const TomlTable& table, const Workload& workload) {
     table.report_error("repeat_every_s", fmt::format("gives more than {} repetitions", kMaxFaultRepetitions));
   }
   check_fault_keys(table, fault);
+  check_fault_target(table, fault, workload.cluster);
   return fault;
 }
 
@@ -266,6 +334,7 @@ Result<Workload> read_workload(const TomlTable& root) {
   workload.drain_time = read_seconds(root, "drain_s", 4, 3600, 30);
   workload.cluster = read_cluster(root.get_table("cluster"));
   workload.application = read_application(root.get_table("application"));
+  if (root.has_key("network")) workload.network = read_network(root.get_table("network"));
   for (const TomlTable& table : root.get_table_array("traffic"))
     workload.traffic.push_back(read_traffic(table, workload));
   if (workload.traffic.empty() || workload.traffic.size() > kMaxStreamCount) {
@@ -284,6 +353,11 @@ Result<Workload> read_workload(const TomlTable& root) {
 }  // namespace
 
 std::string_view to_string(FaultKind kind) { return get_fault_kind_names()[static_cast<std::size_t>(kind)]; }
+
+bool Workload::needs_packet_relay() const {
+  return network || std::ranges::any_of(
+                        faults, [](const FaultSpec& fault) { return fault.packet_delay > Duration::zero(); });
+}
 
 Result<Workload> parse_workload(std::string_view text, std::string file_name) {
   return TomlTable::parse_text(text, std::move(file_name)).and_then(read_workload);

@@ -24,10 +24,28 @@ struct ClusterSpec {
   std::uint32_t peers_per_daemon = 0;
   std::uint32_t monitor_count = 5;
   std::uint32_t daemons_per_host = 12;
+  std::uint32_t hosts_per_rack = 0;  // 0: no process has a rack label.
+  std::uint32_t zone_count = 0;      // 0: no process has a zone label.
 
   [[nodiscard]] std::uint32_t get_host_count() const {
     return (daemon_count + daemons_per_host - 1) / daemons_per_host;
   }
+  // Without hosts_per_rack, each host counts as a rack.
+  [[nodiscard]] std::uint32_t get_rack_count() const {
+    return hosts_per_rack == 0 ? get_host_count() : (get_host_count() + hosts_per_rack - 1) / hosts_per_rack;
+  }
+};
+
+// The conditions between two hosts.
+struct NetworkSpec {
+  Duration delay{};  // In each direction.
+  Duration jitter{};
+  double loss_percent = 0;
+  double packets_per_second = 0;  // That one host can send. 0: no limit.
+  std::uint32_t queue_packet_count = 1000;
+  Duration spike_duration{};
+  Duration spike_period = std::chrono::seconds(20);
+  std::uint32_t mtu_bytes = 65536;
 };
 
 struct ApplicationSpec {
@@ -85,6 +103,7 @@ struct MonitorTrafficSpec {
   std::uint32_t key_count = 10000;
   double key_skew = 0;
   std::optional<std::int64_t> retained_log_mib;
+  std::optional<std::int64_t> max_retained_log_mib;
 };
 
 enum class FaultKind {
@@ -100,8 +119,15 @@ enum class FaultKind {
   slow_consumer,
   rebind,
   rebind_reset,
+  power_loss,
+  slow,
 };
 [[nodiscard]] std::string_view to_string(FaultKind kind);
+
+[[nodiscard]] inline bool is_restart(FaultKind kind) {
+  return kind == FaultKind::restart || kind == FaultKind::wipe || kind == FaultKind::rollback ||
+         kind == FaultKind::power_loss;
+}
 
 [[nodiscard]] inline bool is_rebind(FaultKind kind) {
   return kind == FaultKind::rebind || kind == FaultKind::rebind_reset;
@@ -115,10 +141,15 @@ enum class FaultKind {
   return kind == FaultKind::mark_down_reset || kind == FaultKind::rebind_reset;
 }
 
-enum class FaultTarget { daemons, hosts, monitors, leader, sync_provider };
+enum class FaultTarget { daemons, hosts, racks, zones, monitors, leader, sync_provider };
 
+[[nodiscard]] inline bool is_role_target(FaultTarget target) {
+  return target == FaultTarget::leader || target == FaultTarget::sync_provider;
+}
+
+// Whether it includes no daemon.
 [[nodiscard]] inline bool is_monitor_target(FaultTarget target) {
-  return target != FaultTarget::daemons && target != FaultTarget::hosts;
+  return target == FaultTarget::monitors || is_role_target(target);
 }
 
 struct FaultSpec {
@@ -130,8 +161,17 @@ struct FaultSpec {
   Duration duration{};
   Duration repeat_period{};  // 0: once.
   bool is_one_way = false;
+  bool is_between_targets = false;      // A partition of only the link between its two targets.
+  std::optional<bool> includes_leader;  // Empty: only if the leader is in a target rack or zone.
+  Duration handler_delay{};
+  Duration packet_delay{};
   std::optional<std::uint32_t> target_index;  // Replaces the draw.
 };
+
+[[nodiscard]] inline bool can_hit_monitors(const FaultSpec& fault) {
+  if (fault.kind == FaultKind::slow) return fault.packet_delay > Duration::zero();
+  return !is_mark_down(fault.kind) && fault.kind != FaultKind::slow_consumer;
+}
 
 struct Workload {
   std::string name;
@@ -141,9 +181,12 @@ struct Workload {
   Duration drain_time{};  // On one machine.
   ClusterSpec cluster;
   ApplicationSpec application;
+  std::optional<NetworkSpec> network;
   std::vector<TrafficSpec> traffic;
   std::optional<MonitorTrafficSpec> monitor_traffic;
   std::vector<FaultSpec> faults;
+
+  [[nodiscard]] bool needs_packet_relay() const;
 };
 
 // An error names the file, the line and the key.

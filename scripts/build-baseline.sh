@@ -1,0 +1,26 @@
+#!/bin/bash
+# Usage: build-baseline.sh REVISION DIRECTORY
+# Builds the libraries and the monitor of a Git revision with this working tree's load generator and checker.
+# The programs are then in DIRECTORY/build/release/bin. A second call for the same revision updates them.
+set -euo pipefail
+
+if (($# != 2)); then
+  echo "usage: $0 REVISION DIRECTORY" >&2
+  exit 2
+fi
+source_directory=$(realpath "$(dirname "$0")/..")
+commit=$(git -C "$source_directory" rev-parse --verify "$1^{commit}")
+mkdir -p "$2"
+cd "$2"
+
+if [[ -z $(ls -A) ]]; then
+  git -C "$source_directory" archive "$commit" | tar -x
+  touch "baseline-$commit"
+elif [[ ! -e baseline-$commit ]]; then
+  echo "$2 is neither empty nor a baseline of $commit" >&2
+  exit 2
+fi
+rm -rf tools/bench tools/check
+cp -r "$source_directory/tools/bench" "$source_directory/tools/check" tools/
+cmake --preset release --log-level WARNING -DSEQLINK_BUILD_TESTS=OFF -DSEQLINK_BUILD_PYTHON=OFF
+cmake --build --preset release --parallel "${JOBS:-$(nproc)}" --target seqlink_cli seqlink-load seqlink-monitor

@@ -1,0 +1,106 @@
+#include "check/fault_latency.h"
+
+#include <algorithm>
+
+#include "check/statistics.h"
+
+namespace seqlink::check {
+namespace {
+
+using RecordsBySecond = std::vector<std::vector<const LatencyRecord*>>;
+
+struct SurvivingLatency {
+  LatencyHistogram total;
+  std::optional<double> worst_second_p99_ms;
+};
+
+// Leaves out the records whose source is unknown.
+RecordsBySecond index_records(const History& history) {
+  RecordsBySecond records(count_seconds(history));
+  for (const auto& processes : history.daemons) {
+    for (const ProcessHistory& process : processes) {
+      for (const LatencyRecord& record : process.latencies) {
+        if (record.second < records.size() && record.source < history.daemons.size() &&
+            record.traffic_index < history.run.traffic_names.size())
+          records[record.second].push_back(&record);
+      }
+    }
+  }
+  return records;
+}
+
+// Whether operations of `second` can meet a fault that covers `fault_seconds`. Those of the preceding second
+// can be in flight when it starts.
+bool is_exposed(const std::vector<std::size_t>& fault_seconds, std::size_t second) {
+  return !fault_seconds.empty() && second + 1 >= fault_seconds.front() && second <= fault_seconds.back();
+}
+
+// A source survives unless it is a target of this fault, or of another one that stops it in that second. The
+// wait of a paused source shows the length of its own pause. A target of a fault without a duration, such as
+// a mark-down, keeps running, so it still counts for other faults.
+std::vector<bool> find_surviving_sources(const History& history, const LivenessSummary& liveness,
+                                         const std::vector<std::vector<std::size_t>>& seconds_by_fault,
+                                         std::size_t fault_index, std::size_t second) {
+  std::vector<bool> is_surviving(history.daemons.size(), true);
+  for (std::size_t index = 0; index < history.faults.size(); ++index) {
+    const Fault& fault = history.faults[index];
+    const bool stops_targets = !fault.is_transparent() && fault.end_unix_s > fault.start_unix_s;
+    if (index != fault_index && !(stops_targets && is_exposed(seconds_by_fault[index], second))) continue;
+    for (const std::uint32_t daemon :
+         fault.is_transparent() ? fault.daemons : liveness.recoveries[index].detection.failed_daemons)
+      is_surviving[daemon] = false;
+  }
+  return is_surviving;
+}
+
+// Returns one element for each stream.
+std::vector<SurvivingLatency> measure_fault(const History& history, const LivenessSummary& liveness,
+                                            const RecordsBySecond& records,
+                                            const std::vector<std::vector<std::size_t>>& seconds_by_fault,
+                                            std::size_t fault_index) {
+  std::vector<SurvivingLatency> streams(history.run.traffic_names.size());
+  const std::vector<std::size_t>& fault_seconds = seconds_by_fault[fault_index];
+  for (std::size_t second = 0; second < records.size(); ++second) {
+    if (!is_exposed(fault_seconds, second)) continue;
+    const std::vector<bool> is_surviving =
+        find_surviving_sources(history, liveness, seconds_by_fault, fault_index, second);
+    std::vector<LatencyHistogram> histograms(streams.size());
+    for (const LatencyRecord* record : records[second]) {
+      if (!is_surviving[record->source]) continue;
+      streams[record->traffic_index].total.add_record(*record);
+      if (second >= fault_seconds.front()) histograms[record->traffic_index].add_record(*record);
+    }
+    for (std::size_t index = 0; index < streams.size(); ++index) {
+      if (histograms[index].get_count() == 0) continue;
+      std::optional<double>& p99_ms = streams[index].worst_second_p99_ms;
+      p99_ms = std::max(p99_ms.value_or(0), histograms[index].compute_percentile_ms(0.99));
+    }
+  }
+  return streams;
+}
+
+}  // namespace
+
+void add_fault_latencies(const History& history, const LivenessSummary& liveness, Report& report) {
+  const RecordsBySecond records = index_records(history);
+  std::vector<std::vector<std::size_t>> seconds_by_fault(history.faults.size());
+  for (std::size_t index = 0; index < history.faults.size(); ++index)
+    seconds_by_fault[index] = list_fault_seconds(history, liveness, index);
+  for (std::size_t fault_index = 0; fault_index < history.faults.size(); ++fault_index) {
+    const std::vector<SurvivingLatency> streams =
+        measure_fault(history, liveness, records, seconds_by_fault, fault_index);
+    Report& fault = report["faults"][fault_index];
+    for (std::size_t index = 0; index < streams.size(); ++index) {
+      const std::string& name = history.run.traffic_names[index];
+      const auto& [total, p99_ms] = streams[index];
+      // Null, not 0, so that a stream without a surviving source cannot seem to meet a target.
+      const bool has_operations = total.get_count() > 0;
+      fault["surviving_worst_second_p99_ms"][name] = p99_ms ? Report(*p99_ms) : Report();
+      fault["surviving_max_ms"][name] = has_operations ? Report(total.compute_percentile_ms(1)) : Report();
+      fault["surviving_refused"][name] = has_operations ? Report(total.get_refused_count()) : Report();
+      fault["surviving_reset"][name] = has_operations ? Report(total.get_reset_count()) : Report();
+    }
+  }
+}
+
+}  // namespace seqlink::check
