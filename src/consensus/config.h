@@ -38,7 +38,7 @@ struct Config {
 
   // A leader appends a command at most this far above its commit index, and starts its term with as many
   // empty entries, so two commands never have the same index. Every monitor and every release must use the
-  // same value. 0, for tests, turns both rules off, and the monitor then presents itself as release 0.3.0.
+  // same value. 0, for tests, turns both rules off, which gives the logs of release 0.3.0.
   std::uint64_t window_entries = 1024;
 
   // A message or a batch holds at least one entry, so each limit can be exceeded by one entry.

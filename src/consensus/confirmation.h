@@ -21,16 +21,18 @@ struct Reply {
   Term term;
   Position position;  // An acknowledgement sets only the index.
   // Only a probe reply sets the rest.
-  bool is_initialized = false;
+  bool is_initialized = false;  // False if is_abstaining.
+  bool is_abstaining = false;
   bool is_disk_current = false;
   Generation recorded_generation;  // The collector's generation, as the sender's disk holds it.
   std::uint64_t origin = 0;
   std::shared_ptr<const MemberLists> lists;
   LogIdentity log_identity;
   LogIndex settled_index;
-  bool is_from_release_0_2 = false;
   Registrations registrations;
-  std::optional<Term> padded_term;
+  Term padded_term;
+
+  [[nodiscard]] bool has_log() const { return is_initialized || is_abstaining; }
 };
 using Replies = std::map<MonitorId, Reply>;
 

@@ -48,8 +48,7 @@ void Election::handle_vote_reply(MonitorId sender, const PeerMessage& reply) {
   if (!reply.is_accepted || !is_candidate()) return;
   votes_[sender] = Reply{.run_id = reply.run_id, .generation = reply.generation};
   next_round_time_ = state_.now;
-  // This term may now succeed. Before release 0.4.0, a voter also grants the pre-votes that waited for its
-  // vote.
+  // This term may now succeed.
   attempt_.reset();
 }
 

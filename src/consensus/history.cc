@@ -14,12 +14,13 @@ constexpr std::uint64_t kAssumedAgeSeconds = std::uint64_t{7} * 24 * 3600;
 
 Term get_next_history_term(Term term, WallTime now) {
   const std::uint64_t current_id = get_history_id(term);
-  const std::uint64_t clock_id =
-      get_history_id({static_cast<std::uint64_t>(std::max(now, WallTime{}).time_since_epoch().count())});
+  const auto clock_us = static_cast<std::uint64_t>(std::max(now, WallTime{}).time_since_epoch().count());
+  const std::uint64_t clock_id = get_history_id({clock_us});
   const bool is_clock_behind = clock_id + kMaxClockLagSeconds < current_id;
   const std::uint64_t id =
       is_clock_behind ? current_id + kAssumedAgeSeconds : std::max(current_id, clock_id) + 1;
-  return {id * kTermsPerHistory};
+  // The fraction orders two histories of one second, and leaves half of the range for elections.
+  return {id * kTermsPerHistory + clock_us % kTermsPerHistory / 2};
 }
 
 const Fork* find_excluding_fork(const Forks& forks, Position position) {

@@ -28,6 +28,9 @@ inline constexpr std::size_t kMaxForkCount = 256;
 // `now` orders two recoveries that do not know of each other. The result is in a later history than `term`.
 [[nodiscard]] Term get_next_history_term(Term term, WallTime now);
 
+// Random. 0 for a history that release 0.4.0 or earlier started.
+using HistoryId = Counter<struct HistoryIdTag>;
+
 struct Fork {
   Position parent;  // The last entry that was kept.
   Term term;        // Of the entry after it.
@@ -36,6 +39,7 @@ struct Fork {
   LogIndex settled_index;
   // How many entries through settled_index were not known to be committed.
   std::uint64_t undecided_count = 0;
+  HistoryId id;
 
   [[nodiscard]] LogIndex get_commit_index() const { return {settled_index.value - undecided_count}; }
 

@@ -35,15 +35,7 @@ Leader::Leader(State& state)
       put_entry({state_.get_term(), get_next_index(), {}});
     return;
   }
-  // The members stay the same, so this list need not wait for the previous one. No padding is needed, because
-  // a new history has new versions.
-  const LogIndex settled_index = state_.has_unique_indexes() ? parent.index : state_.get_settled_index();
-  Membership membership = state_.get_membership();
-  if (membership.forks.size() == kMaxForkCount) membership.forks.erase(membership.forks.begin());
-  membership.forks.push_back(
-      {parent, state_.get_term(), settled_index, settled_index.value - state_.get_settled_index().value});
-  membership.index = first_index_;
-  put_entry({state_.get_term(), first_index_, Payload::adopt_string(encode_membership(membership))});
+  state_.append_fork({});
 }
 
 void Leader::update_followers() {
@@ -113,18 +105,6 @@ void Leader::put_queued_entries() {
   }
 }
 
-// A member that answers in this term has led no later one, and only a member can lead the next.
-void Leader::record_padded_term() {
-  if (can_change_membership() && !state_.has_unique_indexes() &&
-      std::ranges::all_of(followers_, [](const auto& item) { return item.second.is_padding; })) {
-    state_.set_padded_term(state_.get_term());
-  }
-}
-
-void Leader::handle_earlier_release(MonitorId peer) {
-  if (followers_.contains(peer)) followers_.at(peer).is_padding = false;
-}
-
 bool Leader::is_active(MonitorId peer) const {
   return state_.now - followers_.at(peer).contact_time < state_.config.get_silence_timeout();
 }
@@ -178,7 +158,6 @@ LogIndex Leader::get_quorum_index(const Replies& replies) const {
 void Leader::handle_append_reply(MonitorId sender, const PeerMessage& reply) {
   if (!followers_.contains(sender) || reply.index > state_.log.get_last_index()) return;
   followers_.at(sender).contact_time = state_.now;
-  followers_.at(sender).is_padding = reply.padded_term.has_value();
   Reply& acknowledgement = acknowledgements_[sender];
   // The follower may have lost what it acknowledged in an earlier run.
   if (acknowledgement.run_id != reply.run_id) acknowledgement.position = {};
@@ -306,7 +285,7 @@ void Leader::advance_replication() {
   if (is_heartbeat) heartbeat_time_ = state_.now + state_.config.heartbeat_interval;
   if (is_heartbeat) promote_learner();
   start_round(is_heartbeat);
-  record_padded_term();
+  if (has_committed_entry() && !state_.has_unique_indexes()) state_.set_padded_term(state_.get_term());
   put_queued_entries();
   state_.may_apply_ahead = state_.get_membership().count_voters() > 1;
   if (is_isolated()) return;

@@ -36,8 +36,6 @@ class Leader {
   void add_read(ReadId id) { last_read_id_ = id; }
   void handle_append_reply(MonitorId sender, const PeerMessage& reply);
   void handle_confirm_reply(MonitorId sender, const PeerMessage& answer);
-  // Call for each message of `peer` that shows a release without padding.
-  void handle_earlier_release(MonitorId peer);
   // Sends appends and heartbeats, and starts at most one round. Call once after each batch of inputs.
   void advance_replication();
 
@@ -73,7 +71,6 @@ class Leader {
     std::optional<TimePoint> caught_up_time;
     LogIndex sampled_commit_index;
     TimePoint sample_time;
-    bool is_padding = false;  // It has answered in this term with a release that pads.
 
     void restart_at(LogIndex index, bool should_probe);
   };
@@ -86,7 +83,6 @@ class Leader {
   [[nodiscard]] bool is_within_window(LogIndex index) const;
   void put_entry(const Entry& entry);
   void put_queued_entries();
-  void record_padded_term();
   // Makes followers_ and acknowledgements_ agree with the member list.
   void update_followers();
   void promote_learner();

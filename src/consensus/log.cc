@@ -17,7 +17,15 @@ Log::Log(Position base, LogReader& reader, std::size_t max_cache_bytes)
       disk_base_index_(base.index),
       disk_last_index_(base.index) {}
 
-Result<Log> Log::load_entries(const LogMetadata& metadata, LogReader& reader, const Config& config) {
+Result<Log> Log::load_entries(const LogMetadata& metadata, Position applied, LogReader& reader,
+                              const Config& config) {
+  if (applied.index <= metadata.base.index && applied != metadata.base) {
+    return make_error(
+        ErrorCode::corrupt_data,
+        fmt::format("the store is at term {} index {}, but the log starts after term {} index {}",
+                    applied.term.value, applied.index.value, metadata.base.term.value,
+                    metadata.base.index.value));
+  }
   if (metadata.last_index < metadata.base.index) {
     return make_error(ErrorCode::corrupt_data,
                       fmt::format("log last_index {} is below its base index {}", metadata.last_index.value,

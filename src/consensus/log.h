@@ -17,9 +17,10 @@ namespace seqlink::consensus {
 
 class Log {
  public:
-  // Reads every entry that `metadata` names.
-  [[nodiscard]] static Result<Log> load_entries(const LogMetadata& metadata, LogReader& reader,
-                                                const Config& config);
+  // Reads every entry that `metadata` names. Errors: corrupt_data if the log has a gap, or starts after the
+  // store's position `applied`.
+  [[nodiscard]] static Result<Log> load_entries(const LogMetadata& metadata, Position applied,
+                                                LogReader& reader, const Config& config);
 
   // That of entry 1. The store supplies it if that entry is trimmed.
   [[nodiscard]] LogId get_id() const { return id_; }

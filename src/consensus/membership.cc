@@ -74,6 +74,7 @@ std::string encode_membership(const Membership& membership) {
     item.set_term(fork.term.value);
     item.set_settled_index(fork.settled_index.value);
     item.set_undecided_count(fork.undecided_count);
+    item.set_id(fork.id.value);
   }
   return kMembershipTag + record.SerializeAsString();
 }
@@ -97,7 +98,8 @@ std::optional<Membership> decode_membership(std::string_view encoded) {
     membership.forks.push_back({{{item.parent_term()}, {item.parent_index()}},
                                 {item.term()},
                                 {item.settled_index()},
-                                item.undecided_count()});
+                                item.undecided_count(),
+                                {item.id()}});
   }
   if (!std::ranges::is_sorted(membership.forks, {}, &Fork::term)) return std::nullopt;
   return membership;

@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstring>
 
+#include "common/result.h"
 #include "consensus/consensus.pb.h"
 
 namespace seqlink::consensus {
@@ -14,11 +15,11 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "the wire format is little-endian");
 
 constexpr std::uint8_t kWireVersion = 2;
-// A WireHistory and its Forks follow the header. Release 0.2.0 refuses it, as it must: it would compute other
-// versions, and take the log for its own.
+// A WireHistory and its Forks follow the header.
 constexpr std::uint8_t kHistoryWireVersion = 3;
+// A fork has an ID. Release 0.4.0 refuses such a message, as it must: it would drop the ID from its lists.
+constexpr std::uint8_t kHistoryIdWireVersion = 4;
 // The initial list, which is empty in all but probe replies, ends with this byte and the sender's LogState.
-// Release 0.2.0 skips them as field 15 of the list.
 constexpr char kLogStateTag = 15 << 3;
 // Leaves room for arithmetic on a peer's terms and indexes.
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
@@ -91,7 +92,7 @@ tl::unexpected<Error> make_decode_error(const std::string& reason) {
 
 // Returns the offset of the registrations.
 Result<std::size_t> decode_history(const Payload& payload, const WireHeader& header, PeerMessage& message) {
-  if (header.version != kHistoryWireVersion) return sizeof(header);
+  if (header.version == kWireVersion) return sizeof(header);
   WireHistory history{};
   const std::size_t offset = sizeof(header) + sizeof(history);
   if (payload.size() >= offset) std::memcpy(&history, payload.data() + sizeof(header), sizeof(history));
@@ -107,6 +108,53 @@ Result<std::size_t> decode_history(const Payload& payload, const WireHeader& hea
   }
   if (!std::ranges::is_sorted(forks, {}, &Fork::term)) return make_decode_error("the forks are out of order");
   return offset + count * sizeof(WireFork);
+}
+
+// `initial_list` includes the extension and the LogState that follow the list.
+Result<void> decode_extension(std::string_view initial_list, PeerMessage& message) {
+  if (initial_list.starts_with(kMembershipTag)) initial_list.remove_prefix(1);
+  proto::MessageExtension extension;
+  if (!extension.ParseFromArray(initial_list.data(), static_cast<int>(initial_list.size())))
+    return make_decode_error("the initial member list is malformed");
+  if (!extension.has_padded_term()) {
+    return make_decode_error(
+        "the sender runs release 0.3.0 or earlier; upgrade every monitor to 0.4.0 before a later release");
+  }
+  message.log_identity.state = static_cast<LogState>(initial_list.back());
+  if (initial_list[initial_list.size() - 2] != kLogStateTag ||
+      message.log_identity.state > LogState::restored)
+    return make_decode_error("unknown log state");
+  message.padded_term = {extension.padded_term()};
+  message.is_abstaining = extension.is_abstaining();
+  if (extension.has_only_voter_list_index())
+    message.only_voter_list_index = LogIndex{extension.only_voter_list_index()};
+  for (int number = 0; number < extension.undecided_counts_size(); ++number) {
+    if (number >= std::ssize(message.forks) ||
+        extension.undecided_counts(number) > message.forks[number].settled_index.value)
+      return make_decode_error(fmt::format("undecided count {} fits no fork", number));
+    message.forks[number].undecided_count = extension.undecided_counts(number);
+    if (number < extension.history_ids_size()) message.forks[number].id = {extension.history_ids(number)};
+  }
+  return {};
+}
+
+std::string encode_extension(const PeerMessage& message) {
+  proto::MessageExtension extension;
+  extension.set_is_abstaining(message.is_abstaining);
+  if (message.only_voter_list_index)
+    extension.set_only_voter_list_index(message.only_voter_list_index->value);
+  extension.set_padded_term(message.padded_term.value);
+  for (const Fork& fork : message.forks) {
+    extension.add_undecided_counts(fork.undecided_count);
+    extension.add_history_ids(fork.id.value);
+  }
+  return extension.SerializeAsString() + kLogStateTag + static_cast<char>(message.log_identity.state);
+}
+
+std::uint8_t select_wire_version(const PeerMessage& message) {
+  if (std::ranges::any_of(message.forks, [](const Fork& fork) { return fork.id != HistoryId{}; }))
+    return kHistoryIdWireVersion;
+  return message.log_identity.id != LogId{} || !message.forks.empty() ? kHistoryWireVersion : kWireVersion;
 }
 
 // Decodes the registrations and the member lists, and returns the offset of the first entry.
@@ -127,26 +175,7 @@ Result<std::size_t> decode_member_state(const Payload& payload, std::size_t star
     message.registrations[item.id] = {item.generation, item.is_confirmed != 0};
   }
   const std::string_view lists = payload.get_text().substr(lists_offset);
-  const std::size_t size = header.initial_list_bytes;
-  message.is_from_release_0_2 = size < 2 || lists[size - 2] != kLogStateTag;
-  message.log_identity.state =
-      message.is_from_release_0_2 ? LogState::committed : static_cast<LogState>(lists[size - 1]);
-  if (message.log_identity.state > LogState::restored) return make_decode_error("unknown log state");
-  if (!message.is_from_release_0_2) {
-    const std::size_t tag_bytes = lists.starts_with(kMembershipTag) ? 1 : 0;
-    proto::MessageExtension extension;
-    if (!extension.ParseFromArray(lists.data() + tag_bytes, static_cast<int>(size - tag_bytes)))
-      return make_decode_error("the initial member list is malformed");
-    if (extension.has_only_voter_list_index())
-      message.only_voter_list_index = LogIndex{extension.only_voter_list_index()};
-    if (extension.has_padded_term()) message.padded_term = Term{extension.padded_term()};
-    for (int number = 0; number < extension.undecided_counts_size(); ++number) {
-      if (number >= std::ssize(message.forks) ||
-          extension.undecided_counts(number) > message.forks[number].settled_index.value)
-        return make_decode_error(fmt::format("undecided count {} fits no fork", number));
-      message.forks[number].undecided_count = extension.undecided_counts(number);
-    }
-  }
+  SEQLINK_RETURN_IF_ERROR(decode_extension(lists.substr(0, header.initial_list_bytes), message));
   if (message.type != MessageType::probe_reply) return end_offset;
   auto initial = decode_membership(lists.substr(0, header.initial_list_bytes));
   auto latest = decode_membership(lists.substr(header.initial_list_bytes, header.latest_list_bytes));
@@ -190,21 +219,14 @@ Result<void> decode_entries(const Payload& payload, std::size_t offset, std::uin
 }  // namespace
 
 Payload encode_message(const PeerMessage& message) {
-  std::string initial_list = message.lists ? encode_membership(message.lists->initial) : "";
-  if (!message.is_from_release_0_2) {
-    proto::MessageExtension extension;
-    if (message.only_voter_list_index)
-      extension.set_only_voter_list_index(message.only_voter_list_index->value);
-    if (message.padded_term) extension.set_padded_term(message.padded_term->value);
-    for (const Fork& fork : message.forks) extension.add_undecided_counts(fork.undecided_count);
-    initial_list += extension.SerializeAsString();
-    initial_list += {kLogStateTag, static_cast<char>(message.log_identity.state)};
-  }
+  const std::string initial_list =
+      (message.lists ? encode_membership(message.lists->initial) : "") + encode_extension(message);
   const std::string latest_list = message.lists ? encode_membership(message.lists->latest) : "";
   std::size_t size = sizeof(WireHeader) + message.registrations.size() * sizeof(WireRegistration) +
                      initial_list.size() + latest_list.size();
   const WireHistory history{message.log_identity.id, message.forks.size()};
-  const bool has_history = history.log_id != LogId{} || history.fork_count > 0;
+  const std::uint8_t version = select_wire_version(message);
+  const bool has_history = version != kWireVersion;
   if (has_history) size += sizeof(history) + history.fork_count * sizeof(WireFork);
   for (const Entry& entry : message.entries) size += sizeof(WireEntryHeader) + entry.data.size();
   PayloadBuffer buffer(size);
@@ -213,7 +235,7 @@ Payload encode_message(const PeerMessage& message) {
     std::memcpy(output, bytes, byte_count);
     output += byte_count;
   };
-  const WireHeader header{has_history ? kHistoryWireVersion : kWireVersion,
+  const WireHeader header{version,
                           static_cast<std::uint8_t>(message.type),
                           encode_flags(message),
                           static_cast<std::uint32_t>(message.entries.size()),
@@ -255,9 +277,9 @@ Result<PeerMessage> decode_message(const Payload& payload) {
         fmt::format("size {} is below the header size {}", payload.size(), sizeof(header)));
   }
   std::memcpy(&header, payload.data(), sizeof(header));
-  if (header.version != kWireVersion && header.version != kHistoryWireVersion) {
-    return make_decode_error(fmt::format("version {} is not the supported {} or {}", header.version,
-                                         kWireVersion, kHistoryWireVersion));
+  if (header.version < kWireVersion || header.version > kHistoryIdWireVersion) {
+    return make_decode_error(fmt::format("version {} is outside the supported {} to {}", header.version,
+                                         kWireVersion, kHistoryIdWireVersion));
   }
   if (header.type >= kTypeNames.size()) return make_decode_error(fmt::format("unknown type {}", header.type));
   if (header.flags >> kFlags.size() != 0) {

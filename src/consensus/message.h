@@ -41,8 +41,9 @@ struct MemberLists {
 
 struct PeerMessage {
   MessageType type = MessageType::probe;
-  bool is_accepted = false;  // In a confirm_reply: the sender's disk is not stalled.
-  bool is_initialized = false;
+  bool is_accepted = false;     // In a confirm_reply: the sender's disk is not stalled.
+  bool is_initialized = false;  // False if is_abstaining.
+  bool is_abstaining = false;
   bool is_recovering = false;
   bool is_disk_current = false;  // The sender has recovered, or its write marker matched.
   // An append without entries is acknowledged only if this is set. In a confirm: the leader is isolated.
@@ -61,8 +62,7 @@ struct PeerMessage {
   std::shared_ptr<const MemberLists> lists;  // Set in exactly the probe replies.
   std::vector<Entry> entries;                // They follow `position`.
   LogIdentity log_identity;                  // The sender's.
-  bool is_from_release_0_2 = false;  // Set by decode_message. Such a monitor knows no fork and no log ID.
-  std::optional<Term> padded_term;   // The sender's. Absent if it runs release 0.3.0 or earlier.
+  Term padded_term;                          // The sender's.
   // In an append of a leader that is the only voter: the index of its last member list.
   std::optional<LogIndex> only_voter_list_index;
 };

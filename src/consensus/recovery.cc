@@ -35,7 +35,8 @@ Reply describe_monitor(const State& state) {
           .generation = metadata.generation,
           .term = metadata.term,
           .position = metadata.is_initialized ? state.log.get_last_position() : Position{},
-          .is_initialized = metadata.is_initialized,
+          .is_initialized = metadata.is_initialized && !metadata.is_abstaining,
+          .is_abstaining = metadata.is_initialized && metadata.is_abstaining,
           .is_disk_current = state.is_disk_current(),
           .recorded_generation = metadata.generation,
           .origin = state.get_origin(),
@@ -64,6 +65,7 @@ void answer_probe(State& state, MonitorId sender, const PeerMessage& request) {
   const Reply reply = describe_monitor(state);
   state.send_when_durable(sender, {.type = MessageType::probe_reply,
                                    .is_initialized = reply.is_initialized,
+                                   .is_abstaining = reply.is_abstaining,
                                    .is_disk_current = reply.is_disk_current,
                                    .echoed_run_id = request.run_id,
                                    .round = request.round,
@@ -152,12 +154,6 @@ std::vector<MonitorId> Recovery::get_awaited_monitors() const {
   return awaited;
 }
 
-std::optional<MonitorId> Recovery::find_outdated_monitor() const {
-  const auto found =
-      std::ranges::find_if(replies_, [](const auto& item) { return item.second.is_from_release_0_2; });
-  return found != replies_.end() ? std::optional(found->first) : std::nullopt;
-}
-
 std::vector<MonitorId> Recovery::list_peers() const {
   std::set<MonitorId> ids(command_.monitors.begin(), command_.monitors.end());
   const auto add_members = [&ids](const Membership& membership) {
@@ -183,8 +179,6 @@ bool Recovery::is_adoption_blocked(const Replies& replies) const {
 void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
   if (copy_ && sender == copy_->provider && copy_->request == reply.round) copy_->is_request_lost = true;
   if (!is_probing()) return;
-  // The command has reported success, so a monitor of release 0.2.0 that returns now must not cancel it.
-  if (has_forced_copy_ && reply.is_from_release_0_2) return;
   has_omitted_monitor_ |= reply.origin == 0 && reply.is_initialized &&
                           !state_.config.configured_membership.members.contains(sender);
   const auto recorded = reply.registrations.find(state_.config.id);
@@ -195,6 +189,7 @@ void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
                      .term = reply.term,
                      .position = reply.position,
                      .is_initialized = reply.is_initialized,
+                     .is_abstaining = reply.is_abstaining,
                      .is_disk_current = reply.is_disk_current,
                      .recorded_generation =
                          recorded != reply.registrations.end() ? recorded->second.generation : Generation{},
@@ -202,7 +197,6 @@ void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
                      .lists = reply.lists,
                      .log_identity = reply.log_identity,
                      .settled_index = reply.index,
-                     .is_from_release_0_2 = reply.is_from_release_0_2,
                      .registrations = reply.registrations,
                      .padded_term = reply.padded_term});
   has_new_reply_ |=
@@ -238,7 +232,6 @@ void Recovery::evaluate_round(const Round& round) {
     // The most recent reachable log wins, even if the operator could not reach it.
     const auto is_more_recent = [&](const auto& item) { return item.second.position > copy.target; };
     if (std::ranges::any_of(replies_, is_more_recent)) return;
-    if (find_outdated_monitor()) return command_.monitors.clear();
     copy.term = select_forced_term(round.counted);
     has_forced_copy_ = true;
     forced_history_id_ = get_history_id(copy.term);
@@ -262,9 +255,7 @@ void Recovery::evaluate_round(const Round& round) {
   state_.set_initial_membership(select_member_lists(round.counted, state_.config.id)->initial);
   state_.confirm_generation();
   // This monitor may lead before it hears a leader. The most recent log has the most recent value.
-  if (std::ranges::all_of(round.counted,
-                          [](const auto& item) { return item.second.padded_term.has_value(); }))
-    state_.set_padded_term(*round.counted.at(copy.provider).padded_term);
+  state_.set_padded_term(provider.padded_term);
   confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
   if (copy.provider == state_.config.id) return install_copy(copy.term);
   copy_ = std::move(copy);

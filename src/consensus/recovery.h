@@ -63,8 +63,6 @@ class Recovery {
   }
   [[nodiscard]] std::optional<MonitorId> get_copy_provider() const;
   [[nodiscard]] std::vector<MonitorId> get_awaited_monitors() const;
-  // See ReplicaStatus::outdated_monitor.
-  [[nodiscard]] std::optional<MonitorId> find_outdated_monitor() const;
   [[nodiscard]] const std::vector<MonitorId>& get_reinitialized_voters() const {
     return reinitialized_voters_;
   }

@@ -1,7 +1,7 @@
 #include "consensus/recovery_quorum.h"
 
 #include <algorithm>
-#include <tuple>
+#include <utility>
 
 namespace seqlink::consensus {
 
@@ -10,8 +10,8 @@ const MemberLists* select_member_lists(const Replies& replies, MonitorId own_id)
   for (const auto& [id, reply] : replies) {
     if (reply.origin == 0) continue;
     if (selected != nullptr && selected->origin != reply.origin) return nullptr;
-    if (selected == nullptr || std::tie(reply.is_initialized, reply.position) >
-                                   std::tie(selected->is_initialized, selected->position)) {
+    if (selected == nullptr ||
+        std::pair(reply.has_log(), reply.position) > std::pair(selected->has_log(), selected->position)) {
       selected = &reply;
     }
   }
@@ -50,6 +50,7 @@ RecoveryQuorum evaluate_recovery_quorum(const Replies& replies, const Config& co
   const Membership& membership = lists->latest;
   const bool is_stored =
       std::ranges::any_of(replies, [](const auto& item) { return item.second.origin != 0; });
+  bool has_log = false;
   std::size_t reply_count = 0;
   std::size_t initialized_count = 0;
   std::size_t unproven_count = 0;
@@ -57,6 +58,7 @@ RecoveryQuorum evaluate_recovery_quorum(const Replies& replies, const Config& co
     if (!membership.has_voter(id)) continue;
     if (!is_stored && reply.lists->latest.list_names() != membership.list_names()) continue;
     ++reply_count;
+    has_log |= reply.has_log();
     if (!reply.is_initialized) continue;
     ++initialized_count;
     if (!reply.is_disk_current) ++unproven_count;
@@ -72,8 +74,7 @@ RecoveryQuorum evaluate_recovery_quorum(const Replies& replies, const Config& co
   const bool is_forced = !forced_monitors.empty() && std::ranges::all_of(forced_monitors, [&](MonitorId id) {
     return replies.contains(id);
   });
-  return is_forced && reply_count >= majority && initialized_count > 0 ? RecoveryQuorum::forced
-                                                                       : RecoveryQuorum::none;
+  return is_forced && reply_count >= majority && has_log ? RecoveryQuorum::forced : RecoveryQuorum::none;
 }
 
 }  // namespace seqlink::consensus

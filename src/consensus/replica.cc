@@ -19,6 +19,8 @@ constexpr int kVoteTimeoutFactor = 4;
 // Multiplies disk_stall_timeout until a leader's first commit. Faster voters would commit that entry without
 // its disk, and if all disks are that slow, no leader would otherwise commit anything.
 constexpr int kFirstCommitTimeoutFactor = 6;
+// Messages that a closed connection had received can follow the report of its disconnect by this much.
+constexpr Duration kDrainTimeout = std::chrono::milliseconds(5);
 
 struct Follower {};
 
@@ -34,16 +36,10 @@ class RaftReplica final : public Replica {
         host_time_(now),
         returned_index_(store.position.index),
         applied_index_(store.position.index) {
-    state_.adopt_store(store);
-    if (!metadata.settled_index) state_.raise_settled_index(store.position.index);
-    // A log without a settled index has seen no fork. See State::raise_commit_index for the other condition.
-    if (const Position applied = store.unflushed_position;
-        state_.log.contains_position(applied) && (!metadata.settled_index || applied.term == metadata.term)) {
-      state_.raise_settled_index(applied.index);
-    }
+    state_.load_store(store);
     // The process may have stopped between a write and its marker.
     state_.set_disk_current(
-        write_marker != 0 && metadata.generation != Generation{} &&
+        !metadata.is_abstaining && write_marker != 0 && metadata.generation != Generation{} &&
         (write_marker == metadata.write_id || write_marker == metadata.previous_write_id));
     if (!state_.is_disk_current()) state_.release_generation();
     role_.emplace<Recovery>(state_, Duration::zero());
@@ -59,7 +55,6 @@ class RaftReplica final : public Replica {
       if (message.type == MessageType::probe) answer_probe(state_, sender, message);
       return;
     }
-    state_.has_met_release_0_2 |= message.is_from_release_0_2;
     const Affinity affinity = classify_sender(message.log_identity);
     if (affinity == Affinity::foreign) {
       // From the answer, a sender whose ID is not committed learns to discard its log.
@@ -89,10 +84,6 @@ class RaftReplica final : public Replica {
       // The answer only carries the registrations, from which the sender learns of its successor.
       if (message.echoed_run_id == RunId{}) answer_confirm(sender, {.run_id = message.run_id});
       return;
-    }
-    if (!message.padded_term && state_.get_membership().members.contains(sender)) {
-      state_.set_padded_term({});
-      if (auto* leader = std::get_if<Leader>(&role_)) leader->handle_earlier_release(sender);
     }
     if (message.type < MessageType::pre_vote) return handle_restart_message(sender, message);
     if (get_role() == Role::recovering || is_from_stale_only_voter(message)) return;
@@ -130,6 +121,7 @@ class RaftReplica final : public Replica {
 
   void handle_disconnect(MonitorId peer, TimePoint now) override {
     advance_time(now);
+    if (leader_ == peer) drain_expiry_time_ = state_.now + kDrainTimeout;
     suspect_leader(peer, peer);
   }
 
@@ -178,6 +170,11 @@ class RaftReplica final : public Replica {
 
   void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) override {
     retention_.retain_for_host(index, extra_bytes);
+  }
+
+  void trim_log_through(LogIndex index) override {
+    index = std::min({index, store_durable_index_, applied_index_, state_.log.get_durable_index()});
+    if (index > state_.log.get_base().index) state_.log.trim_through(index);
   }
 
   void force_recovery(RecoveryCommand command) override {
@@ -268,6 +265,7 @@ class RaftReplica final : public Replica {
             .voted_for = state_.get_metadata().voted_for,
             .leader = leader_,
             .is_initialized = state_.get_metadata().is_initialized,
+            .is_abstaining = state_.get_metadata().is_abstaining,
             .is_disk_current = state_.is_disk_current(),
             .is_fenced = is_fenced_,
             .excluding_fork = excluding_fork_,
@@ -283,8 +281,7 @@ class RaftReplica final : public Replica {
             .commit_index = state_.get_commit_index(),
             .log_bytes = state_.log.get_bytes_after({}),
             .uncommitted_bytes = state_.log.get_bytes_after(state_.get_commit_index()),
-            .log_identity = state_.get_log_identity(),
-            .outdated_monitor = recovery != nullptr ? recovery->find_outdated_monitor() : std::nullopt};
+            .log_identity = state_.get_log_identity()};
   }
 
   [[nodiscard]] const LogMetadata& get_metadata() const override { return state_.get_metadata(); }
@@ -542,9 +539,6 @@ class RaftReplica final : public Replica {
   }
 
   [[nodiscard]] bool is_eligible_candidate(const PeerMessage& request) const {
-    // The first leader of a history must append a fork, and release 0.2.0 appends none.
-    if (request.is_from_release_0_2 && get_history_id(request.position.term) < get_history_id(request.term))
-      return false;
     return request.term == state_.get_term() && request.position >= state_.log.get_last_position();
   }
 
@@ -572,10 +566,10 @@ class RaftReplica final : public Replica {
     if (request.term < state_.get_term())
       return send_reply(sender, request, {.type = MessageType::append_reply});
     if (get_role() == Role::leader) return;
-    if (request.run_id != leader_run_id_) congestion_expiry_time_ = {};
+    if (request.run_id != leader_run_id_) congestion_expiry_time_ = drain_expiry_time_ = {};
     leader_run_id_ = request.run_id;
-    follow_leader(sender);
-    state_.set_padded_term(request.padded_term.value_or(Term{}));
+    if (state_.now >= drain_expiry_time_ || get_role() != Role::follower) follow_leader(sender);
+    state_.set_padded_term(request.padded_term);
     if (state_.is_syncing()) return;
 
     const Position previous = request.position;
@@ -635,6 +629,8 @@ class RaftReplica final : public Replica {
   RunId leader_run_id_{};
   TimePoint leader_contact_time_;
   TimePoint congestion_expiry_time_;
+  // Until then, an append of the disconnected leader is no sign of life.
+  TimePoint drain_expiry_time_;
   std::optional<Term>
       silent_term_;  // Its leader is suspected only for silence, so its next round restores it.
   TimePoint leader_round_expiry_time_;
@@ -697,15 +693,7 @@ Result<std::unique_ptr<Replica>> Replica::create(const Config& config, const Log
                                                  std::function<std::uint64_t()> draw_random, TimePoint now) {
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
   SEQLINK_RETURN_IF_ERROR(check_vote_of_release_0_1(config, metadata));
-  const Position applied = store.position;
-  if (applied.index <= metadata.base.index && applied != metadata.base) {
-    return make_error(
-        ErrorCode::corrupt_data,
-        fmt::format("the store is at term {} index {}, but the log starts after term {} index {}",
-                    applied.term.value, applied.index.value, metadata.base.term.value,
-                    metadata.base.index.value));
-  }
-  auto log = Log::load_entries(metadata, reader, config);
+  auto log = Log::load_entries(metadata, store.position, reader, config);
   SEQLINK_RETURN_IF_ERROR(log);
   return std::make_unique<RaftReplica>(config, metadata, std::move(*log), store, write_marker,
                                        std::move(draw_random), now);

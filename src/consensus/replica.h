@@ -96,6 +96,7 @@ struct ReplicaStatus {
   MonitorId voted_for = kNoVote;
   std::optional<MonitorId> leader;
   bool is_initialized = false;
+  bool is_abstaining = false;    // See LogMetadata.
   bool is_disk_current = false;  // It has recovered, or its write marker matched.
   bool is_fenced = false;        // Another process has replaced it. It stays recovering and sends nothing.
   // This fork gave up an entry of this log that may have been confirmed. It stays recovering and sends
@@ -113,8 +114,6 @@ struct ReplicaStatus {
   std::uint64_t log_bytes = 0;
   std::uint64_t uncommitted_bytes = 0;
   LogIdentity log_identity;
-  // It runs release 0.2.0 and answers this monitor's probes, so recovery starts no new history.
-  std::optional<MonitorId> outdated_monitor;
 };
 
 struct FollowerStatus {
@@ -158,6 +157,8 @@ class Replica {
   virtual void finish_sync(const AppliedState& store, TimePoint now) = 0;
   // Until the next call, keeps the log after `index`, up to max_retained_log_bytes + `extra_bytes`.
   virtual void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) = 0;
+  // Trims through `index` despite any retention, as far as the durable store and log allow.
+  virtual void trim_log_through(LogIndex index) = 0;
   // Does nothing unless this monitor is recovering.
   virtual void force_recovery(RecoveryCommand command) = 0;
   // If this is the leader, it steps down and the voters start an election at once, `successor` first.

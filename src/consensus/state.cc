@@ -45,6 +45,11 @@ void State::raise_term(Term term) {
                 [](const HeldMessage& held) { return held.outgoing.message.type >= MessageType::pre_vote; });
 }
 
+void State::set_initialized() {
+  update_metadata(metadata_.is_initialized, true);
+  update_metadata(metadata_.is_abstaining, false);
+}
+
 void State::set_padded_term(Term term) {
   if (config.window_entries > 0) update_metadata(metadata_.padded_term, term);
 }
@@ -85,8 +90,18 @@ void State::adopt_log_id(LogId id) {
   if (get_log_identity().differs_from(id)) log.discard_entries();
 }
 
-Payload State::draw_first_entry() {
-  return has_met_release_0_2 ? Payload() : encode_log_id({draw_random_() | 1});
+Payload State::draw_first_entry() { return encode_log_id({draw_random_() | 1}); }
+
+// The members stay the same, so this list need not wait for the commit of the previous one.
+void State::append_fork(HistoryId id) {
+  const Position parent = log.get_last_position();
+  const LogIndex settled_index = has_unique_indexes() ? parent.index : settled_index_;
+  Membership membership = get_membership();
+  if (membership.forks.size() == kMaxForkCount) membership.forks.erase(membership.forks.begin());
+  membership.forks.push_back(
+      {parent, get_term(), settled_index, settled_index.value - settled_index_.value, id});
+  membership.index = parent.index.get_next();
+  log.put_entry({get_term(), membership.index, Payload::adopt_string(encode_membership(membership))});
 }
 
 const Fork* State::find_conflict(const PeerMessage& message) const {
@@ -188,6 +203,17 @@ void State::adopt_store(const AppliedState& store) {
   raise_term(position.term);
   commit_index_ = std::min(std::max(commit_index_, position.index), log.get_last_index());
   settled_index_ = std::min(settled_index_, commit_index_);
+}
+
+void State::load_store(const AppliedState& store) {
+  const Term stored_term = metadata_.term;
+  adopt_store(store);
+  if (!metadata_.settled_index) raise_settled_index(store.position.index);
+  // A log without a settled index has seen no fork. See raise_commit_index for the other condition.
+  if (const Position applied = store.unflushed_position;
+      log.contains_position(applied) && (!metadata_.settled_index || applied.term == stored_term)) {
+    raise_settled_index(applied.index);
+  }
 }
 
 bool State::merge_entries(std::span<const Entry> entries) {

@@ -34,7 +34,9 @@ class State {
   // Does nothing unless `term` is above the current term. Clears the vote.
   void raise_term(Term term);
   void set_vote(MonitorId candidate) { update_metadata(metadata_.voted_for, candidate); }
-  void set_initialized() { update_metadata(metadata_.is_initialized, true); }
+  // Also ends an abstention.
+  void set_initialized();
+  void set_abstaining() { update_metadata(metadata_.is_abstaining, true); }
   void set_padded_term(Term term);
   // See Ready::apply_limit.
   [[nodiscard]] LogIndex get_apply_limit() const;
@@ -59,8 +61,9 @@ class State {
   [[nodiscard]] std::optional<LogId> get_adopted_log_id() const { return adopted_log_id_; }
   // The first entry of an empty log.
   [[nodiscard]] Payload draw_first_entry();
-  // Whether a monitor of release 0.2.0 has sent a message. It could not follow a log that has an ID.
-  bool has_met_release_0_2 = false;
+  // Appends the first entry of history `id`, in the current term. Precondition: no other monitor appends an
+  // entry of that term.
+  void append_fork(HistoryId id);
 
   // The fork in `message` that gave up an entry which this monitor has committed, or nullptr.
   [[nodiscard]] const Fork* find_conflict(const PeerMessage& message) const;
@@ -101,6 +104,8 @@ class State {
   void raise_settled_index(LogIndex index);
   // Makes the log and the commit index agree with `store`.
   void adopt_store(const AppliedState& store);
+  // adopt_store at a start. It also settles the entries that earlier processes have applied.
+  void load_store(const AppliedState& store);
   // Puts each entry that the log lacks. Returns false, and changes nothing, if one of them contradicts a
   // committed entry. Precondition: the entry before the first one is in the log or is trimmed.
   [[nodiscard]] bool merge_entries(std::span<const Entry> entries);

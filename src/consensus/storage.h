@@ -28,12 +28,16 @@ struct LogMetadata {
   std::uint64_t previous_write_id = 0;
   // See State::get_settled_index. If absent, the store has seen no fork, and its index is settled.
   std::optional<LogIndex> settled_index;
-  // The leader of this term committed an entry, and every member answered it with a release that obeys
-  // Config::window_entries. So every later leader does. 0 if no such term is known, or a member has since
-  // gone back to an earlier release.
+  // The leader of this term committed an entry, and it and every later one obey Config::window_entries. 0 if
+  // no such term is known, as in a log of release 0.3.0.
   Term padded_term;
   // The store may hold entries that this log lacks. A leader sets it, so that its disk delays no client.
   bool may_apply_ahead = false;
+  // The disk may lack votes or entries that this monitor has acknowledged. Until its next install, it counts
+  // as empty in restart rule 4, but it keeps and provides its log.
+  bool is_abstaining = false;
+  // The host sets it in each write. The core does not interpret it.
+  std::string committed_state;
 
   friend bool operator==(const LogMetadata&, const LogMetadata&) = default;
 };

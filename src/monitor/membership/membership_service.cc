@@ -111,12 +111,6 @@ Result<void> MembershipService::start_request(PendingRequest pending) {
 }
 
 Result<void> MembershipService::force_recovery(const PendingRequest& pending) {
-  if (const consensus::ReplicaStatus status = replica_.get_status();
-      status.outdated_monitor && !status.needs_list_confirmation) {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("{} runs release 0.2.0; upgrade it before a recovery",
-                                  directory_.get_name(*status.outdated_monitor)));
-  }
   if (const std::string conflict = directory_.describe_log_conflict(); !conflict.empty())
     return make_error(ErrorCode::invalid_argument,
                       conflict + "; stop the monitors of one log before a recovery");

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <random>
+
 #include "common/file.h"
 #include "common/result.h"
 #include "monitor/state/state_machine.h"
 #include "monitor/storage/encoding.h"
+#include "monitor/storage/history_start.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -105,7 +108,25 @@ Result<StoreState> reinstate_disk(Disk& disk) {
       return verify_digest(digest, state.digest);
     });
   };
-  return Volume::reinstate(disk, verify_volume).map([&] { return state; });
+  // The mark comes first, so that no interruption leaves a live disk that continues its old history.
+  const auto accept_loss = [&](std::unique_ptr<Volume> volume) -> Result<void> {
+    const proto::Superblock superblock = volume->get_superblock();
+    const std::shared_ptr<Database> store = volume->get_store();
+    SEQLINK_RETURN_IF_ERROR(verify_volume(std::move(volume)));
+    return disk.open_log({superblock.log_database()}, OpenMode::read_write)
+        .and_then([&](const auto& log) -> Result<void> {
+          const std::shared_ptr<const Snapshot> snapshot = store->create_snapshot();
+          const Result<StoreState> flushed = read_store_state(*snapshot);
+          SEQLINK_RETURN_IF_ERROR(flushed);
+          SEQLINK_RETURN_IF_ERROR(log->reconcile_with_store(flushed->applied));
+          std::random_device random_device;
+          return accept_lost_writes(
+              superblock.monitor_name(), *log, *snapshot,
+              std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now()),
+              std::uniform_int_distribution<std::uint64_t>()(random_device));
+        });
+  };
+  return Volume::reinstate(disk, accept_loss).map([&] { return state; });
 }
 
 Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner) {

@@ -44,6 +44,8 @@ std::string encode_log_metadata(const consensus::LogMetadata& metadata) {
   if (metadata.settled_index) record.set_settled_index(metadata.settled_index->value);
   record.set_padded_term(metadata.padded_term.value);
   record.set_may_apply_ahead(metadata.may_apply_ahead);
+  record.set_is_abstaining(metadata.is_abstaining);
+  record.set_committed_state(metadata.committed_state);
   return record.SerializeAsString();
 }
 
@@ -75,7 +77,9 @@ Result<consensus::LogMetadata> decode_log_metadata(std::string_view encoded) {
                            ? std::optional(consensus::LogIndex{record->settled_index()})
                            : std::nullopt,
       .padded_term = {record->padded_term()},
-      .may_apply_ahead = record->may_apply_ahead()};
+      .may_apply_ahead = record->may_apply_ahead(),
+      .is_abstaining = record->is_abstaining(),
+      .committed_state = record->committed_state()};
 }
 
 }  // namespace seqlink::monitor

@@ -31,6 +31,7 @@ std::string format_position(Position position) {
 }  // namespace
 
 Position Checker::find_ancestor(Position last, LogIndex index) const {
+  if (index == LogIndex{}) return {};
   for (auto record = terms_.find(last.term); record != terms_.end() && index <= record->second.parent.index;
        record = terms_.find(last.term)) {
     last = record->second.parent;

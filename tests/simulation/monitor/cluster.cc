@@ -17,6 +17,14 @@ void run_first_task(std::deque<std::function<void()>>& tasks) {
   task();
 }
 
+void write_first_entry_without_id(Process& process) {
+  process.edit_log([](consensus::LogWrite& write) {
+    write.entries = {{{1}, {1}, {}}};
+    write.metadata.term = {1};
+    write.metadata.last_index = {1};
+  });
+}
+
 std::string describe_packet(const Packet& packet) {
   const std::string text = packet.kind < kSyncRequestKind
                                ? to_string(consensus::decode_message(packet.message.payload).value())
@@ -37,6 +45,7 @@ Cluster::Cluster(std::uint64_t seed, const ClusterSettings& initial_settings, Wo
     if (get_monitor_id(id) < settings.monitor_count) {
       get_process(id).initialize_disk(
           make_membership(select_first(settings.is_list_initialized ? settings.monitor_count : 0)));
+      if (!settings.has_log_id) write_first_entry_without_id(get_process(id));
     }
     save_disk_image(id);
     machines_[id].is_in_use = id < get_name_count();
@@ -54,9 +63,9 @@ consensus::ReplicaStatus Cluster::get_status(MonitorId id) const {
   return machines_[id].process->get_replica().get_status();
 }
 
-consensus::Config Cluster::get_consensus_config(MonitorId id) const {
+consensus::Config Cluster::get_consensus_config() const {
   consensus::Config config = settings.consensus;
-  if (settings.earlier_release_machines[id]) config.window_entries = 0;
+  if (settings.is_earlier_release) config.window_entries = 0;
   return config;
 }
 
@@ -106,11 +115,6 @@ consensus::RecoveryCommand Cluster::plan_recovery(const std::vector<MonitorId>& 
 }
 
 void Cluster::send_to_monitor(Packet packet) {
-  if (sends_as_release_0_2 && packet.kind < kSyncRequestKind) {
-    consensus::PeerMessage message = consensus::decode_message(packet.message.payload).value();
-    message.is_from_release_0_2 = true;
-    packet.message.payload = encode_message(message);
-  }
   for (; packet.recipient < get_machine_count(); packet.recipient += get_name_count()) {
     if (is_in_use(packet.recipient)) network.send_packet(packet);
   }
@@ -215,6 +219,13 @@ void Cluster::restart_monitor(MonitorId id, Damage damage, std::size_t image) {
   start_monitor(id, damage);
 }
 
+void Cluster::upgrade_monitors() {
+  if (!std::exchange(settings.is_earlier_release, false)) return;
+  for (MonitorId id = 0; id < get_machine_count(); ++id) {
+    if (is_running(id)) restart_monitor(id);
+  }
+}
+
 void Cluster::reboot_machine(MonitorId id) {
   kill_monitor(id);
   if (scheduler.trace) scheduler.trace(fmt::format("machine {} reboots", id));
@@ -275,7 +286,6 @@ void Cluster::start_monitor(MonitorId id, Damage damage) {
   }
   if (!machine.is_foreign) checker.observe_start(id, damage);
   machine.is_in_use = machine.is_running = true;
-  machine.runs_earlier_release = settings.earlier_release_machines[id];
   machine.was_disk_full = machine.is_disk_full;
   machine.process->set_disk_full(machine.is_disk_full);
   // A new disk refuses a configured list of which it omits a majority.

@@ -24,9 +24,11 @@ struct ClusterSettings {
   int disk_stall_per_mille = 0;  // A stalled task takes up to 50 times longer.
   std::size_t sync_chunk_bytes = 256;
   std::uint64_t sync_window_chunks = 4;
-  int sync_latency_divisor = 1;         // Shortens the disk tasks of a transfer.
-  MonitorSet earlier_release_machines;  // A machine that starts while it is in this set does not pad.
-  bool extends_log_limit = false;       // See SyncConfig.
+  int sync_latency_divisor = 1;  // Shortens the disk tasks of a transfer.
+  // A monitor that starts while it is set does not pad, and so writes a log of release 0.3.0.
+  bool is_earlier_release = false;
+  bool has_log_id = true;          // Otherwise the disks start with the first entry of release 0.2.0.
+  bool extends_log_limit = false;  // See SyncConfig.
   consensus::WallTime wall_start_time = consensus::kEarliestWallTime;
 };
 
@@ -44,8 +46,6 @@ class Cluster {
   Checker checker;
   // Called after each packet that a running monitor has handled, if set.
   std::function<void(const Packet&)> observe_delivery;
-  // While it is set, messages have the encoding of release 0.2.0. A log that starts then has no ID.
-  bool sends_as_release_0_2 = false;
 
   [[nodiscard]] MonitorId get_name_count() const { return settings.monitor_count + settings.spare_count; }
   [[nodiscard]] MonitorId get_machine_count() const {
@@ -58,10 +58,9 @@ class Cluster {
     return settings.wall_start_time +
            std::chrono::floor<std::chrono::microseconds>(scheduler.get_time().time_since_epoch());
   }
-  [[nodiscard]] consensus::Config get_consensus_config(MonitorId id) const;
+  [[nodiscard]] consensus::Config get_consensus_config() const;
   [[nodiscard]] bool is_in_use(MonitorId id) const { return machines_[id].is_in_use; }
   [[nodiscard]] bool has_started(MonitorId id) const { return machines_[id].run_number > 0; }
-  [[nodiscard]] bool runs_earlier_release(MonitorId id) const { return machines_[id].runs_earlier_release; }
   [[nodiscard]] bool is_foreign(MonitorId id) const { return machines_[id].is_foreign; }
   // Such a machine is also foreign.
   [[nodiscard]] bool has_old_disk(MonitorId id) const { return machines_[id].has_old_disk; }
@@ -89,6 +88,8 @@ class Cluster {
   void kill_monitor(MonitorId id);
   // Kills the monitor first. `image` selects the disk for Damage::stale.
   void restart_monitor(MonitorId id, Damage damage = Damage::none, std::size_t image = 0);
+  // Stops every monitor, clears is_earlier_release, and starts those that were running.
+  void upgrade_monitors();
   // Kills the monitor, and clears its write marker.
   void reboot_machine(MonitorId id);
   // The monitors that the configuration file lists at later starts. None means the correct list.
@@ -136,7 +137,6 @@ class Cluster {
     bool is_in_use = false;
     bool is_foreign = false;
     bool has_old_disk = false;
-    bool runs_earlier_release = false;
     MonitorSet edited_list;
     bool is_running = false;
     bool is_paused = false;

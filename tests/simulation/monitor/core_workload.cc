@@ -34,7 +34,7 @@ class CoreProcess final : public Process {
   CoreProcess(Cluster& cluster, MonitorId id) : cluster_(cluster), id_(id) {}
 
   void start_process(const consensus::Membership& configured) override {
-    consensus::Config config = cluster_.get_consensus_config(id_);
+    consensus::Config config = cluster_.get_consensus_config();
     config.id = cluster_.get_monitor_id(id_);
     config.configured_membership = configured;
     store_ = disk_.store;
@@ -60,6 +60,11 @@ class CoreProcess final : public Process {
   void initialize_disk(const consensus::Membership& membership) override {
     disk_ = {};
     disk_.log.metadata = {.is_initialized = true, .initial_membership = membership};
+  }
+  void edit_log(const std::function<void(consensus::LogWrite&)>& edit) override {
+    consensus::LogWrite write{.metadata = disk_.log.metadata};
+    edit(write);
+    disk_.log.apply_write(write);
   }
   void copy_disk_from(Process& source) override { disk_ = static_cast<CoreProcess&>(source).disk_; }
   void set_disk_full(bool is_full) override { is_disk_full_ = is_full; }

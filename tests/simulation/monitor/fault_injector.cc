@@ -40,9 +40,7 @@ void FaultInjector::run_phase() {
   const MonitorId id = random_.draw_below(machine_count_);
   if (random_.draw_chance(400)) cluster_.save_disk_image(id);
   cluster_.resume_monitor(id);
-  // The next start of that machine is its upgrade.
-  MonitorSet& earlier_machines = cluster_.settings.earlier_release_machines;
-  if (earlier_machines[id] && random_.draw_chance(150)) earlier_machines.reset(id);
+  if (random_.draw_chance(15)) cluster_.upgrade_monitors();
 }
 
 bool FaultInjector::end_faults() {
@@ -113,7 +111,8 @@ bool FaultInjector::is_progress_expected(MonitorSet down) const {
   for (MonitorId id = 0; id < machine_count_; ++id) {
     if (down[id] || !cluster_.is_running(id)) continue;
     if (cluster_.checker.is_proven(id)) continue;
-    ++(cluster_.get_status(id).is_initialized ? unproven_count : empty_count);
+    const consensus::ReplicaStatus status = cluster_.get_status(id);
+    ++(status.is_initialized && !status.is_abstaining ? unproven_count : empty_count);
   }
   if (down.none()) return empty_count <= tolerated_count_;
   const std::size_t stale_count =

@@ -1,6 +1,5 @@
 // Scripted forced recoveries and separately formed clusters, with the default timeouts.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "map/map_message.h"
 #include "simulation/monitor/scenario.h"
@@ -126,7 +125,7 @@ TEST_F(HistoryScenarioTest, RecoveryKeepsTheVersionOfAWriteThatWasConfirmedAtThe
 }
 
 TEST_F(HistoryScenarioTest, RecoveryKeepsTheVersionOfAWriteThatWasConfirmedShortlyBeforeThePowerLoss) {
-  settings.earlier_release_machines.set(0);
+  settings.is_earlier_release = true;
   expect_same_version_after_power_loss(30ms);
 }
 
@@ -226,7 +225,7 @@ TEST_F(HistoryScenarioTest, KeptEntriesOfADeposedLeaderConflictWithCommittedOnes
 
 // The monitors of an earlier release do not pad, so the fork must renumber.
 TEST_F(HistoryScenarioTest, CompareAndSetWithAGivenUpVersionFails) {
-  settings.earlier_release_machines.set();
+  settings.is_earlier_release = true;
   start_cluster();
   const std::uint64_t settled_version = call_leader('s', make_write("settled", "value")).index();
   cluster->network.partition_monitors(make_group({ids[0]}));
@@ -239,7 +238,7 @@ TEST_F(HistoryScenarioTest, CompareAndSetWithAGivenUpVersionFails) {
   for (const MonitorId id : ids) cluster->kill_monitor(id);
   cluster->network.drop_held_packets();
   cluster->network.heal_partitions();
-  cluster->settings.earlier_release_machines.reset();
+  cluster->upgrade_monitors();
   force_recovery({ids[0]}, {ids[1], ids[2], ids[3], ids[4]});
 
   const client::proto::Entry kept = read_entry("key");
@@ -273,34 +272,6 @@ TEST_F(HistoryScenarioTest, KeptWritesOfADeposedLeaderHaveOtherVersionsThanGiven
   EXPECT_EQ(kept.value(), "kept");
   EXPECT_EQ(kept.version(), given_up_version - 1);
   EXPECT_FALSE(call_leader('y', make_write("key", "stale", given_up_version)).is_applied());
-}
-
-using HistoryKnownIssueTest = HistoryScenarioTest;
-
-// The survivor's disk is the same as in the previous test, where its writes must keep their versions.
-TEST_F(HistoryKnownIssueTest, NoVersionIsReusedAfterADowngradeThatTheSurvivorHasMissed) {
-  settings.consensus.window_entries = 4;
-  start_cluster();
-  call_leader('s', make_write("settled", "value"));
-  cluster->scheduler.run_for(300ms);
-  cluster->network.partition_monitors(make_group({ids[0]}));
-  for (const char letter : std::string("ab")) send_request(ids[0], letter, make_write("key", "kept"));
-  cluster->scheduler.run_for(50ms);
-  cluster->kill_monitor(ids[0]);
-  cluster->settings.earlier_release_machines = ~make_group({ids[0]});
-  for (std::size_t index = 1; index < ids.size(); ++index) cluster->restart_monitor(ids[index]);
-  const std::uint64_t given_up_version = call_leader('x', make_write("key", "given up")).index();
-  for (const MonitorId id : ids) cluster->kill_monitor(id);
-  cluster->settings.earlier_release_machines.reset();
-  cluster->scheduler.run_for(100ms);  // A packet in flight would show the earlier release to the survivor.
-  cluster->network.drop_held_packets();
-  cluster->network.heal_partitions();
-  force_recovery({ids[0]}, {ids[1], ids[2], ids[3], ids[4]});
-
-  const client::proto::Entry kept = read_entry("key");
-  EXPECT_EQ(kept.value(), "kept");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(kept.version(), given_up_version) << "a reused version",
-                          "a reused version");
 }
 
 TEST_F(HistoryScenarioTest, LessRecentLogThatReturnsBeforeTheForkCommitsKeepsItsWrite) {

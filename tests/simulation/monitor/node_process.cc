@@ -49,6 +49,13 @@ void NodeProcess::initialize_disk(const consensus::Membership& membership) {
   SEQLINK_ASSERT(monitor::initialize_disk(disk_, {kClusterId, names_[id_]}, membership).has_value());
 }
 
+void NodeProcess::edit_log(const std::function<void(consensus::LogWrite&)>& edit) {
+  const auto volume = monitor::Volume::open(disk_, std::nullopt, monitor::OpenMode::read_write).value();
+  consensus::LogWrite write{.metadata = volume->get_log().read_metadata().value()};
+  edit(write);
+  SEQLINK_ASSERT(volume->get_log().write_log(write).has_value());
+}
+
 void NodeProcess::submit_membership_request(const client::proto::MembershipRequest& request) {
   client::proto::Request envelope;
   envelope.set_client_id(std::string(client::kClientIdBytes, 'm'));
@@ -88,7 +95,7 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
   const monitor::NodeConfig config{.cluster_id = kClusterId,
                                    .name = names_[id_],
                                    .monitor_addresses = addresses,
-                                   .consensus = cluster_.get_consensus_config(id_),
+                                   .consensus = cluster_.get_consensus_config(),
                                    .sync = {.chunk_bytes = settings.sync_chunk_bytes,
                                             .window_chunks = settings.sync_window_chunks,
                                             .progress_timeout = settings.consensus.copy_timeout,

@@ -106,10 +106,8 @@ void FaultInjector::repair_conflicts() {
 }
 
 void FaultInjector::require_stable_versions_if_upgraded() {
-  for (MonitorId id = 0; id < machine_count_; ++id) {
-    if (cluster_.is_in_use(id) && cluster_.runs_earlier_release(id)) return;
-  }
-  // One heartbeat collects the answers, and the next one reports them.
+  if (cluster_.settings.is_earlier_release) return;
+  // A heartbeat reports the padded term.
   random_.run_for(3 * cluster_.settings.consensus.heartbeat_interval);
   cluster_.checker.require_stable_versions();
 }

@@ -40,6 +40,8 @@ class Process {
   virtual void erase_disk() = 0;
   // `membership` may be empty, as on a disk of release 0.1.0.
   virtual void initialize_disk(const consensus::Membership& membership) = 0;
+  // `edit` gets a write with the disk's metadata.
+  virtual void edit_log(const std::function<void(consensus::LogWrite&)>& edit) = 0;
   virtual void copy_disk_from(Process& source) = 0;
   virtual void set_disk_full(bool is_full) = 0;
   // Only the next fdatasync of this run fails. If `is_data_kept`, its data reaches the disk nevertheless.

@@ -53,19 +53,9 @@ ClusterSettings draw_settings(Scheduler& random) {
   config.max_retained_log_bytes =
       config.retained_log_bytes + random.draw_choice<std::size_t>({0, 8, 1000}) * kEntry;
   config.window_entries = random.draw_choice<std::uint64_t>({1, 2, 4, 4, 16});
-  if (random.draw_chance(250)) settings.earlier_release_machines = random.draw_random();
+  settings.is_earlier_release = random.draw_chance(250);
+  settings.has_log_id = !settings.is_list_initialized || !random.draw_chance(250);
   return settings;
-}
-
-// As in a cluster that was upgraded.
-void form_cluster_without_log_id(Cluster& cluster) {
-  cluster.sends_as_release_0_2 = true;
-  if (!cluster.scheduler.run_until([&] { return cluster.has_converged({1}); }, 60s)) {
-    cluster.scheduler.report_violation("no_progress: no cluster forms beside release 0.2.0");
-  } else if (cluster.get_status(0).log_identity.id != consensus::LogId{}) {
-    cluster.scheduler.report_violation("incompatible_log: release 0.2.0 cannot follow a log with an ID");
-  }
-  cluster.sends_as_release_0_2 = false;
 }
 
 // The leader can still send, but receives nothing.
@@ -122,7 +112,6 @@ RunResult run_random_schedule(std::uint64_t seed, Workload& workload, bool is_tr
                  text);
     };
   }
-  if (cluster.settings.monitor_count > 1 && scheduler.draw_chance(250)) form_cluster_without_log_id(cluster);
   FaultInjector injector(cluster, workload);
   if (scheduler.draw_chance(900)) scheduler.run_for(400ms);
   for (int phase = 0; phase < kPhaseCount && scheduler.get_violation().empty(); ++phase) {

@@ -1,7 +1,6 @@
 // Fixed seeds of the random fault schedule, in shards that CTest runs in parallel.
 #include "simulation/monitor/random_run.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "seqlink/log.h"
@@ -51,13 +50,6 @@ TEST(MonitorRegressionTest, StopForAnEditedListIsExpectedUntilTheRestart) {
 // Slow leaders resigned in turn, each before its first commit.
 TEST(MonitorRegressionTest, SlowLeadersCommit) {
   for (const std::uint64_t seed : {3032, 3096, 4502}) EXPECT_EQ(run_seed("node", seed).violation, "") << seed;
-}
-
-// A returning monitor leads the new history, and those that had adopted a less recent log stop.
-TEST(MonitorSeedKnownIssueTest, MonitorThatReturnsDuringAForcedRecoveryLeavesAMajority) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_seed("node", 44085).violation, ""), "no_progress");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_seed("core", 70784).violation, ""), "no_progress");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_seed("core", 176033).violation, ""), "no_progress");
 }
 
 TEST(MonitorRegressionTest, ConflictAfterARecoveryWithoutLossIsRepaired) {

@@ -8,7 +8,7 @@ namespace seqlink::monitor_simulation {
 
 VersionModel::VersionModel(const consensus::Forks& forks) {
   std::vector<std::uint64_t> versions;  // By index.
-  for (const auto& [parent, term, settled_index, undecided_count] : forks) {
+  for (const auto& [parent, term, settled_index, undecided_count, id] : forks) {
     while (versions.size() <= parent.index.value) versions.push_back(versions.size() + offset_);
     Renumbering& renumbering = renumberings_.emplace_back();
     std::uint64_t next_version = monitor::compute_first_version(versions.back(), term.value);

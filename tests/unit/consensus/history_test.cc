@@ -168,39 +168,6 @@ TEST_F(HistoryReplicaTest, LeaderOfANewHistorySendsItsForkBeforeItCommits) {
   EXPECT_THAT(get_last_sent(1, MessageType::confirm).forks, testing::IsEmpty());
 }
 
-TEST_F(HistoryReplicaTest, CandidateOfRelease02GetsNoVoteToStartAHistory) {
-  write_log({3});
-  start_follower();
-  for (const std::uint64_t term : {std::uint64_t{4}, kForkTerm}) {
-    for (const MessageType type : {MessageType::pre_vote, MessageType::vote})
-      receive_message(
-          1, {.type = type, .term = {term}, .position = make_position(3, 1), .is_from_release_0_2 = true});
-    for (const MessageType type : {MessageType::pre_vote_reply, MessageType::vote_reply})
-      EXPECT_EQ(get_last_sent(1, type).is_accepted, term != kForkTerm) << term;
-  }
-  EXPECT_TRUE(request_vote(2, kForkTerm, make_position(3, 1)));
-}
-
-TEST_F(HistoryReplicaTest, MonitorOfRelease02CancelsNoRecoveryThatHasSelectedALog) {
-  disk.metadata.is_initialized = false;
-  start_replica();
-  replica->force_recovery({{0, 1, 2}, kEarliestWallTime});
-  const auto answer_round = [&] {
-    answer_probe_with({1}, {.is_initialized = true, .term = {3}, .position = make_position(3, 1)});
-    answer_probe_with({2}, {});
-    advance_time(config.heartbeat_interval);
-    answer_confirm({1, 2});
-  };
-  answer_round();
-  answer_request({1}, {.type = MessageType::copy_reply});  // A refusal restarts the probing, as a sync does.
-  advance_time(config.heartbeat_interval);
-  answer_probe_with(
-      {3},
-      {.is_initialized = true, .term = {3}, .position = make_position(3, 1), .is_from_release_0_2 = true});
-  answer_round();
-  EXPECT_EQ(get_status().copy_provider, 1);
-}
-
 TEST_F(HistoryReplicaTest, RepeatedCopyStaysInTheHistoryOfItsCommand) {
   disk.metadata.is_initialized = false;
   start_replica();
@@ -286,21 +253,6 @@ TEST_F(HistoryReplicaTest, FirstLeaderAcceptsNoProposalUntilItsLogIdIsCommitted)
   start_replica();
   EXPECT_TRUE(get_status().log_identity.is_committed());
   EXPECT_EQ(get_status().log_identity.id, id);
-}
-
-TEST_F(HistoryReplicaTest, ForcedRecoveryIsDroppedIfAMonitorOfRelease02Answers) {
-  write_log({1});
-  for (const bool is_outdated : {true, false}) {
-    start_replica();
-    replica->force_recovery({{0, 1, 2}, kEarliestWallTime});
-    for (int count = 0; count < 3; ++count) {
-      answer_probe_with({1, 2}, {.is_from_release_0_2 = is_outdated});
-      advance_time(config.heartbeat_interval);
-    }
-    answer_confirm({1, 2});
-    EXPECT_EQ(get_status().role == Role::recovering, is_outdated);
-    EXPECT_EQ(get_status().outdated_monitor.has_value(), is_outdated);
-  }
 }
 
 TEST_F(HistoryReplicaTest, RecoveryProbesALeaderThatNoKnownListHas) {

@@ -41,6 +41,18 @@ TEST(ConsensusMessageTest, RefusesEveryTruncationAndTrailingBytes) {
   EXPECT_THAT(get_decode_error(bytes + "x"), HasSubstr("1 bytes follow"));
 }
 
+TEST(ConsensusMessageTest, NamesTheUpgradeStepForAMonitorOfRelease03) {
+  constexpr std::size_t kListSizeOffset = 100;
+  constexpr std::size_t kListOffset = 104;
+  // Release 0.3.0 sends no padded term, and release 0.2.0 no log state either.
+  for (const int list_bytes : {2, 0}) {
+    std::string bytes(encode_message(make_append()).get_text());
+    bytes.erase(kListOffset, bytes.at(kListSizeOffset) - list_bytes);
+    bytes.at(kListSizeOffset) = static_cast<char>(list_bytes);
+    EXPECT_THAT(get_decode_error(bytes), HasSubstr("upgrade every monitor to 0.4.0"));
+  }
+}
+
 TEST(ConsensusMessageTest, NamesTheBadField) {
   const auto decode_with_byte = [](std::size_t offset, char value) {
     std::string bytes(encode_message(make_append()).get_text());
@@ -51,8 +63,8 @@ TEST(ConsensusMessageTest, NamesTheBadField) {
   EXPECT_THAT(decode_with_byte(1, 14), HasSubstr("unknown type 14"));
   EXPECT_THAT(decode_with_byte(3, 1), HasSubstr("unknown flags"));
   EXPECT_THAT(decode_with_byte(15, 127), HasSubstr("term or index"));
-  EXPECT_THAT(decode_with_byte(106, 5), HasSubstr("entry term 5"));
-  EXPECT_THAT(decode_with_byte(106, 1), HasSubstr("entry term 1"));
+  EXPECT_THAT(decode_with_byte(108, 5), HasSubstr("entry term 5"));
+  EXPECT_THAT(decode_with_byte(108, 1), HasSubstr("entry term 1"));
 }
 
 }  // namespace

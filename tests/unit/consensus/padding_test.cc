@@ -14,19 +14,9 @@ class PaddingTest : public ReplicaFixture {
     write_log({3, 3});
   }
 
-  void acknowledge_with_padding(Peers senders) {
-    answer_request(senders, {.type = MessageType::append_reply,
-                             .is_accepted = true,
-                             .term = get_status().term,
-                             .index = get_status().last_position.index,
-                             .padded_term = Term{}});
-  }
-
-  // Peers 1 and 2 have answered with this release afterwards.
   void start_committed_leader() {
     start_leader();
     commit_log();
-    acknowledge_with_padding({1, 2});
   }
 
   [[nodiscard]] std::uint64_t get_last_index() const { return get_status().last_position.index.value; }
@@ -70,16 +60,11 @@ TEST_F(PaddingTest, QueuedMemberListBlocksTheNextOneAndTakesEffectInTheLog) {
   EXPECT_EQ(replica->get_membership().count_voters(), 4);
 }
 
-TEST_F(PaddingTest, PaddedTermNeedsEveryMemberAndEndsWithOneOfAnEarlierRelease) {
-  start_committed_leader();
-  acknowledge_with_padding({3});
-  acknowledge_index({4}, get_last_index());
+TEST_F(PaddingTest, LeaderStoresThePaddedTermAtItsFirstCommit) {
+  start_leader();
   EXPECT_EQ(disk.metadata.padded_term, Term{});
-  acknowledge_with_padding({4});
+  commit_log();
   EXPECT_EQ(disk.metadata.padded_term, Term{4});
-  receive_message(3, {.type = MessageType::probe});
-  advance_time(200ms);
-  EXPECT_EQ(disk.metadata.padded_term, Term{});
 }
 
 TEST(UniqueIndexTest, NeedsThePaddedTermInTheLogAndNoLaterRenumbering) {
@@ -93,10 +78,9 @@ TEST(UniqueIndexTest, NeedsThePaddedTermInTheLogAndNoLaterRenumbering) {
   EXPECT_TRUE(has_unique_indexes({{make_position(5, 9), {kForkTerm}, {8}}}, last, {kForkTerm}));
 }
 
-TEST(UniqueIndexTest, MessageCarriesThePaddedTermOrItsAbsence) {
+TEST(UniqueIndexTest, MessageCarriesThePaddedTerm) {
   const auto lists = std::make_shared<MemberLists>(MemberLists{make_membership(3), make_membership(3)});
-  for (const std::optional<Term> term :
-       {std::optional<Term>(), std::optional(Term{}), std::optional(Term{kForkTerm})}) {
+  for (const Term term : {Term{}, Term{kForkTerm}}) {
     for (PeerMessage message : {PeerMessage{.type = MessageType::append},
                                 PeerMessage{.type = MessageType::probe_reply, .lists = lists}}) {
       message.run_id = {1, 1};

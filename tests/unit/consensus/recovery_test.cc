@@ -303,6 +303,26 @@ TEST_F(RecoveryTest, ForcedRecoveryWaitsForEveryNamedMonitorAndCopiesTheMostRece
   EXPECT_EQ(get_status().copy_provider, 3);
 }
 
+TEST_F(RecoveryTest, AbstainingDiskCountsAsEmptyAndProvidesItsLogUntilItsInstall) {
+  write_log({1, 1});
+  disk.metadata.is_abstaining = true;
+  start_replica();
+  answer_probe({1, 2});
+  answer_probe_as_restarted({3, 4}, false);
+  EXPECT_FALSE(has_started_round());
+  receive_message(3, {.type = MessageType::probe});
+  EXPECT_FALSE(get_last_sent(3, MessageType::probe_reply).is_initialized);
+  EXPECT_EQ(get_last_sent(3, MessageType::probe_reply).position, make_position(1, 2));
+  receive_message(3, {.type = MessageType::copy});
+  EXPECT_EQ(get_last_sent(3, MessageType::copy_reply).entries.size(), 2);
+  answer_probe({3});
+  advance_time(config.heartbeat_interval);
+  answer_probe({3});
+  answer_confirm({1, 2, 3, 4});
+  EXPECT_EQ(get_status().role, Role::follower);
+  EXPECT_FALSE(disk.metadata.is_abstaining);
+}
+
 TEST_F(RecoveryTest, ForcedRecoveryNeedsAMajority) {
   start_replica();
   replica->force_recovery({{0, 1}, kEarliestWallTime});
