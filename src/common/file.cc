@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <chrono>
+#include <climits>
 #include <system_error>
+#include <vector>
 
 #include "common/allocation.h"
 #include "common/result.h"
@@ -15,7 +18,10 @@
 namespace seqlink {
 namespace {
 
-// Gives `file` the owner of `path`, and makes its contents durable.
+// Bounds the dirty pages of a large file, and so the duration of its last fsync.
+constexpr std::size_t kMaxUnsyncedBytes = std::size_t{64} << 20;
+
+// Also gives `file` the owner of `path`.
 Result<void> write_replacement(const FileDescriptor& file, const std::filesystem::path& path,
                                const ContentWriter& write_contents) {
   if (struct stat replaced{}; ::geteuid() == 0 && ::stat(path.c_str(), &replaced) == 0 &&
@@ -23,38 +29,66 @@ Result<void> write_replacement(const FileDescriptor& file, const std::filesystem
                               ::fchown(file.get(), replaced.st_uid, replaced.st_gid) != 0) {
     return make_system_error("chown " + path.string());
   }
-  SEQLINK_RETURN_IF_ERROR(write_contents([&](std::string_view bytes) -> Result<void> {
+  std::size_t unsynced_bytes = 0;
+  return write_contents([&](std::string_view bytes) -> Result<void> {
+    if (unsynced_bytes >= kMaxUnsyncedBytes) {
+      if (::fdatasync(file.get()) != 0) return make_system_error("fdatasync " + path.string());
+      unsynced_bytes = 0;
+    }
+    unsynced_bytes += bytes.size();
     while (!bytes.empty()) {
       const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), bytes.data(), bytes.size()));
       if (size < 0) return make_system_error("write " + path.string());
       bytes.remove_prefix(static_cast<std::size_t>(size));
     }
     return {};
-  }));
+  });
+}
+
+// `file` must already have the name `temporary_path`: on btrfs, the fsync of a file without a name succeeds,
+// but stores neither its size nor its extents.
+Result<void> publish_file(const FileDescriptor& file, const std::string& temporary_path,
+                          const std::filesystem::path& path) {
   if (::fsync(file.get()) != 0) return make_system_error("fsync " + path.string());
+  if (::rename(temporary_path.c_str(), path.c_str()) != 0)
+    return make_system_error("replace " + path.string());
   return {};
 }
 
-// The file has no name until it is complete, so a kill leaves nothing. Only a kill between the link and the
-// rename leaves the link, which the next writer renames first, as it does that of a concurrent writer.
+// Waits until the writer that has created `link_path` has renamed it, or else removes what a crash has left.
+Result<void> remove_abandoned_link(const std::string& link_path) {
+  const FileDescriptor file(::open(link_path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!file && errno == ENOENT) return {};
+  if (file) {
+    struct stat locked{};
+    if (TEMP_FAILURE_RETRY(::flock(file.get(), LOCK_EX)) != 0 || ::fstat(file.get(), &locked) != 0)
+      return make_system_error("lock " + link_path);
+    if (struct stat linked{}; ::lstat(link_path.c_str(), &linked) != 0 || linked.st_ino != locked.st_ino)
+      return {};
+  }
+  if (::unlink(link_path.c_str()) != 0 && errno != ENOENT) return make_system_error("remove " + link_path);
+  return {};
+}
+
+// The file has no name until it is complete, so only a kill during its fsync leaves a file. All writers use
+// one name for it, so that the next one removes it. A lock on the file reserves that name.
 // Returns false if the file system has no O_TMPFILE, or /proc is not mounted.
 Result<bool> replace_with_unnamed_file(const std::filesystem::path& directory,
                                        const std::filesystem::path& path, const ContentWriter& write_contents,
                                        mode_t mode) {
   const FileDescriptor file(::open(directory.c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, mode));
-  if (!file) return false;
+  if (!file || ::flock(file.get(), LOCK_EX) != 0) return false;
   SEQLINK_RETURN_IF_ERROR(write_replacement(file, path, write_contents));
   const std::string source = fmt::format("/proc/thread-self/fd/{}", file.get());
   const std::string link_path = path.string() + ".seqlink.tmp";
-  for (bool is_linked = false; !is_linked;) {
-    is_linked = ::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, link_path.c_str(), AT_SYMLINK_FOLLOW) == 0;
-    if (!is_linked && errno != EEXIST) return false;
-    if (::rename(link_path.c_str(), path.c_str()) == 0 || errno == ENOENT) continue;
-    const int error_number = errno;
-    ::unlink(link_path.c_str());
-    return make_system_error("replace " + path.string(), error_number);
+  while (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, link_path.c_str(), AT_SYMLINK_FOLLOW) != 0) {
+    if (errno != EEXIST) return false;
+    SEQLINK_RETURN_IF_ERROR(remove_abandoned_link(link_path));
   }
-  return true;
+  const Result<void> published = publish_file(file, link_path, path);
+  if (!published) ::unlink(link_path.c_str());
+  ::flock(file.get(), LOCK_UN);  // A forked child may keep the descriptor open.
+  return published.map([] { return true; });
 }
 
 Result<void> replace_with_named_file(const std::filesystem::path& path, const ContentWriter& write_contents,
@@ -65,10 +99,13 @@ Result<void> replace_with_named_file(const std::filesystem::path& path, const Co
   const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file) return make_system_error("create " + temporary_path);
   Result<void> replaced = write_replacement(file, path, write_contents);
-  if (replaced && ::rename(temporary_path.c_str(), path.c_str()) != 0)
-    replaced = make_system_error("replace " + path.string());
+  if (replaced) replaced = publish_file(file, temporary_path, path);
   if (!replaced) ::unlink(temporary_path.c_str());
   return replaced;
+}
+
+std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
 }
 
 }  // namespace
@@ -106,15 +143,43 @@ Result<void> write_file_atomically(const std::filesystem::path& path, std::strin
 
 Result<void> stream_file_atomically(const std::filesystem::path& path, const ContentWriter& write_contents,
                                     mode_t mode) {
-  const std::filesystem::path directory = path.has_parent_path() ? path.parent_path() : ".";
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (error) return make_system_error("create directory " + directory.string(), error.value());
-
+  const std::filesystem::path directory = get_parent_directory(path);
+  SEQLINK_RETURN_IF_ERROR(create_directories_durably(directory));
   const Result<bool> is_replaced = replace_with_unnamed_file(directory, path, write_contents, mode);
   SEQLINK_RETURN_IF_ERROR(is_replaced);
   if (!*is_replaced) SEQLINK_RETURN_IF_ERROR(replace_with_named_file(path, write_contents, mode));
   return sync_directory(directory);
+}
+
+Result<std::filesystem::path> resolve_output_path(const std::filesystem::path& path) {
+  struct stat status{};
+  if (::lstat(path.c_str(), &status) != 0) {
+    // A missing directory may be a volume that is not mounted, so it is not created.
+    if (errno == ENOENT && !path.empty() && ::stat(get_parent_directory(path).c_str(), &status) == 0)
+      return path;
+    return make_system_error("create " + path.string());
+  }
+  // A rename replaces a symbolic link, a FIFO or a device instead of writing to it.
+  std::array<char, PATH_MAX> resolved{};
+  if (::realpath(path.c_str(), resolved.data()) == nullptr || ::stat(resolved.data(), &status) != 0 ||
+      !S_ISREG(status.st_mode)) {
+    return make_error(ErrorCode::invalid_argument,
+                      path.string() + " exists, and is neither a regular file nor a link to one");
+  }
+  return resolved.data();
+}
+
+Result<void> create_directories_durably(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> changed_directories;
+  for (std::filesystem::path path = directory;
+       path.native() != "." && ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;) {
+    path = changed_directories.emplace_back(get_parent_directory(path));
+  }
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) return make_system_error("create directory " + directory.string(), error.value());
+  for (const std::filesystem::path& path : changed_directories) SEQLINK_RETURN_IF_ERROR(sync_directory(path));
+  return {};
 }
 
 Result<void> sync_directory(const std::filesystem::path& directory) {

@@ -63,6 +63,13 @@ using ContentWriter = std::function<Result<void>(const ByteSink&)>;
 [[nodiscard]] Result<void> stream_file_atomically(const std::filesystem::path& path,
                                                   const ContentWriter& write_contents, mode_t mode);
 
+// The path that a replacement of the user's `path` must have: symbolic links are resolved.
+// Errors: not_found if its directory is missing, invalid_argument for a special file or a dangling link.
+[[nodiscard]] Result<std::filesystem::path> resolve_output_path(const std::filesystem::path& path);
+
+// Creates `directory` and its parents, and makes the entry of each new one durable.
+[[nodiscard]] Result<void> create_directories_durably(const std::filesystem::path& directory);
+
 // Makes the directory's entries durable.
 [[nodiscard]] Result<void> sync_directory(const std::filesystem::path& directory);
 
