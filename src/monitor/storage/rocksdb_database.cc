@@ -99,6 +99,10 @@ rocksdb::ColumnFamilyOptions make_family_options(const std::shared_ptr<rocksdb::
   options.max_write_buffer_number = 3;
   // Each compaction of level 0 rewrites the level below it. See journal/monitor-performance.md.
   options.level0_file_num_compaction_trigger = 8;
+  // A backlog of compactions only delays writes. A stopped write would hold the write queue until the next
+  // compaction ends, and DamageListener needs that queue to end a failed one.
+  options.level0_stop_writes_trigger = 1 << 30;
+  options.hard_pending_compaction_bytes_limit = 0;
   options.max_bytes_for_level_base = 512 * kMebibyte;
   options.target_file_size_base = kTableFileBytes;
   // Compaction then moves only a reference to a large value. See GarbageCollector.
@@ -169,7 +173,7 @@ class RocksDatabase::DamageListener final : public rocksdb::EventListener {
 
   void OnCompactionCompleted(rocksdb::DB* database, const rocksdb::CompactionJobInfo& job) override {
     if (!proves_damage(job.status)) return;
-    // This also ends the write stalls that wait for a compaction. If it fails, the next compaction retries.
+    // This also ends the delay of writes. If it fails, the next compaction retries.
     database->SetOptions({{"disable_auto_compactions", "true"}}).PermitUncheckedError();
     const std::lock_guard lock(mutex_);
     status_ = job.status;

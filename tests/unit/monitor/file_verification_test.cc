@@ -2,10 +2,12 @@
 #include <fstream>
 #include <future>
 
+#include "common/assert.h"
 #include "common/file.h"
 #include "common/result.h"
 #include "monitor/server/verification_thread.h"
 #include "monitor/storage/encoding.h"
+#include "monitor/storage/rocksdb_database.h"
 #include "monitor/storage/rocksdb_disk.h"
 #include "monitor/storage/segment_log.h"
 #include "monitor/storage/volume.h"
@@ -186,6 +188,23 @@ TEST_F(FileVerificationTest, StoreAcceptsWritesAfterACompactionHasMetDamage) {
   EXPECT_TRUE(is_damage(volume->verify_files(skip_pause)));
   EXPECT_EQ(require_value(volume->get_store()->create_snapshot()->read_value("key" + encode_integer(99))),
             std::string(1000, 'v'));
+}
+
+TEST_F(FileVerificationTest, DamagedStoreWithManyTablesAcceptsWritesAfterARestart) {
+  // The compaction reads this table for longer than the first write takes to start.
+  write_table(30000, 1000);
+  const fs::path path = find_file(".sst");
+  flip_bits(path, file_size(path) / 10 * 9, 1);
+  for (int count = 0; count < 40; ++count) write_table(2, 10);
+  volume.reset();
+  const auto store = require_value(RocksDatabase::open(path.parent_path(), OpenMode::read_write, nullptr));
+  auto written = std::async(std::launch::async, [&] {
+    return store->write_batch({.mutations = {{"key", "value"}}, .metadata = "metadata"}, Durability::synced);
+  });
+  // A deadlocked store cannot be closed.
+  SEQLINK_ASSERT(written.wait_for(std::chrono::seconds(60)) == std::future_status::ready);
+  EXPECT_TRUE(written.get());
+  EXPECT_TRUE(test::wait_until([&] { return store->get_compaction_damage().has_value(); }));
 }
 
 TEST_F(FileVerificationTest, ScanAndCompactionFailAtTheDamagedFirstBlockOfALaterTable) {
