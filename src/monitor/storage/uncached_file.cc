@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
+#include "common/log.h"
 #include "common/result.h"
 
 namespace seqlink::monitor {
@@ -29,7 +31,12 @@ Result<UncachedFile> UncachedFile::open(const std::filesystem::path& path, const
   const off_t file_bytes = result.file_ ? ::lseek(result.file_.get(), 0, SEEK_END) : -1;
   if (file_bytes < 0) return make_read_error("open", path);
   result.file_bytes_ = static_cast<std::uint64_t>(file_bytes);
-  ::fcntl(result.file_.get(), F_SETFL, O_DIRECT);  // It has no effect on a file system without direct I/O.
+  if (::fcntl(result.file_.get(), F_SETFL, O_DIRECT) != 0) {
+    const Error error = make_system_error("enable O_DIRECT for " + path.string()).value();
+    if (static std::atomic_flag is_logged; !is_logged.test_and_set())
+      SEQLINK_LOG(warning, "disk verifications read the page cache, which can hide damage: {}",
+                  error.message);
+  }
   return result;
 }
 
