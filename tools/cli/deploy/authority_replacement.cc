@@ -27,7 +27,7 @@ Result<void> remove_path(const fs::path& path) {
   std::error_code error;
   fs::remove_all(path, error);
   if (error) return make_system_error("remove " + path.string(), error.value());
-  return {};
+  return sync_directory(path.parent_path());
 }
 
 Result<CertificateAuthority> load_next_authority(const ClusterLayout& layout) {
