@@ -10,5 +10,7 @@ Found by the tester of the deployment fixes, a model. A member took the address 
 
 **Test.** `test_file_of_a_nonmember_gets_no_duplicate_of_its_own_address`, which failed before.
 
-**Open,** from the tester of the final fixes, a model. No later command restores the deleted table, so that monitor joins with a warning about its member list. No fix was attempted.
-`test_displaced_monitor_lists_every_member_after_its_move` is the expected failure.
+**A consequence,** from the tester of the final fixes, a model. No later command restored the deleted table, so that monitor joined with a warning about its member list.
+Its own `set-address` now adds the tables that its file lacks, from the administrator's. `monitor add` completes every file from the committed member list.
+Neither overwrites a table, because `set-address` precedes a move, and the member list then has the older address.
+The tests are `test_displaced_monitor_lists_every_member_after_its_move`, which was the expected failure, and `test_monitor_add_completes_each_file_from_the_member_list`.

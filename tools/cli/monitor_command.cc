@@ -62,7 +62,12 @@ Result<Report> run_add(const ClientContext& context, const MonitorArguments& arg
   Result<MonitorMemberList> list = admin.add_member(arguments.name, *address);
   SEQLINK_RETURN_IF_ERROR(list);
   if (const auto layout = find_layout(context)) {
-    SEQLINK_RETURN_IF_ERROR(explain_file_error(set_monitor_address(*layout, arguments.name, *address)));
+    std::map<std::string, Address> members;
+    for (const MonitorMember& member : list->members) {
+      if (const Result<Address> parsed = parse_host_port(member.address)) members[member.name] = *parsed;
+    }
+    SEQLINK_RETURN_IF_ERROR(
+        explain_file_error(set_monitor_address(*layout, arguments.name, *address, members)));
   }
   const auto is_voter = [&] {
     const MonitorMember* member = list->find_member(arguments.name);

@@ -5,7 +5,6 @@ import subprocess
 import tomllib
 
 import pytest
-from known_issues import check_promise, known_issue
 from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
@@ -109,11 +108,25 @@ def test_file_of_a_nonmember_gets_no_duplicate_of_its_own_address(tmp_path):
     run_program(SEQLINK, "cluster", "set-address", "monitor.1", former_table["address"], "-d", tmp_path)
 
 
-@known_issue
 def test_displaced_monitor_lists_every_member_after_its_move(tmp_path):
     run_program(SEQLINK, "cluster", "init", "-d", tmp_path, "--monitors=1", "--daemons=1")
     run_program(SEQLINK, "cluster", "issue", "monitor.1", "--address=127.0.0.1:1", "-d", tmp_path)
     run_program(SEQLINK, "cluster", "set-address", "monitor.0", "127.0.0.1:1", "-d", tmp_path)
     run_program(SEQLINK, "cluster", "set-address", "monitor.1", "127.0.0.1:2", "-d", tmp_path)
     tables = tomllib.loads((tmp_path / "monitor.1/seqlink.toml").read_text())["monitors"]
-    check_promise({"name": "monitor.0", "address": "127.0.0.1:1"} in tables, str(tables))
+    assert {"name": "monitor.0", "address": "127.0.0.1:1"} in tables
+
+
+def test_monitor_add_completes_each_file_from_the_member_list(process_group, tmp_path):
+    directory = tmp_path / "cluster"
+    process_group.start_monitors(directory)
+    admin_path = directory / "admin.0/seqlink.toml"
+    expected_tables = tomllib.loads(admin_path.read_text())["monitors"]
+    admin_path.write_text(admin_path.read_text().rpartition("[[monitors]]")[0])
+    address = expected_tables[0]["address"].split(":")[0] + ":7099"
+    expected_tables.append({"name": "monitor.3", "address": address})
+    run_program(SEQLINK, "cluster", "issue", "monitor.3", "--address", address, "-d", directory)
+    run_program(SEQLINK, "monitor", "add", "monitor.3", address, "--timeout=100", "-d", directory)
+    for path in directory.glob("*/seqlink.toml"):
+        tables = tomllib.loads(path.read_text())["monitors"]
+        assert sorted(tables, key=lambda table: table["name"]) == expected_tables, path

@@ -80,9 +80,11 @@ struct ClusterLayout {
                                               CertificateValidity validity = {});
 
 // Adds or changes the monitor's address in every configuration file of the layout. In the monitor's own file,
-// listen_address and metrics_address follow if they have its old IP address.
+// listen_address and metrics_address follow if they have its old IP address. Each file also gets the tables
+// of `members` that it lacks. Without `members`, the monitor's own file gets those of kAdminName.
 [[nodiscard]] Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name,
-                                               const Address& address);
+                                               const Address& address,
+                                               const std::map<std::string, Address>& members = {});
 
 // Whether a valid configuration file of the layout, other than the monitor's own, has its [[monitors]] table.
 [[nodiscard]] bool is_monitor_configured(const ClusterLayout& layout, std::string_view name);

@@ -59,6 +59,23 @@ bool is_file_of_displaced_monitor(const config::TomlTable& root, std::string_vie
          });
 }
 
+void append_table(std::string& text, std::string_view name, const Address& address) {
+  text += fmt::format("\n[[monitors]]\nname = \"{}\"\naddress = \"{}\"\n", name, to_string(address));
+}
+
+// Skips a monitor whose address another table has.
+void append_missing_tables(std::string& text, const config::TomlTable& root,
+                           const std::map<std::string, Address>& monitors) {
+  for (const auto& monitor : monitors) {
+    const auto has_name_or_address = [&](const config::TomlTable& table) {
+      return table.get_string("name") == monitor.first ||
+             parse_host_port(table.get_string("address").value_or("")) == monitor.second;
+    };
+    if (std::ranges::none_of(root.get_table_array("monitors"), has_name_or_address))
+      append_table(text, monitor.first, monitor.second);
+  }
+}
+
 Result<void> set_address_in_text(std::string& text, const config::TomlTable& root, std::string_view name,
                                  const Address& address) {
   for (const config::TomlTable& table : root.get_table_array("monitors")) {
@@ -75,7 +92,7 @@ Result<void> set_address_in_text(std::string& text, const config::TomlTable& roo
     }
     return {};
   }
-  text += fmt::format("\n[[monitors]]\nname = \"{}\"\naddress = \"{}\"\n", name, to_string(address));
+  append_table(text, name, address);
   return {};
 }
 
@@ -122,7 +139,8 @@ Result<void> edit_config_files(
 
 }  // namespace
 
-Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name, const Address& address) {
+Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name, const Address& address,
+                                 const std::map<std::string, Address>& members) {
   auto config = config::read_process_config(layout.get_config_path(kAdminName));
   SEQLINK_RETURN_IF_ERROR(config);
   if (!validate_name(name) || config::get_role(name) != "monitor") {
@@ -130,11 +148,15 @@ Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view n
   }
   config->messenger.peer_addresses[std::string(name)] = address;
   SEQLINK_RETURN_IF_ERROR(validate_monitor_addresses(config->messenger.peer_addresses));
-  return edit_config_files(layout, [&](std::string& text, const config::TomlTable& root) {
-    return check_address_is_unused(root, name, address).and_then([&]() -> Result<void> {
-      if (is_file_of_displaced_monitor(root, name, address))
-        return remove_address_from_text(text, root, name);
-      return set_address_in_text(text, root, name, address);
+  return edit_config_files(layout, [&](std::string& text, const config::TomlTable& root) -> Result<void> {
+    SEQLINK_RETURN_IF_ERROR(check_address_is_unused(root, name, address));
+    if (is_file_of_displaced_monitor(root, name, address)) return remove_address_from_text(text, root, name);
+    SEQLINK_RETURN_IF_ERROR(set_address_in_text(text, root, name, address));
+    // A displaced monitor that moves regains the table of the one that took its address.
+    const bool is_own_file = root.get_string("name") == name;
+    return config::TomlTable::parse_text(text, "after the edit").map([&](const config::TomlTable& edited) {
+      append_missing_tables(text, edited,
+                            members.empty() && is_own_file ? config->messenger.peer_addresses : members);
     });
   });
 }
