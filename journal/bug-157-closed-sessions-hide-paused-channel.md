@@ -34,3 +34,27 @@ That tester also found a third limit, which is not fixed: if the closing client 
 `PausedChannelKnownIssueTest` has an expected failure for each limit and for the false stall. They drive the tracker without a worker, so a fix that needs a new signal from the worker must add it to them.
 
 Each gap between sessions counts for at most 5 s. So with retries every 9 s, a later tester, a model, saw the stall only after 18.7 s, not within 15 s.
+
+## Release 0.5.0: a pause has an owner
+
+The tracker guessed from the peer's behavior whether the application still waited for something, and each of its five limits was a peer that behaved
+differently. Only the application knows. So a pause now counts for as long as the application can still end it, and `PausedChannelTracker` is gone with its five constants.
+
+| Option | Result |
+| --- | --- |
+| `pause_delivery` returns a token whose destructor resumes | Rejected. Every existing call discards the result, and would silently stop pausing |
+| The same, but a discarded token keeps the pause until the session ends | Rejected. Existing programs would silently lose the detection of this bug |
+| Remove both functions in favor of a token | Rejected. It breaks programs that use no cluster, and gain nothing |
+| A new function returns the token, and the session's handles own the pause of `pause_delivery` | Chosen |
+
+`acquire_pause` returns a `DeliveryPause`. The manual of 0.4.0 already told programs to resume ended sessions, so those keep a handle until their worker continues,
+and need no change. One that forgets its sessions in `on_reset`, which was the objection above, thereby ends the pause.
+The messenger lists such sessions through weak pointers, and they age as in [bug 199](bug-199-backlog-shows-as-stall.md).
+
+**Two more holes, found on the way.** A large message gets no credit behind a pause, so it never reached the inbox and never counted. And ended sessions counted only
+after a close or a timeout, not after the peer's restart or eviction. Both count now.
+
+**Cost.** A program that keeps a handle to an ended, paused session and never resumes it is `stalled` until it drops that handle, like one that leaks a `DeferredConfirmation`.
+One that keeps no handle, and resumes by the peer's name, hides its hung worker from the end of the session on. `acquire_pause` avoids both.
+
+**Tests.** `PauseOwnerTest` replaces the five expected failures, for both kinds of owner. `MessageForWhichAPauseWithholdsTheCreditIsAStall`.

@@ -156,7 +156,7 @@ class DetectorBenchmark final : private map::MapHost {
             .silence = silence,
             .unanswered_probe_age = std::max(Duration(), silence - 2s),
             .transmit_stall = silence,
-            .unconfirmed_age = silence};
+            .confirmation_stall = silence};
   }
 
   void measure_paths(Daemon& daemon) {

@@ -32,6 +32,7 @@
 namespace seqlink {
 
 namespace detail {
+class PauseHold;
 class PendingDelivery;
 class PendingFlush;
 class EventLoop;
@@ -70,6 +71,21 @@ class CallHandle : public Expected<void, ErrorCode> {
   std::uint64_t id_ = 0;
 };
 
+// Keeps one channel of a session paused until its last copy is destroyed or overwritten. Store it with the
+// work that the channel waits for. It may outlive its session and its Messenger.
+class [[nodiscard]] DeliveryPause {
+ public:
+  DeliveryPause() = default;
+
+  explicit operator bool() const { return hold_ != nullptr; }
+
+ private:
+  friend class Session;
+  explicit DeliveryPause(std::shared_ptr<detail::PauseHold> hold) : hold_(std::move(hold)) {}
+
+  std::shared_ptr<detail::PauseHold> hold_;
+};
+
 // A copyable handle to one session. After that session's reset, send fails with session_reset for good.
 // Destroying a handle does not close the session. A handle may outlive its Messenger. On a
 // default-constructed handle, only operator bool and operator== may be called.
@@ -101,8 +117,12 @@ class Session {
   // a confirmation is piggybacked on the peer's next message or keepalive.
   void request_confirmation() const;
 
-  // Stops and restarts on_message for one channel. The peer sees backpressure.
+  // Stops on_message for one channel while the result exists. The peer sees backpressure. A pause that holds
+  // back a message counts as unfinished work, like an unconfirmed delivery, also after the session has ended.
   // Precondition: channel < kChannelCount.
+  DeliveryPause acquire_pause(Channel channel) const;
+  // The same for a pause that the session owns. It ends with resume_delivery or with the session's last
+  // handle.
   void pause_delivery(Channel channel) const;
   void resume_delivery(Channel channel) const;
 
@@ -392,6 +412,8 @@ class Messenger {
   // One entry for each session that has not ended. Like get_metrics, it takes time linear in the peer count.
   // round_trip_time and remote_ip cost two system calls for each session, and `false` omits both.
   [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time = true) const;
+  // One entry for each ended session with an unconfirmed delivery, or with a pause that held back a message.
+  [[nodiscard]] std::vector<SessionStatus> list_unfinished_sessions() const;
   [[nodiscard]] MessengerMetrics get_metrics() const;
   // Sets only dispatch_stall and last_pause_end, and takes constant time.
   [[nodiscard]] MessengerMetrics get_thread_metrics() const;

@@ -102,25 +102,31 @@ struct SessionStatus {
   // It excludes pauses of this process and time spent waiting for credit, for a slow link or for unread
   // input.
   Duration transmit_stall{};
-  // How long ago the oldest unconfirmed message was accepted, and the oldest unconfirmed delivery was
-  // received. Progress of other messages restarts neither. They exclude pauses of this process, and are up
-  // to 2 s too low. delivery_stall includes the messages behind pause_delivery, and omits a channel that only
-  // a deferred message has paused, because that waits for another session.
+  // These three exclude pauses of this process, and are up to 2 s too low.
+  // How long ago the oldest unconfirmed message was accepted.
   Duration unconfirmed_age{};
+  // The same, but it restarts when the peer confirms a channel's oldest message, unless the connection is the
+  // bottleneck. It stays low while the peer works through a backlog.
+  Duration confirmation_stall{};
+  // The longest time for which a channel's oldest unconfirmed delivery has been its oldest. It includes the
+  // messages behind a pause, and omits a channel that only a deferred message has paused, because that waits
+  // for another session.
   Duration delivery_stall{};
   std::optional<ResetReason> last_reset_reason;  // Of the previous session with this peer.
   std::string last_connection_error;             // Why the latest connection or attempt ended.
   // Its code. permission_denied: either side refused the other's certificate. not_found: another name
   // answered.
   std::optional<ErrorCode> last_connection_error_code;
-  // Bit c: pause_delivery holds a message of channel c, or held one that the session's end has discarded.
+  // Bit c: a pause holds a message of channel c, or held one that the session's end has discarded.
   std::uint8_t blocked_channels = 0;
-  // Bit c: channel c has delivered two messages, or one that is confirmed and not followed by a pause.
-  std::uint8_t progressed_channels = 0;
-  Duration blocked_age{};  // Of the oldest message of blocked_channels. It is up to 2 s too low.
+  // The process numbers its deliveries and pauses in the order in which they begin. This is the lowest number
+  // for which delivery_stall runs, or 0. The lowest of all sessions changes as long as work progresses.
+  std::uint64_t oldest_work_number = 0;
+  // The same among the deliveries after which a worker has confirmed a later one of their channel.
+  std::uint64_t overtaken_work_number = 0;
 };
 
-// A channel whose oldest received message has been unconfirmed for 5 s or more.
+// A channel whose oldest received message has stayed the same, and unconfirmed, for 5 s or more.
 struct StalledChannel {
   std::string peer_name;
   Channel channel = 0;

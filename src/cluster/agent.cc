@@ -320,13 +320,11 @@ void Agent::measure_health(TimePoint now) {
   for (const auto& [peer, is_observed] : observer_.measure_paths(sessions, metrics.last_pause_end, now))
     host_.set_closely_observed(peer->name, is_observed);
 
-  const auto is_delivery_stalled = [&](const SessionStatus& session) {
-    return session.delivery_stall >= config_.stall_threshold;
-  };
+  const Duration delivery_stall = stall_tracker_.measure_stall(sessions, now);
   stall_cause_.reset();
   if (metrics.dispatch_stall >= config_.stall_threshold) {
     stall_cause_ = map::proto::HANDLER;
-  } else if (std::ranges::any_of(sessions, is_delivery_stalled)) {
+  } else if (delivery_stall >= config_.stall_threshold) {
     stall_cause_ = map::proto::DELIVERY;
   }
 }

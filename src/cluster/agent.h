@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/delivery_stall_tracker.h"
 #include "cluster/map_subscriber.h"
 #include "cluster/overload_detector.h"
 #include "cluster/peer_observer.h"
@@ -138,6 +139,7 @@ class Agent {
   std::optional<map::proto::StallCause> stall_cause_;  // As of the last measure_health.
   std::set<std::string, std::less<>> connected_monitors_;
   OverloadDetector overload_detector_;
+  DeliveryStallTracker stall_tracker_;
 
   std::optional<Recovery> recovery_;
   Duration recovery_backoff_{};

@@ -180,8 +180,6 @@ void MemberRuntime::record_closed_session(const Session& session, const ResetNot
   if (notice.reason != ResetReason::local_close && notice.reason != ResetReason::peer_closed &&
       notice.reason != ResetReason::session_timeout)
     return;
-  ended_sessions_.add_session(session);
-  paused_channels_.add_session(session, notice.reason);
   std::optional<std::size_t> message_bytes;
   for (const ResetNotice::ChannelNotice& channel : notice.channels) {
     for (const UnconfirmedMessage& unconfirmed : channel.unconfirmed) {
@@ -280,8 +278,6 @@ TimePoint MemberRuntime::run_timers(TimePoint now) {
   prober_.run_probes(agent_->get_address_checker(), *messenger_, now);
   if (now >= agent_->get_next_deadline()) {
     pass_closed_sessions(now);
-    ended_sessions_.update_ages(now);
-    paused_channels_.update_waits(*messenger_, now);
     agent_->handle_timeout(now);
     awaited_peers_ = agent_->get_awaited_peers();
     prober_.run_probes(agent_->get_address_checker(), *messenger_, now);
@@ -290,12 +286,11 @@ TimePoint MemberRuntime::run_timers(TimePoint now) {
   return get_deadline();
 }
 
-// One entry represents all ended sessions. It has no peer_name, because it is no evidence about a path.
+// The entry of an ended session has no peer_name, because it is no evidence about a path.
 std::vector<SessionStatus> MemberRuntime::list_sessions(bool include_round_trip_time) const {
   std::vector<SessionStatus> sessions = messenger_->list_sessions(include_round_trip_time);
-  const Duration stall =
-      std::max(ended_sessions_.get_delivery_stall(), paused_channels_.get_delivery_stall());
-  if (stall >= config_.stall_threshold) sessions.push_back({.delivery_stall = stall});
+  for (SessionStatus& ended_session : messenger_->list_unfinished_sessions())
+    sessions.emplace_back(std::move(ended_session)).peer_name.clear();
   return sessions;
 }
 

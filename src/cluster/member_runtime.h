@@ -9,9 +9,7 @@
 
 #include "cluster/address_prober.h"
 #include "cluster/agent.h"
-#include "cluster/ended_session_tracker.h"
 #include "cluster/map_runtime.h"
-#include "cluster/paused_channel_tracker.h"
 #include "common/run_queue_delay.h"
 #include "seqlink/metrics.h"
 
@@ -96,8 +94,6 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   std::atomic<std::uint64_t> mark_down_count_ = 0;
   std::atomic<std::uint64_t> retirement_count_ = 0;
   std::atomic<AwaitedPeers> awaited_peers_;
-  EndedSessionTracker ended_sessions_;
-  PausedChannelTracker paused_channels_;
 
   // Guarded by mutex_.
   MemberState state_ = MemberState::booting;

@@ -119,7 +119,7 @@ PathFlags PeerObserver::find_faults(const PeerState& peer, const PathHistory& hi
           : settings.report_timeout;
   if (std::min(probe_age, evidence_age) >= silence_timeout) flags |= map::kSilent;
   if (std::min(data_age, evidence_age) >= settings.progress_timeout) flags |= map::kNoProgress;
-  if (std::min(std::max(session.unconfirmed_age, history.get_unconfirmed_age()), evidence_age) >=
+  if (std::min(std::max(session.confirmation_stall, history.get_unconfirmed_age()), evidence_age) >=
       get_slow_timeout())
     flags |= map::kSlow;
   if (session.connection.is_dial_refused && session.peer_incarnation == peer.entry->incarnation)

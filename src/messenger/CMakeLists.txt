@@ -18,5 +18,6 @@ seqlink_add_library(messenger
     session_handle.cc
     stall_timer.cc
     transmit_queue.cc
+    unfinished_sessions.cc
   PUBLIC seqlink::common
   PRIVATE seqlink::session seqlink::transport)

@@ -1,16 +1,25 @@
 #include "messenger/deferral_holds.h"
 
+#include "common/fallback_memory.h"
 #include "messenger/peer_link.h"
 #include "messenger/pending_delivery.h"
 
 namespace seqlink::detail {
 
-PauseHold::PauseHold(const PendingDelivery& source) : handle_(source.handle), channel_(source.channel) {
-  handle_->link->update_peer([&](session::Peer& peer) { handle_->add_deferrals(peer, channel_, 1); });
+PauseHold::PauseHold(const PendingDelivery& source)
+    : PauseHold(source.handle, source.channel, PauseOwner::deferral) {}
+
+PauseHold::PauseHold(std::shared_ptr<SessionHandle> handle, Channel channel, PauseOwner owner)
+    : handle_(std::move(handle)), channel_(channel), owner_(owner) {
+  handle_->link->update_peer(
+      [&](session::Peer& peer) { handle_->add_pause_holds(peer, channel_, owner_, 1); });
 }
 
 PauseHold::~PauseHold() {
-  handle_->link->update_peer([&](session::Peer& peer) { handle_->add_deferrals(peer, channel_, -1); });
+  if (handle_->fork_detector.is_in_child()) return;
+  const FallbackScope fallback_scope;
+  handle_->link->update_peer(
+      [&](session::Peer& peer) { handle_->add_pause_holds(peer, channel_, owner_, -1); });
 }
 
 std::shared_ptr<ConfirmationHold> ConfirmationHold::create(PendingDelivery& source,

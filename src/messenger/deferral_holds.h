@@ -11,10 +11,13 @@ namespace seqlink::detail {
 
 class SessionHandle;
 
-// Pauses the source's channel.
+enum class PauseOwner : std::uint8_t { deferral, application };
+
+// Pauses the source's channel, or the channel of a DeliveryPause.
 class PauseHold {
  public:
   explicit PauseHold(const PendingDelivery& source);
+  PauseHold(std::shared_ptr<SessionHandle> handle, Channel channel, PauseOwner owner);
   PauseHold(const PauseHold&) = delete;
   PauseHold& operator=(const PauseHold&) = delete;
   ~PauseHold();
@@ -22,6 +25,7 @@ class PauseHold {
  private:
   const std::shared_ptr<SessionHandle> handle_;
   const Channel channel_;
+  const PauseOwner owner_;
 };
 
 // Delays the source's release, and lets the reset of the source's session withdraw a deferred call.

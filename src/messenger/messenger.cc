@@ -229,6 +229,11 @@ std::vector<SessionStatus> Messenger::list_sessions(bool include_round_trip_time
   return sessions;
 }
 
+std::vector<SessionStatus> Messenger::list_unfinished_sessions() const {
+  if (is_in_child(*runtime_)) return {};
+  return runtime_->get_unfinished_sessions().list_sessions();
+}
+
 MessengerMetrics Messenger::get_metrics() const {
   if (is_in_child(*runtime_)) return {};
   return runtime_->get_metrics();

@@ -14,6 +14,7 @@
 #include "messenger/peer_group_state.h"
 #include "messenger/peer_link.h"
 #include "messenger/peer_resolver.h"
+#include "messenger/unfinished_sessions.h"
 
 namespace seqlink::detail {
 
@@ -66,6 +67,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] const session::PeerSettings& get_peer_settings(const EventLoop& loop) const;
   [[nodiscard]] transport::Connector& get_connector() { return *connector_; }
   [[nodiscard]] EventLoop& get_first_loop() { return *loops_.front(); }
+  [[nodiscard]] UnfinishedSessions& get_unfinished_sessions() { return unfinished_sessions_; }
 
  private:
   struct AddressBookEntry : PeerInfo {
@@ -116,6 +118,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::atomic<TimePoint> write_deadline_ = TimePoint::max();  // Of incarnation_file_.
   std::atomic<std::uint16_t> listen_port_ = 0;
   std::atomic<std::uint64_t> protocol_error_count_ = 0;
+  UnfinishedSessions unfinished_sessions_;
 
   Mutex peer_update_mutex_;  // Serializes update_peer. Before the mutex of resolver_.
   Mutex shutdown_mutex_;     // Held while the threads are joined.

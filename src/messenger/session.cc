@@ -64,6 +64,13 @@ void Session::request_confirmation() const {
   });
 }
 
+DeliveryPause Session::acquire_pause(Channel channel) const {
+  if (is_in_child(handle_)) return {};
+  const FallbackScope fallback_scope;
+  return DeliveryPause(
+      std::make_shared<detail::PauseHold>(handle_, channel, detail::PauseOwner::application));
+}
+
 void Session::pause_delivery(Channel channel) const {
   if (is_in_child(handle_)) return;
   const FallbackScope fallback_scope;

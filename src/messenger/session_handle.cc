@@ -53,15 +53,18 @@ void SessionHandle::set_application_pause(session::Peer& peer, Channel channel, 
   update_pause(peer, channel);
 }
 
-void SessionHandle::add_deferrals(session::Peer& peer, Channel channel, int count_change) {
-  pause_states_[channel].deferral_count += count_change;
+void SessionHandle::add_pause_holds(session::Peer& peer, Channel channel, PauseOwner owner,
+                                    int count_change) {
+  SEQLINK_ASSERT(channel < kChannelCount, "channel {}", channel);
+  PauseState& state = pause_states_[channel];
+  (owner == PauseOwner::deferral ? state.deferral_count : state.application_hold_count) += count_change;
   update_pause(peer, channel);
 }
 
 void SessionHandle::update_pause(session::Peer& peer, Channel channel) {
   const PauseState& state = pause_states_[channel];
-  peer.set_paused(*this, channel, state.is_paused_by_application || state.deferral_count != 0,
-                  !state.is_paused_by_application);
+  const bool has_application_pause = state.is_paused_by_application || state.application_hold_count != 0;
+  peer.set_paused(*this, channel, has_application_pause || state.deferral_count != 0, !has_application_pause);
 }
 
 Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, PendingDelivery& source,
@@ -128,6 +131,7 @@ void SessionHandle::handle_reset() {
   for (const auto& weak_hold : holds) {
     if (const auto hold = weak_hold.lock()) hold->handle_source_reset();
   }
+  link->get_runtime().get_unfinished_sessions().add_session(shared_from_this());
 }
 
 void SessionHandle::cancel_call_timer() {

@@ -25,9 +25,9 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
 
   // These need the link's mutex.
 
-  // A channel is paused while the application has paused it or its deferral count is not 0.
+  // A channel is paused while the application has paused it or a PauseHold exists.
   void set_application_pause(session::Peer& peer, Channel channel, bool is_paused);
-  void add_deferrals(session::Peer& peer, Channel channel, int count_change);
+  void add_pause_holds(session::Peer& peer, Channel channel, PauseOwner owner, int count_change);
 
   // These take the link's mutex. Only a thread that is not a dispatch thread waits, for up to `max_wait`.
 
@@ -49,6 +49,7 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
  private:
   struct PauseState {
     int deferral_count = 0;
+    int application_hold_count = 0;
     bool is_paused_by_application = false;
   };
 

@@ -4,12 +4,13 @@
 #include <ranges>
 
 #include "common/assert.h"
+#include "session/work_number.h"
 
 namespace seqlink::session {
 
 SequenceNumber HeldMessages::add_message(std::uint32_t cost, CallTag tag) {
   if (newest_.cost > 0) older_.push_back(newest_);
-  newest_ = {newest_.sequence.get_next(), cost, is_plain_tag(tag)};
+  newest_ = {newest_.sequence.get_next(), cost, is_plain_tag(tag), /*is_exempt=*/false, take_work_number()};
   ++count_;
   ++request_count_;
   return newest_.sequence;
@@ -37,6 +38,7 @@ std::uint32_t HeldMessages::release_message(SequenceNumber sequence, ReleasedBy 
   if (sequence > last_exempt_ && !entry.is_exempt) --request_count_;
   if (released_by == ReleasedBy::worker) {
     if (sequence > last_exempt_) exempt_requests(index, sequence);
+    last_released_by_worker_ = std::max(last_released_by_worker_, sequence);
     request_limit_ = max_request_count_;
     stall_time_ = {};
   }

@@ -37,6 +37,12 @@ class HeldMessages {
   [[nodiscard]] std::size_t get_count() const { return count_; }
   // The cost of the held messages that precede a released one.
   [[nodiscard]] std::size_t get_overtaken_bytes() const { return overtaken_bytes_; }
+  // Of the oldest held message. Precondition: get_count() > 0.
+  [[nodiscard]] std::uint64_t get_oldest_work_number() const {
+    return (older_.empty() ? newest_ : older_[0]).work_number;
+  }
+  // Whether a worker has released a message that follows a held one.
+  [[nodiscard]] bool is_overtaken_by_worker() const { return delivered_ < last_released_by_worker_; }
 
   // The limit on requests in progress.
 
@@ -72,6 +78,7 @@ class HeldMessages {
     std::uint32_t cost = 0;  // 0 after the release.
     bool is_plain = false;
     bool is_exempt = false;
+    std::uint64_t work_number = 0;
   };
 
   // The entries in ascending order, which are older_ and then newest_.
@@ -91,6 +98,7 @@ class HeldMessages {
   std::uint32_t request_limit_;
   SequenceNumber last_exempt_;
   SequenceNumber last_released_;  // The highest one.
+  SequenceNumber last_released_by_worker_;
   std::size_t overtaken_bytes_ = 0;
   SequenceNumber first_unreported_{1};
   SequenceNumber last_unreported_;

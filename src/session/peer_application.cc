@@ -15,17 +15,19 @@ std::size_t count_unconfirmed_messages(const SessionState& session) {
   return count;
 }
 
-void add_pause_status(const ChannelState& channel, TimePoint now, SessionStatus& status) {
+void add_delivery_status(const ChannelState& channel, TimePoint now, SessionStatus& status) {
+  if (channel.is_paused_for_deferral) return;
   const ReceiveChannel& receiver = channel.receiver;
-  const auto bit = static_cast<std::uint8_t>(1U << channel.index);
-  const bool is_paused = receiver.is_paused() && !channel.is_paused_for_deferral;
-  const SequenceNumber dispatched = receiver.get_last_dispatched();
-  // A handler can pause a new session only once it has the first message.
-  if (dispatched.value > 1 || (dispatched.value == 1 && !is_paused && receiver.get_oldest_held().value == 0))
-    status.progressed_channels |= bit;
-  if (!is_paused || dispatched == receiver.get_received()) return;
-  status.blocked_channels |= bit;
-  status.blocked_age = std::max(status.blocked_age, channel.receive_ages.get_age(dispatched.get_next(), now));
+  status.delivery_stall = std::max(status.delivery_stall, channel.get_delivery_stall(now));
+  if (receiver.is_blocked_by_pause())
+    status.blocked_channels |= static_cast<std::uint8_t>(1U << channel.index);
+  const std::uint64_t work_number = receiver.get_work_number();
+  if (work_number == 0) return;
+  const auto keep_oldest = [&](std::uint64_t& oldest) {
+    if (oldest == 0 || work_number < oldest) oldest = work_number;
+  };
+  keep_oldest(status.oldest_work_number);
+  if (receiver.is_overtaken_by_worker()) keep_oldest(status.overtaken_work_number);
 }
 
 }  // namespace
@@ -112,8 +114,8 @@ void Peer::end_current_session(ResetReason reason, TimePoint now) {
     channel.sender.close_channel();
     channel.receiver.close_channel();
     if (reason == ResetReason::shutdown) channel.receiver.discard_undispatched();
-    if (channel.receiver.get_oldest_held().value != 0)
-      channel.receive_ages.record_last_message(channel.receiver.get_received(), now);
+    if (channel.receiver.get_oldest_waiting().value != 0)
+      channel.receive_ages.record_last_message(channel.receiver.get_received().get_next(), now);
   }
   const std::size_t unconfirmed_count = count_unconfirmed_messages(*session);
   counters_.messages_returned += unconfirmed_count;
@@ -256,9 +258,8 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
     status.deferred_bytes += channel.sender.get_account().get_deferred_bytes();
     status.inbox_bytes += channel.receiver.get_account().get_used_bytes();
     status.unconfirmed_age = std::max(status.unconfirmed_age, channel.get_unconfirmed_age(now));
-    if (!channel.is_paused_for_deferral)
-      status.delivery_stall = std::max(status.delivery_stall, channel.get_delivery_age(now));
-    add_pause_status(channel, now, status);
+    status.confirmation_stall = std::max(status.confirmation_stall, channel.get_confirmation_stall(now));
+    add_delivery_status(channel, now, status);
     if (!session.reset_reason && is_streaming())
       status.send_credit_bytes += channel.sender.get_credit_bytes();
   }

@@ -1,6 +1,7 @@
 #include "session/receive_channel.h"
 
 #include "common/allocation.h"
+#include "session/work_number.h"
 
 namespace seqlink::session {
 namespace {
@@ -175,6 +176,7 @@ Result<void> ReceiveChannel::handle_credit_return(std::size_t returned_bytes) {
 
 void ReceiveChannel::serve_credit_request(const PeerLiveness& peer) {
   if (needed_bytes_ == 0) return account_.cancel_wait();
+  has_blocked_message_ |= is_paused_;
   const bool is_ready = !is_paused_ && peer.is_responsive();
   const std::size_t bytes = get_max_padded_cost(needed_bytes_);
   if (account_.try_grow_by(bytes, is_ready)) return account_.cancel_wait();
@@ -217,6 +219,7 @@ void ReceiveChannel::write_selective_acks(wire::FrameWriter& writer) {
 
 void ReceiveChannel::handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now) {
   if (!entries_.empty() && !is_paused_ && is_request_limited()) held_.add_stall_time(elapsed);
+  if (!entries_.empty() && dispatch_work_number_ == 0) dispatch_work_number_ = take_work_number();
   if (!peer.is_connected()) {
     if (needed_bytes_ == 0) return_surplus();
   } else {
@@ -235,6 +238,7 @@ void ReceiveChannel::handle_tick(const PeerLiveness& peer, Duration elapsed, Tim
 SequenceNumber ReceiveChannel::take_message(Message& message) {
   const SequenceNumber sequence = held_.add_message(entries_[0].cost, entries_[0].message.call_tag);
   message = entries_.pop_front().message;
+  if (!is_paused_) dispatch_work_number_ = 0;
   return sequence;
 }
 
@@ -245,8 +249,14 @@ void ReceiveChannel::release_message(SequenceNumber sequence, ReleasedBy release
   if (!account_.try_keep_capacity()) return_borrowed_surplus();
 }
 
+void ReceiveChannel::set_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) == is_paused) return;
+  has_blocked_message_ = false;
+  if (is_paused && dispatch_work_number_ == 0) dispatch_work_number_ = take_work_number();
+}
+
 void ReceiveChannel::discard_undispatched() {
-  discarded_count_ += entries_.size();
+  has_blocked_message_ = is_blocked_by_pause();
   while (!entries_.empty()) {
     Message message;
     release_message(take_message(message));

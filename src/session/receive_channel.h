@@ -79,7 +79,7 @@ class ReceiveChannel {
   void record_reply() { held_.record_reply(); }
   // The messages were never acked, so the sender's notice lists them. Precondition: the channel is closed.
   void discard_undispatched();
-  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  void set_paused(bool is_paused);
   void close_channel();
 
   [[nodiscard]] bool is_paused() const { return is_paused_; }
@@ -91,12 +91,23 @@ class ReceiveChannel {
   [[nodiscard]] SequenceNumber get_oldest_held() const {
     return get_message_count() == 0 ? SequenceNumber{} : held_.get_delivered().get_next();
   }
+  // Whether the pause holds back a message, or did so when the session ended.
+  [[nodiscard]] bool is_blocked_by_pause() const {
+    return is_paused_ && (!entries_.empty() || has_blocked_message_);
+  }
+  // Like get_oldest_held, but also counts a message for which the pause withholds the credit.
+  [[nodiscard]] SequenceNumber get_oldest_waiting() const {
+    return is_blocked_by_pause() ? held_.get_delivered().get_next() : get_oldest_held();
+  }
+  // The work number of what the channel waits for, or 0: its oldest dispatched message, or else its next
+  // dispatch.
+  [[nodiscard]] std::uint64_t get_work_number() const {
+    if (held_.get_count() > 0) return held_.get_oldest_work_number();
+    return get_oldest_waiting().value != 0 ? dispatch_work_number_ : 0;
+  }
+  [[nodiscard]] bool is_overtaken_by_worker() const { return held_.is_overtaken_by_worker(); }
   [[nodiscard]] SequenceNumber get_received() const {
     return {held_.get_dispatched().value + entries_.size()};
-  }
-  // The last message that the application has been given, or 0.
-  [[nodiscard]] SequenceNumber get_last_dispatched() const {
-    return {held_.get_dispatched().value - discarded_count_};
   }
   [[nodiscard]] MemoryAccount& get_account() { return account_; }
   [[nodiscard]] const MemoryAccount& get_account() const { return account_; }
@@ -143,7 +154,9 @@ class ReceiveChannel {
   std::uint32_t needed_bytes_ = 0;    // What the sender waits for, or 0.
   std::uint32_t announced_cost_ = 0;  // Of the sender's next message, or 0 if that is unknown.
   bool is_paused_ = false;
-  std::size_t discarded_count_ = 0;  // By discard_undispatched.
+  bool has_blocked_message_ = false;  // During this pause, one has been discarded or has waited for credit.
+  std::uint64_t dispatch_work_number_ =
+      0;  // Taken by a pause, or by a tick that finds an undispatched message.
   std::unique_ptr<PartialMessage> partial_;
   MemoryAccount account_;
 };

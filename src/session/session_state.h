@@ -23,8 +23,12 @@ struct ChannelState {
   [[nodiscard]] Duration get_unconfirmed_age(TimePoint now) const {
     return send_ages.get_age(sender.get_confirmed().get_next(), now);
   }
-  [[nodiscard]] Duration get_delivery_age(TimePoint now) const {
-    return receive_ages.get_age(receiver.get_oldest_held(), now);
+  [[nodiscard]] Duration get_confirmation_stall(TimePoint now) const {
+    return std::min(get_unconfirmed_age(now), std::max(Duration::zero(), now - confirmation_progress_at));
+  }
+  // For how long the oldest received message has been the oldest.
+  [[nodiscard]] Duration get_delivery_stall(TimePoint now) const {
+    return receive_ages.get_age(receiver.get_oldest_waiting(), now);
   }
 
   const Channel index;
@@ -36,6 +40,8 @@ struct ChannelState {
   SendChannel sender;
   AgeTracker send_ages;
   AgeTracker receive_ages;
+  SequenceNumber last_tick_confirmed;
+  TimePoint confirmation_progress_at;
   TimePoint next_warning_at;  // Of a stalled delivery.
 };
 

@@ -148,6 +148,11 @@ TEST_F(CallerAllocationTest, SessionFunctionsReturn) {
     run_with_failure([&] { session.request_confirmation(); });
     expect_clean_delivery(sender, session, receiver, 1);
     const Session receiver_session = receiver.open_session(sender->get_name());
+    DeliveryPause pause;
+    run_with_failure([&] { pause = receiver_session.acquire_pause(2); });
+    EXPECT_TRUE(receiver_session.get_status().is_paused);
+    run_with_failure([&] { pause = {}; });
+    EXPECT_FALSE(receiver_session.get_status().is_paused);
     run_with_failure([&] { receiver_session.pause_delivery(2); });
     EXPECT_TRUE(receiver_session.get_status().is_paused);
     const CallHandle call = session.call(make_message(1, 16, 2), 1h, make_recording_callback());

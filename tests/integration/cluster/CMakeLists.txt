@@ -13,5 +13,5 @@ add_dependencies(cluster_member_test seqlink_cli seqlink-load seqlink-monitor)
 seqlink_add_test(cluster_incarnation_test LABEL integration PROCESSORS 2 SOURCES incarnation_test.cc
   LIBRARIES seqlink::cluster seqlink::test_cluster)
 add_dependencies(cluster_incarnation_test seqlink_cli seqlink-load seqlink-monitor)
-seqlink_add_test(ended_session_tracker_test LABEL integration SOURCES ended_session_tracker_test.cc
-  LIBRARIES seqlink::cluster seqlink::messenger_test_support)
+seqlink_add_test(delivery_stall_test LABEL integration SOURCES delivery_stall_test.cc
+  LIBRARIES seqlink::cluster_agent seqlink::messenger_test_support)

@@ -84,9 +84,12 @@ TEST_F(ClosedSessionTest, DeliveryOfAClosedSessionStallsItsReceiverUntilItIsConf
 TEST_F(ClosedSessionTest, PausedChannelStallsItsReceiverAlthoughEachSessionIsClosed) {
   start_cluster({.monitor_count = 1, .daemon_count = 2});
   start_member(load_config(0));
-  std::atomic<bool> is_worker_hung = true;
+  std::mutex mutex;
+  bool is_worker_hung = true;
+  std::vector<Session> paused_sessions;
   const auto handle_message = [&](Delivery& delivery) {
-    if (is_worker_hung) delivery.session.pause_delivery(0);
+    const std::lock_guard lock(mutex);
+    if (is_worker_hung) paused_sessions.emplace_back(delivery.session).pause_delivery(0);
   };
   ClusterConfig config = load_config(1);
   config.stall_threshold = std::chrono::seconds(3);
@@ -101,7 +104,11 @@ TEST_F(ClosedSessionTest, PausedChannelStallsItsReceiverAlthoughEachSessionIsClo
     });
   };
   send_until_state("stalled");
-  is_worker_hung = false;
+  {
+    const std::lock_guard lock(mutex);
+    is_worker_hung = false;
+    for (const Session& session : paused_sessions) session.resume_delivery(0);
+  }
   send_until_state("up");
 }
 

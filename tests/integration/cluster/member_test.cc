@@ -159,7 +159,7 @@ TEST_F(ClusterMemberTest, UnconfirmedDeliveryShowsAsStalled) {
   wait_until_state(1, "up");
 }
 
-TEST_F(ClusterMemberTest, WorkerThatConfirmsEachMessageLateShowsAsStalled) {
+TEST_F(ClusterMemberTest, WorkerThatConfirmsEachMessageLateIsStalledOnlyOnceItStops) {
   start_cluster({.monitor_count = 1, .daemon_count = 2});
   start_member(load_config(0));
   ClusterConfig config = load_config(1);
@@ -177,11 +177,12 @@ TEST_F(ClusterMemberTest, WorkerThatConfirmsEachMessageLateShowsAsStalled) {
   // A burst fills the worker's queue, so it confirms a message every 200 ms from the start, 6 s after its
   // arrival.
   for (int count = 0; count < 30; ++count) ASSERT_TRUE(session.send({}));
-  wait_until("the stall", [&] {
+  for (int count = 0; count < 35; ++count) {
     std::this_thread::sleep_for(200ms);
-    EXPECT_TRUE(session.send({}));
-    return get_display_cause(get_daemon(1)) == "delivery";
-  });
+    ASSERT_TRUE(session.send({}));
+    ASSERT_EQ(get_display_state(get_daemon(1)), "up");
+  }
+  wait_until("the stall", [&] { return get_display_cause(get_daemon(1)) == "delivery"; });
   EXPECT_GT(session.get_confirmed_sequence().value, 0);
   EXPECT_GT(session.get_status().unconfirmed_age, 0s);
 }

@@ -309,7 +309,7 @@ std::vector<SessionStatus> DaemonProcess::list_sessions(bool include_round_trip_
     session.last_reset_reason = peer.last_reset_reason;
     session.silence = running_time_ - peer.heard_time;
     session.unanswered_probe_age = std::max(Duration(), running_time_ - peer.probe_time);
-    session.unconfirmed_age = get_unconfirmed_age(peer_index);
+    session.confirmation_stall = get_unconfirmed_age(peer_index);
     if (has_traffic(peer_index) && peer.connection_count > 0)
       session.transmit_stall = running_time_ - peer.progress_time;
   }
