@@ -20,6 +20,7 @@ seqlink_add_library(monitor_core
     membership/member_directory.cc
     membership/membership_service.cc
     offline/backup.cc
+    offline/backup_file.cc
     offline/offline.cc
     offline/offline_volume.cc
     offline/overlay_database.cc

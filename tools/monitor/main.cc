@@ -210,9 +210,13 @@ Result<void> run_backup(const Arguments& arguments) {
                              summary.divergence + "\n";
           }
           std::cerr << describe_log_suffix(
-              summary.suffix, limit == ReplayLimit::whole_log
-                                  ? "They are in the backup."
-                                  : "They are not in the backup; `--uncommitted include` adds them.");
+              summary.suffix, limit == ReplayLimit::committed
+                                  ? "They are not in the file."
+                                  : "They are in the file; `--uncommitted omit` leaves them out.");
+          std::cerr << fmt::format(
+              "The file holds this disk's writes, up to version {} of term {}. The cluster may have "
+              "confirmed later ones, which `seqlink backup` would include.\n",
+              summary.state.get_version(), summary.state.applied.term.value);
           return print_store_state(summary.state);
         });
       });
@@ -245,7 +249,8 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
   CLI::App* dump = add_command("dump", "Print and verify the store of a stopped monitor", run_dump);
   CLI::App* trust = add_command(
       "trust-disk", "Clear a conflict of histories, so that the monitor serves again", run_trust_disk);
-  CLI::App* backup = add_command("backup", "Write the store of a stopped monitor to a file", run_backup);
+  CLI::App* backup =
+      add_command("backup", "Export the disk of a stopped monitor; see also `seqlink backup`", run_backup);
   CLI::App* restore = add_command("restore", "Initialize a disk of a new cluster from a backup", run_restore);
   CLI::App* reinstate =
       add_command("reinstate", "Verify quarantined data, and use it again if it is intact", run_reinstate);
@@ -273,7 +278,7 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
   backup->add_option("--output", arguments.backup_path, "The backup file to write")->required();
   backup
       ->add_option("--uncommitted", arguments.uncommitted,
-                   "What to do with log entries that the disk does not show as committed")
+                   "What to do with log entries that the disk does not show as committed (default: include)")
       ->check(CLI::IsMember({"include", "omit"}));
   restore
       ->add_option("--time-us", arguments.restore_time_us,

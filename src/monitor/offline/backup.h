@@ -13,9 +13,9 @@ struct BackupSummary {
   std::string divergence;  // If not empty, how the disk's history conflicts with its cluster's.
 };
 
-// Replaces `backup_path` atomically by the store with the log applied up to `limit`, by default its committed
-// entries. A symbolic link is followed. Errors: outcome_unknown if there is no `limit` and the monitor may
-// have applied later entries, invalid_argument if `backup_path` is a special file.
+// Replaces `backup_path` atomically by the store with the log applied up to `limit`, by default all of it.
+// The cluster may have confirmed later writes. Errors: those of resolve_output_path, and outcome_unknown if
+// there is no `limit` and the disk shows that it lacks applied entries.
 [[nodiscard]] Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
                                                  std::optional<ReplayLimit> limit = std::nullopt);
 

@@ -38,7 +38,6 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   std::optional<Error> get_compaction_damage() const override;
   Result<void> verify_files(const ReadPacer& pacer) override;
   Result<LastBatch> read_last_batch() const override { return LastBatchFile::read_batch(directory_); }
-  void start_replay(consensus::Position log_end) override { last_batch_file_.start_replay(log_end); }
 
  private:
   class DamageListener;

@@ -35,8 +35,6 @@ Result<void> set_current_manifest(const std::filesystem::path& store_directory, 
   const auto current = read_optional_file(store_directory / "CURRENT");
   SEQLINK_RETURN_IF_ERROR(current);
   if (*current == name + '\n') return {};
-  // What has replaced CURRENT has also replaced LAST_BATCH, whose earlier record could count as exact.
-  SEQLINK_RETURN_IF_ERROR(LastBatchFile::mark_batch_inexact(store_directory));
   return write_file_atomically(store_directory / "CURRENT", name + '\n');
 }
 

@@ -40,7 +40,7 @@ Result<void> ChunkReader::append_chunk(std::string& output, std::size_t max_byte
 }
 
 // Only a record that spans chunks is copied.
-Result<LoadProgress> StoreLoader::add_chunk(std::string_view chunk) {
+Result<void> RecordParser::parse_chunk(std::string_view chunk, const RecordHandler& handle_record) {
   while (!chunk.empty()) {
     const std::size_t record_bytes = get_min_record_bytes(partial_record_.empty() ? chunk : partial_record_);
     if (record_bytes > kMaxRecordBytes)
@@ -49,11 +49,17 @@ Result<LoadProgress> StoreLoader::add_chunk(std::string_view chunk) {
     chunk.remove_prefix(bytes.size());
     if (bytes.size() < record_bytes) bytes = partial_record_.append(bytes);
     if (const std::optional<RecordView> record = consume_record(bytes)) {
-      SEQLINK_RETURN_IF_ERROR(add_record(record->key, record->value));
+      SEQLINK_RETURN_IF_ERROR(handle_record(record->key, record->value));
       partial_record_.clear();
     }
   }
-  return LoadProgress{progress_.key_count, progress_.byte_count + partial_record_.size()};
+  return {};
+}
+
+Result<LoadProgress> StoreLoader::add_chunk(std::string_view chunk) {
+  SEQLINK_RETURN_IF_ERROR(parser_.parse_chunk(
+      chunk, [this](std::string_view key, std::string_view value) { return add_record(key, value); }));
+  return LoadProgress{progress_.key_count, progress_.byte_count + parser_.get_partial_bytes()};
 }
 
 Result<void> StoreLoader::add_record(std::string_view key, std::string_view value) {
@@ -65,7 +71,8 @@ Result<void> StoreLoader::add_record(std::string_view key, std::string_view valu
 }
 
 Result<std::shared_ptr<Database>> StoreLoader::finish_loading(const StoreState& expected) {
-  if (!partial_record_.empty()) return make_error(ErrorCode::protocol_error, "the last record is truncated");
+  if (parser_.get_partial_bytes() > 0)
+    return make_error(ErrorCode::protocol_error, "the last record is truncated");
   const Result<Digest> digest = loader_->finish_loading();
   SEQLINK_RETURN_IF_ERROR(digest);
   if (*digest != expected.digest) {

@@ -22,6 +22,20 @@ class ChunkReader {
   std::size_t buffer_offset_ = 0;
 };
 
+// Reassembles the records from chunks. Owned by one thread.
+class RecordParser {
+ public:
+  using RecordHandler = std::function<Result<void>(std::string_view key, std::string_view value)>;
+
+  // Passes on each record that ends in `chunk`. Errors: those of `handle_record`, and protocol_error if a
+  // record is too large.
+  [[nodiscard]] Result<void> parse_chunk(std::string_view chunk, const RecordHandler& handle_record);
+  [[nodiscard]] std::size_t get_partial_bytes() const { return partial_record_.size(); }
+
+ private:
+  std::string partial_record_;
+};
+
 struct LoadProgress {
   std::uint64_t key_count = 0;
   std::uint64_t byte_count = 0;  // Of keys and values, and of a partial record.
@@ -44,7 +58,7 @@ class StoreLoader {
  private:
   std::shared_ptr<Database> database_;
   std::unique_ptr<BulkLoader> loader_;
-  std::string partial_record_;
+  RecordParser parser_;
   std::string last_key_;
   LoadProgress progress_;  // Of whole records.
 };

@@ -93,15 +93,6 @@ class DiskRecoveryTest : public TemporaryDirectoryTest {
     return paths;
   }
 
-  // As release 0.3.0 leaves the file when its replay has reached `applied_index`.
-  void write_released_last_batch(std::uint64_t applied_index) {
-    volume.reset();
-    ProgressFile file;
-    require_value(file.open_file(directory / "db-2/LAST_BATCH"));
-    require_value(file.write_record(
-        read_boot_id(), encode_store_state({.applied = {{1}, {applied_index}}}).SerializeAsString()));
-  }
-
   // Returns the applied index of the backup.
   Result<std::uint64_t> take_backup(std::optional<ReplayLimit> limit = std::nullopt) {
     volume.reset();
@@ -279,94 +270,25 @@ TEST_F(DiskRecoveryTest, BackupAfterAnInterruptedReplayHoldsEveryAppliedEntry) {
   apply_through(5);
   restart_volume();
   apply_through(2);
-  EXPECT_EQ(require_value(take_backup()), 5);
+  EXPECT_EQ(require_value(take_backup(ReplayLimit::committed)), 5);
 }
 
-TEST_F(DiskRecoveryTest, BackupDistrustsTheLastBatchOfAnEarlierRelease) {
+TEST_F(DiskRecoveryTest, BackupHoldsTheWholeLogAlthoughLastBatchIsOutdated) {
   write_log_through(6);
+  apply_through(2);
+  const std::string outdated_record = require_value(read_file(directory / "db-2/LAST_BATCH"));
   apply_through(5);
-  write_released_last_batch(2);
-  EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
-  EXPECT_EQ(require_value(take_backup(ReplayLimit::whole_log)), 6);
-  restart_volume();
-  apply_through(3);
-  EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
-}
-
-using DiskRecoveryKnownIssueTest = DiskRecoveryTest;
-
-// The disk has the same bytes as that of a follower that has received only three entries.
-TEST_F(DiskRecoveryKnownIssueTest, BackupNoticesEntriesThatAnEarlierReleaseAppliedAheadOfItsLog) {
-  write_log_through(3, 3);
-  apply_through(5);
-  write_released_last_batch(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(take_backup().has_value()), "take_backup");
+  volume.reset();
+  for (const std::string& record : {outdated_record, std::string("torn")}) {
+    std::ofstream(directory / "db-2/LAST_BATCH") << record;
+    EXPECT_EQ(require_value(take_backup()), 6);
+  }
 }
 
 TEST_F(DiskRecoveryTest, BackupHoldsEverySettledEntry) {
   write_log_through(6, 4);
   apply_through(2);
-  EXPECT_EQ(require_value(take_backup()), 4);
-}
-
-TEST_F(DiskRecoveryTest, AppliedIndexStaysUncertainAfterARebootUntilTheReplayEnds) {
-  write_log_through(6);
-  apply_through(5);
-  volume.reset();
-  std::ofstream(directory / "db-2/LAST_BATCH") << "torn";
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    restart_volume();
-    apply_through(3);
-    EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
-  }
-  restart_volume();
-  write_log_through(7);
-  apply_through(6);
-  EXPECT_EQ(require_value(take_backup()), 6);
-}
-
-// A monitor with a write marker has applied 5 of 6 entries, and has stopped cleanly.
-class MarkedDiskTest : public DiskRecoveryTest {
- protected:
-  void SetUp() override {
-    DiskRecoveryTest::SetUp();
-    require_value(WriteMarkerFile::open(directory));
-    restart_volume();
-    write_log_through(6);
-    apply_through(4);
-    outdated_record = require_value(read_file(directory / "db-2/LAST_BATCH"));
-    apply_through(5);
-    record_after_kill = require_value(read_file(directory / "db-2/LAST_BATCH"));
-    volume.reset();
-  }
-  void TearDown() override {
-    fs::remove(WriteMarkerFile::get_path(directory));
-    DiskRecoveryTest::TearDown();
-  }
-
-  Result<std::uint64_t> back_up_copy(const std::optional<std::string>& last_batch_record) {
-    const fs::path copy = directory.string() + "-copy";
-    fs::copy(directory, copy, fs::copy_options::recursive);
-    if (last_batch_record) std::ofstream(copy / "db-2/LAST_BATCH") << *last_batch_record;
-    const auto summary =
-        write_backup(*require_value(open_rocksdb_disk(copy, OpenMode::read_only)), copy / "backup");
-    fs::remove_all(copy);
-    return summary.map([](const BackupSummary& each) { return each.state.applied.index.value; });
-  }
-
-  std::string outdated_record;
-  std::string record_after_kill;
-};
-
-TEST_F(MarkedDiskTest, MarkerDecidesWhetherTheLastBatchIsCurrentAtAnotherPath) {
-  EXPECT_EQ(require_value(back_up_copy(record_after_kill)), 5);
-  EXPECT_EQ(get_error_code(back_up_copy(outdated_record)), ErrorCode::outcome_unknown);
-}
-
-TEST_F(MarkedDiskTest, OnlyACleanStopNeedsNoMarker) {
-  ASSERT_TRUE(fs::remove(WriteMarkerFile::get_path(directory)));
-  EXPECT_EQ(require_value(back_up_copy(std::nullopt)), 5);
-  EXPECT_EQ(get_error_code(back_up_copy(outdated_record)), ErrorCode::outcome_unknown);
+  EXPECT_EQ(require_value(take_backup(ReplayLimit::committed)), 4);
 }
 
 TEST_F(DiskRecoveryTest, BackupFailsIfTheLogLacksAppliedEntries) {
@@ -516,27 +438,6 @@ TEST_F(DiskRecoveryTest, StoreOpensAlthoughTheTestsForIncrementalWritebackFail) 
   }
 }
 
-TEST_F(DiskRecoveryTest, BackupOfALeaderFailsIfAPowerLossMayHideAppliedEntries) {
-  metadata.may_apply_ahead = true;
-  write_log_through(3, 3);
-  apply_through(3);
-  EXPECT_EQ(require_value(take_backup()), 3);
-  std::ofstream(directory / "db-2/LAST_BATCH") << "torn";
-  EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
-  EXPECT_EQ(require_value(take_backup(ReplayLimit::committed)), 3);
-}
-
-TEST_F(DiskRecoveryTest, BackupOfALeaderStillFailsAfterItHasReplayedItsLog) {
-  metadata.may_apply_ahead = true;
-  write_log_through(3, 3);
-  apply_through(5);
-  volume.reset();
-  std::ofstream(directory / "db-2/LAST_BATCH") << "torn";
-  restart_volume();
-  apply_through(3);
-  EXPECT_EQ(get_error_code(take_backup()), ErrorCode::outcome_unknown);
-}
-
 class PowerLossBackupTest : public TemporaryDirectoryTest {
  protected:
   Result<std::uint64_t> back_up_after_power_loss(std::size_t id) {
@@ -570,10 +471,14 @@ TEST_F(PowerLossBackupTest, FollowerWithAHungLogAppliesOnlyWhatItsBackupHolds) {
   cluster.wait_for_convergence();
 }
 
-TEST_F(PowerLossBackupTest, LeaderWithAHungLogConfirmsWritesAndItsBackupFails) {
+TEST_F(PowerLossBackupTest, MostRecentExportOfAnyMajorityHoldsEveryConfirmedWrite) {
   write_while_log_hangs(leader);
-  EXPECT_TRUE(cluster.get_node(leader).is_leader());
-  EXPECT_EQ(get_error_code(back_up_after_power_loss(leader)), ErrorCode::outcome_unknown);
+  ASSERT_LT(require_value(back_up_after_power_loss(leader)), get_applied_index(leader));
+  for (std::size_t id = 0; id < 3; ++id) {
+    EXPECT_EQ(std::max(require_value(back_up_after_power_loss(id)),
+                       require_value(back_up_after_power_loss((id + 1) % 3))),
+              get_applied_index(leader));
+  }
 }
 
 TEST_F(PowerLossBackupTest, LeaderHasACompleteBackupAfterACleanStop) {
@@ -582,14 +487,13 @@ TEST_F(PowerLossBackupTest, LeaderHasACompleteBackupAfterACleanStop) {
   EXPECT_EQ(require_value(back_up_after_power_loss(leader)), get_applied_index(leader));
 }
 
-TEST_F(PowerLossBackupTest, FormerLeaderHasACompleteBackupOnlyAfterItHasRejoined) {
+TEST_F(PowerLossBackupTest, FormerLeaderHasACompleteBackupAfterItHasRejoined) {
   write_while_log_hangs(leader);
   cluster.stalled_lanes.clear();
   cluster.filter_packet = [this](NodeCluster::Packet& packet) { return packet.recipient != leader; };
   cluster.start_monitor(leader);
   cluster.run_for(std::chrono::seconds(3));
   require_value(cluster.get_node(leader).finish_writes());
-  EXPECT_EQ(get_error_code(back_up_after_power_loss(leader)), ErrorCode::outcome_unknown);
   cluster.filter_packet = nullptr;
   cluster.wait_for_convergence();
   cluster.run_for(std::chrono::seconds(1));

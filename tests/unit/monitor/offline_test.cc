@@ -168,17 +168,16 @@ class KilledDiskTest : public TemporaryDirectoryTest {
   LogSuffix suffix;
 };
 
-TEST_F(KilledDiskTest, BackupHoldsEveryAppliedEntryAndStatesTheRest) {
-  EXPECT_EQ(list_restored_keys(std::nullopt), "61 3 33;63 2 32;64 5 35;");
+TEST_F(KilledDiskTest, BackupHoldsTheWholeLogAndStatesWhatMayBeUncommitted) {
+  EXPECT_EQ(list_restored_keys(ReplayLimit::committed), "61 3 33;63 2 32;64 5 35;");
   EXPECT_THAT(describe_log_suffix(suffix, ""), HasSubstr("Log entries 6 to 6 hold 1 changes"));
-  EXPECT_EQ(list_restored_keys(ReplayLimit::whole_log), "61 3 33;63 6 36;64 5 35;");
+  EXPECT_EQ(list_restored_keys(std::nullopt), "61 3 33;63 6 36;64 5 35;");
   EXPECT_THAT(require_value(dump_to_string(*disk)), HasSubstr("applied_index 5\n"));
 }
 
-TEST_F(KilledDiskTest, BackupNeedsAChoiceIfTheAppliedIndexIsLost) {
+TEST_F(KilledDiskTest, BackupHoldsEveryAppliedEntryIfTheAppliedIndexIsLost) {
   std::ofstream(directory / "db-2/LAST_BATCH") << "torn";
-  EXPECT_EQ(get_error_code(write_backup(*disk, directory / "backup")), ErrorCode::outcome_unknown);
-  EXPECT_FALSE(exists(directory / "backup"));
+  EXPECT_EQ(list_restored_keys(std::nullopt), "61 3 33;63 6 36;64 5 35;");
   EXPECT_EQ(list_restored_keys(ReplayLimit::committed), "62 1 31;63 2 32;");
   EXPECT_EQ(suffix.command_count, 4);
 }
