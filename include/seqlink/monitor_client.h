@@ -137,6 +137,9 @@ struct MonitorStatus {
   std::string digest;  // Of the whole store at applied_index.
   std::uint64_t key_count = 0;
   std::uint64_t map_epoch = 0;
+  // The cluster raises feature_version once the max_feature_version of every member permits that.
+  std::uint64_t feature_version = 0;
+  std::uint64_t max_feature_version = 0;
 
   std::string sync_provider;  // While it copies: from whom.
   std::uint64_t sync_received_bytes = 0;
@@ -156,6 +159,7 @@ struct MonitorStatus {
   std::vector<std::string> member_names;
   std::string member_list_mismatch;  // Empty, or names two member lists that differ.
   bool is_disk_initialized = false;  // False from a start on an empty disk until the end of its recovery.
+  std::uint64_t log_base_index = 0;  // Its log is trimmed through this index.
   std::uint64_t last_log_term = 0;
   std::uint64_t last_log_index = 0;
   bool is_rollback_reported =

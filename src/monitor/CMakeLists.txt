@@ -7,6 +7,7 @@ seqlink_add_library(monitor_core
   SOURCES
     cross_check.cc
     disk_verifier.cc
+    feature_gate.cc
     latency_tracker.cc
     node.cc
     node_history.cc
@@ -32,6 +33,7 @@ seqlink_add_library(monitor_core
     service/recent_changes.cc
     service/watch_table.cc
     state/access_policy.cc
+    state/feature_version.cc
     state/retry_records.cc
     state/state_machine.cc
     state/write_history.cc

@@ -79,6 +79,7 @@ Result<void> Node::load_state() {
   SEQLINK_RETURN_IF_ERROR(metadata);
   const Result<StoreState> state = read_store_state(*get_store()->create_snapshot());
   SEQLINK_RETURN_IF_ERROR(state);
+  SEQLINK_RETURN_IF_ERROR(feature_gate_.load_state(*get_store()->create_snapshot()));
   SEQLINK_RETURN_IF_ERROR(load_map());
   Result<consensus::AppliedState> applied = read_applied_state(*get_store()->create_snapshot());
   SEQLINK_RETURN_IF_ERROR(applied);
@@ -177,6 +178,7 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
   }
   const Result<PeerMessageKind> kind = decode_peer_header(config_.cluster_id, message);
   SEQLINK_RETURN_IF_ERROR(kind);
+  SEQLINK_RETURN_IF_ERROR(feature_gate_.admit_peer(name, decode_supported_version(message)));
   // A stopped node still refuses syncs, and its transport still needs the revoked keys.
   if (is_stopped() && *kind != PeerMessageKind::sync_request && *kind != PeerMessageKind::announcement &&
       *kind != PeerMessageKind::revoked_keys) {
@@ -286,6 +288,7 @@ void Node::handle_tick() {
   handle_role_change();
   client_service_->handle_tick();
   start_map_history_if_due();
+  if (is_leader()) feature_gate_.propose_if_supported(*replica_, store_state_.applied.term);
   address_verifier_.check_learners(*replica_);
   probe_peers_if_due();
   start_transfer_if_ready();
@@ -374,6 +377,7 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
   batch.reserve(entries.size());
   for (consensus::Entry& entry : entries) {
     CommittedEntry& committed = batch.emplace_back(CommittedEntry{.entry = std::move(entry)});
+    feature_gate_.handle_committed_entry(committed.entry);
     if (const auto command = match_command(committed.entry, CommandKind::map)) {
       committed.map_writes = map_service_.apply_command(*command, environment_.get_time());
     }

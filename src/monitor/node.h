@@ -15,6 +15,7 @@
 #include "client/protocol.h"
 #include "monitor/cross_check.h"
 #include "monitor/disk_verifier.h"
+#include "monitor/feature_gate.h"
 #include "monitor/latency_tracker.h"
 #include "monitor/membership/membership_service.h"
 #include "monitor/revocation_exchange.h"
@@ -115,6 +116,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   // The keys that the host's transport must refuse. The set only grows, and is current after each flush.
   [[nodiscard]] const std::set<std::string>& get_revoked_keys() const { return revocations_.get_keys(); }
   [[nodiscard]] const CrossCheck& get_cross_check() const { return cross_check_; }
+  [[nodiscard]] const FeatureGate& get_feature_gate() const { return feature_gate_; }
   [[nodiscard]] const SyncProvider& get_sync_provider() const { return provider_; }
 
  private:
@@ -221,6 +223,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   std::optional<MemberDirectory> directory_;
   AddressVerifier address_verifier_{environment_};
   std::optional<MembershipService> membership_service_;
+  FeatureGate feature_gate_{config_.name};
   LatencyTracker latency_;
   map::MapService map_service_;
   std::optional<ClientService> client_service_;

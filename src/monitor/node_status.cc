@@ -219,6 +219,8 @@ client::proto::MonitorStatus Node::get_status() const {
   status.set_name(config_.name);
   status.set_cluster_id(config_.cluster_id);
   status.set_version(std::string(kVersion));
+  status.set_feature_version(feature_gate_.get_enabled_version().value);
+  status.set_max_feature_version(kLatestFeatureVersion.value);
   status.set_state(std::string(describe_state(replica)));
   for (std::string& name : replica_->get_committed_membership().list_names())
     status.add_member_names(std::move(name));
@@ -247,6 +249,7 @@ client::proto::MonitorStatus Node::get_status() const {
         replica_->get_membership().members,
         [this](const auto& item) { return item.second.is_voter && has_intact_copy(item.first); }));
   }
+  status.set_log_base_index(replica.base.index.value);
   status.set_last_log_term(replica.last_position.term.value);
   status.set_last_log_index(replica.last_position.index.value);
   if (replica.leader && !is_stopped()) status.set_leader_name(directory_->get_name(*replica.leader));

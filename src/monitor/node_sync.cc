@@ -103,9 +103,10 @@ void Node::adopt_synced_store(const StoreState& state) {
   if (!is_halted_by_damage_) disk_verifier_.handle_replaced_store();
   cross_check_.record_local_state(state);
   review_cross_check();
-  if (const Result<void> loaded = load_map(); !loaded) handle_storage_error(loaded.error());
-  if (const Result<void> loaded = client_service_->load_state(); !loaded)
-    handle_storage_error(loaded.error());
+  const Result<void> loaded = feature_gate_.load_state(*get_store()->create_snapshot())
+                                  .and_then([this] { return load_map(); })
+                                  .and_then([this] { return client_service_->load_state(); });
+  if (!loaded) handle_storage_error(loaded.error());
 }
 
 void Node::update_log_retention() {

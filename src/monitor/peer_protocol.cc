@@ -9,6 +9,13 @@ namespace seqlink::monitor {
 namespace {
 
 constexpr std::uint8_t kPeerProtocolVersion = 2;
+constexpr std::size_t kFeatureVersionOffset =
+    10;  // Release 0.4.0 neither sends nor reads the bytes from here.
+
+std::string_view get_header_text(const Message& message) {
+  const std::span<const std::byte> bytes = message.header.get_bytes();
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
 
 }  // namespace
 
@@ -17,6 +24,7 @@ Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind, Pay
   append_integer(header, kPeerProtocolVersion);
   append_integer(header, static_cast<std::uint8_t>(kind));
   append_integer(header, compute_checksum(cluster_id));
+  header += encode_feature_version(kLatestFeatureVersion);
   return {.payload = std::move(payload),
           .header = MessageHeader(std::as_bytes(std::span(header))),
           .channel = kind >= PeerMessageKind::forwarded_request ? kForwardingChannel
@@ -47,8 +55,7 @@ Message make_sync_end(std::string_view cluster_id, PeerMessageKind kind, std::ui
 }
 
 Result<PeerMessageKind> decode_peer_header(std::string_view cluster_id, const Message& message) {
-  const std::span<const std::byte> bytes = message.header.get_bytes();
-  std::string_view header(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  std::string_view header = get_header_text(message);
   if (const auto version = consume_integer<std::uint8_t>(header); version != kPeerProtocolVersion) {
     return make_error(ErrorCode::protocol_error, fmt::format("protocol version {}, expected {}",
                                                              version.value_or(0), kPeerProtocolVersion));
@@ -58,6 +65,10 @@ Result<PeerMessageKind> decode_peer_header(std::string_view cluster_id, const Me
     return make_error(ErrorCode::protocol_error, fmt::format("its cluster_id is not {}", cluster_id));
   }
   return static_cast<PeerMessageKind>(*kind);
+}
+
+FeatureVersion decode_supported_version(const Message& message) {
+  return decode_feature_version(get_header_text(message).substr(kFeatureVersionOffset));
 }
 
 std::string encode_chunk_prefix(std::uint64_t transfer_id, std::uint64_t number) {

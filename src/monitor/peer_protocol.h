@@ -1,6 +1,7 @@
 // Framing of the messages between monitors, and the settings of a sync. Stateless.
 //
-// The message header holds the protocol version, the kind, and a checksum of the cluster ID.
+// The message header holds the protocol version, the kind, a checksum of the cluster ID, and the highest
+// feature version that the sender supports.
 #pragma once
 
 #include <chrono>
@@ -8,6 +9,7 @@
 #include "consensus/message.h"
 #include "monitor/environment.h"
 #include "monitor/monitor.pb.h"
+#include "monitor/state/feature_version.h"
 #include "seqlink/error.h"
 
 namespace seqlink::monitor {
@@ -42,6 +44,8 @@ inline constexpr Channel kForwardingChannel = 3;
                                     std::uint64_t transfer_id, const std::string& reason);
 // Errors: protocol_error for a malformed header, another version or another cluster.
 [[nodiscard]] Result<PeerMessageKind> decode_peer_header(std::string_view cluster_id, const Message& message);
+// Precondition: decode_peer_header accepts `message`.
+[[nodiscard]] FeatureVersion decode_supported_version(const Message& message);
 
 struct SyncChunk {
   std::uint64_t transfer_id = 0;

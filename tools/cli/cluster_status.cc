@@ -7,7 +7,6 @@
 
 #include "cli/daemon_report.h"
 #include "common/result.h"
-#include "consensus/history.h"
 
 namespace seqlink::cli {
 namespace {
@@ -29,6 +28,8 @@ Json to_json(const MonitorStatus& monitor) {
   if (monitor.state == "unreachable") return json;
   json.update({{"waiting_for", monitor.waiting_for},
                {"version", monitor.version},
+               {"feature_version", monitor.feature_version},
+               {"max_feature_version", monitor.max_feature_version},
                {"is_rollback_reported", monitor.is_rollback_reported},
                {"is_disk_unverified", monitor.is_disk_unverified},
                {"disk_damage", monitor.disk_damage},
@@ -83,11 +84,6 @@ std::string describe_monitor(const MonitorStatus& monitor, bool is_following) {
   if (!monitor.member_list_mismatch.empty() && monitor.member_list_mismatch != monitor.wait_reason)
     parts.push_back(monitor.member_list_mismatch);
   return fmt::format("{}", fmt::join(parts, "; "));
-}
-
-// Such a monitor cannot follow the history that a recovery starts.
-bool has_release_without_histories(const MonitorStatus& monitor) {
-  return monitor.version.starts_with("0.2.");
 }
 
 bool is_reachable(const MonitorStatus& monitor) {
@@ -179,19 +175,26 @@ void append_damage_advice(Report& report, const ClusterStatus& status) {
   }
 }
 
-// Release 0.2.0 drops each message that lists a fork, and so reports its healthy peers as missing.
-void append_upgrade_advice(Report& report, const ClusterStatus& status) {
+void append_feature_version(Report& report, const ClusterStatus& status) {
+  std::uint64_t enabled_version = 0;
+  std::uint64_t latest_version = 0;
   for (const MonitorStatus& monitor : status.monitors) {
-    const auto is_in_later_history = [&](const MonitorStatus& peer) {
-      return is_voter(peer) &&
-             consensus::get_history_id({peer.term}) > consensus::get_history_id({monitor.term});
-    };
-    if (!has_release_without_histories(monitor) || std::ranges::none_of(status.monitors, is_in_later_history))
-      continue;
-    report.text +=
-        fmt::format("{} runs release {}, which cannot rejoin after a forced recovery. Upgrade it.\n",
-                    monitor.name, monitor.version);
+    enabled_version = std::max(enabled_version, monitor.feature_version);
+    latest_version = std::max(latest_version, monitor.max_feature_version);
   }
+  if (enabled_version == 0) return;  // No monitor has answered.
+  std::vector<std::string> excluded_names;
+  for (const MonitorStatus& monitor : status.monitors) {
+    if (monitor.state != "unreachable" && monitor.max_feature_version < enabled_version)
+      excluded_names.push_back(monitor.name);
+  }
+  report.json["feature_version"] = enabled_version;
+  report.text += fmt::format("feature version: {}", enabled_version);
+  if (latest_version > enabled_version)
+    report.text += fmt::format(", and {} once every monitor runs a release that supports it", latest_version);
+  if (!excluded_names.empty())
+    report.text += fmt::format("; {} cannot join without an upgrade", fmt::join(excluded_names, ", "));
+  report.text += '\n';
 }
 
 void append_recovery_advice(Report& report, const ClusterStatus& status) {
@@ -288,11 +291,6 @@ Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
     if (missing_names.empty()) return plan;
     plan.description += ' ';
   }
-  if (const auto old = std::ranges::find_if(status.monitors, has_release_without_histories);
-      old != status.monitors.end() && !missing_names.empty()) {
-    return make_error(ErrorCode::unavailable, fmt::format("{} runs release {}; upgrade it before a recovery",
-                                                          old->name, old->version));
-  }
   plan.condition = "the missing monitors or disks cannot return";
   plan.description += fmt::format(
       "The most recent log is that of {}, at term {} and index {}. A confirmed write is lost if only {}, or "
@@ -357,8 +355,8 @@ Report make_status_report(const ClusterStatus& status) {
                     describe_monitor(monitor, is_following)});
   }
   report.text += format_table(std::move(rows));
+  append_feature_version(report, status);
   append_damage_advice(report, status);
-  append_upgrade_advice(report, status);
   append_recovery_advice(report, status);
   append_daemon_summary(report, status.daemons);
   return report;

@@ -26,6 +26,8 @@ std::string_view get_family_name(Family family) {
   switch (family) {
     case Family::access:
       return "access";
+    case Family::feature:
+      return "feature";
     case Family::history:
       return "history";
     case Family::key_value:

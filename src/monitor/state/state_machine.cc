@@ -5,6 +5,7 @@
 #include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/state/access_policy.h"
+#include "monitor/state/feature_version.h"
 #include "monitor/state/first_version.h"
 #include "monitor/state/write_history.h"
 #include "monitor/storage/encoding.h"
@@ -117,6 +118,10 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
     for (const map::StoreWrite& write : committed.map_writes) {
       SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::map, write.key, write.value));
     }
+    return {};
+  }
+  if (const auto body = match_command(entry, CommandKind::enable_features)) {
+    SEQLINK_RETURN_IF_ERROR(raise_feature_version(transaction, decode_feature_version(*body)));
     return {};
   }
   for (const CommandKind kind : {CommandKind::expire, CommandKind::expire_without_floor}) {

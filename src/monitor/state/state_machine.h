@@ -8,13 +8,14 @@
 
 namespace seqlink::monitor {
 
-// The first byte of an entry. An empty entry changes nothing.
+// The first byte of an entry. An empty entry changes nothing. A new kind needs a new FeatureVersion.
 enum class CommandKind : char {
   write = 'w',   // A client::proto::Request with a Write or a ChangeAccess.
   map = 'm',     // A command of the map service.
   expire = 'y',  // An index and client IDs, for expire_clients.
   // The expiry of release 0.1.0. Peers may have applied it with that release, so it must record no floor.
   expire_without_floor = 'x',
+  enable_features = 'f',  // See encode_feature_version.
 };
 
 [[nodiscard]] Payload encode_command(CommandKind kind, std::string_view body);

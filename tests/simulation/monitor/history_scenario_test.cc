@@ -92,7 +92,7 @@ class HistoryScenarioTest : public ScenarioTest {
     cluster->network.held_kinds.reset();
     cluster->network.heal_partitions();
     cluster->restart_monitor(ids[0]);
-    ASSERT_EQ(call_leader('a', make_write("key", "value")).index(), 2);
+    ASSERT_EQ(call_leader('a', make_write("key", "value")).index(), 3);
     cluster->kill_monitor(ids[0]);
   }
 
@@ -114,7 +114,7 @@ class HistoryScenarioTest : public ScenarioTest {
   void expect_stop_with_write() {
     cluster->restart_monitor(ids[1]);
     wait_for_conflict(ids[1], "gave up");
-    EXPECT_EQ(cluster->get_status(ids[1]).last_position, (consensus::Position{{1}, {2}}));
+    EXPECT_EQ(cluster->get_status(ids[1]).last_position, (consensus::Position{{1}, {3}}));
   }
 
   std::optional<client::proto::Response> response;

@@ -37,8 +37,13 @@ std::uint64_t get_transfer_id(const Message& message) {
 
 }  // namespace
 
-NodeProcess::NodeProcess(Cluster& cluster, MonitorId id, History& history, ClientReceiver receive_as_client)
-    : cluster_(cluster), id_(id), history_(history), receive_as_client_(std::move(receive_as_client)) {
+NodeProcess::NodeProcess(Cluster& cluster, MonitorId id, History& history, RollingUpgrade& upgrade,
+                         ClientReceiver receive_as_client)
+    : cluster_(cluster),
+      id_(id),
+      history_(history),
+      upgrade_(upgrade),
+      receive_as_client_(std::move(receive_as_client)) {
   for (MonitorId member = 0; member < cluster.get_machine_count(); ++member) {
     names_.push_back(Cluster::make_member(cluster.get_monitor_id(member)).name);
   }
@@ -107,6 +112,7 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
   auto node = monitor::Node::create(config, disk_, *this);
   if (!node) return write_log(LogLevel::error, node.error().message);
   node_ = std::move(*node);
+  upgrade_.choose_release(cluster_.scheduler, id_, *node_);
   is_stopped_at_start_ = node_->is_stopped();
   has_started_with_edited_list_ = cluster_.has_edited_list(id_);
   if (cluster_.is_foreign(id_) && !cluster_.has_old_disk(id_) && configured.members.size() > 2 &&
@@ -163,7 +169,8 @@ void NodeProcess::handle_packet(const Packet& packet) {
   if (packet.kind == kSyncRequestKind && is_complete()) {
     permitted_transfers_.insert(get_transfer_id<monitor::proto::SyncRequest>(packet.message));
   }
-  node_->handle_monitor_message(names_[packet.sender], packet.message);
+  node_->handle_monitor_message(names_[packet.sender],
+                                upgrade_.translate_message(cluster_.scheduler, id_, packet.message));
   if (cluster_.is_foreign(id_) && !cluster_.has_old_disk(id_)) check_foreign_monitor(packet);
 }
 
@@ -182,7 +189,8 @@ void NodeProcess::send_to_monitor(const std::string& monitor_name, Message messa
         fmt::format("incomplete_provider: monitor {} started a transfer to {}", id_, monitor_name));
   }
   const auto recipient = static_cast<MonitorId>(std::ranges::find(names_, monitor_name) - names_.begin());
-  cluster_.send_to_monitor({id_, recipient, kind, std::move(message)});
+  cluster_.send_to_monitor(
+      {id_, recipient, kind, upgrade_.translate_message(cluster_.scheduler, id_, std::move(message))});
 }
 
 // A firewall refuses some attempts, although the learner's own connections work.
@@ -214,6 +222,7 @@ void NodeProcess::check_promotions() {
 void NodeProcess::flush_output() {
   node_->flush();
   check_promotions();
+  upgrade_.check_step(cluster_.scheduler, id_, names_[id_], *node_);
   const std::uint64_t sync_count = node_->get_counters().sync_count;
   if (std::exchange(sampled_sync_count_, sync_count) != sync_count) sample_store();
 }

@@ -7,6 +7,7 @@
 #include "monitor/node.h"
 #include "simulation/monitor/cluster.h"
 #include "simulation/monitor/history.h"
+#include "simulation/monitor/rolling_upgrade.h"
 #include "support/monitor/memory_disk.h"
 
 namespace seqlink::monitor_simulation {
@@ -15,7 +16,8 @@ class NodeProcess final : public Process, monitor::Environment {
  public:
   using ClientReceiver = std::function<void(const std::string& client_name, const Message& message)>;
 
-  NodeProcess(Cluster& cluster, MonitorId id, History& history, ClientReceiver receive_as_client);
+  NodeProcess(Cluster& cluster, MonitorId id, History& history, RollingUpgrade& upgrade,
+              ClientReceiver receive_as_client);
 
   void start_process(const consensus::Membership& configured) override;
   void kill_process() override;
@@ -95,6 +97,7 @@ class NodeProcess final : public Process, monitor::Environment {
   Cluster& cluster_;
   MonitorId id_;
   History& history_;
+  RollingUpgrade& upgrade_;
   ClientReceiver receive_as_client_;
   std::vector<std::string> names_;  // Of each machine's monitor.
   monitor::MemoryDisk disk_;

@@ -40,7 +40,8 @@ std::uint64_t get_commit_version(const Cluster& cluster) {
 
 std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorId id) {
   auto process = std::make_unique<NodeProcess>(
-      cluster, id, history_, [this, &cluster, id](const std::string& client_name, const Message& message) {
+      cluster, id, history_, rolling_upgrade,
+      [this, &cluster, id](const std::string& client_name, const Message& message) {
         if (client_name.starts_with(kClientPrefix) && !cluster.has_old_disk(id))
           handle_response(cluster, message);
       });

@@ -27,6 +27,7 @@ class NodeWorkload final : public Workload {
 
   // Whether the last client reaches only followers, unless the leader has none.
   bool is_client_cut_from_leader = true;
+  RollingUpgrade rolling_upgrade;
   int response_loss_per_mille = 100;
   // If set, receives each response instead of the history.
   std::function<void(const client::proto::Response&)> intercept_response;

@@ -84,7 +84,10 @@ void inject_disk_delays(Cluster& cluster, Workload& workload) {
 }  // namespace
 
 std::unique_ptr<Workload> create_workload(std::string_view subject) {
-  return subject == "core" ? create_core_workload() : std::make_unique<NodeWorkload>();
+  if (subject == "core") return create_core_workload();
+  auto workload = std::make_unique<NodeWorkload>();
+  workload->rolling_upgrade.is_random = true;
+  return workload;
 }
 
 void require_progress(Cluster& cluster, Workload& workload, Duration timeout) {

@@ -23,7 +23,10 @@ class ScenarioTest : public testing::Test {
     workload->response_loss_per_mille = 0;
     workload->is_client_cut_from_leader = false;
     cluster.emplace(seed, settings, *workload);
-    wait_until([this] { return cluster->has_converged({1}); });
+    wait_until([this] {
+      return get_node(0).get_feature_gate().get_enabled_version() == monitor::kLatestFeatureVersion &&
+             cluster->has_converged(cluster->checker.get_commit_index());
+    });
     for (MonitorId offset = 0; offset < ids.size(); ++offset) {
       ids[offset] = (cluster->find_leader().value() + offset) % ids.size();
     }

@@ -6,36 +6,27 @@ namespace seqlink::cli {
 namespace {
 
 using testing::HasSubstr;
-using testing::Not;
 
-constexpr std::uint64_t kTermAfterRecovery = 1'800'000'000'000'001;
-
-MonitorStatus make_monitor_status(const std::string& name, const std::string& state, std::uint64_t term,
-                                  const std::string& version) {
-  MonitorStatus monitor;
-  monitor.name = name;
-  monitor.state = state;
-  monitor.term = term;
-  monitor.version = version;
-  return monitor;
-}
-
-std::string format_status(std::uint64_t leader_term, const std::string& recovering_version) {
+std::string format_status(std::vector<MonitorStatus> monitors) {
   const Error error{ErrorCode::unavailable, "not requested"};
-  return make_status_report(
-             {.monitors = {make_monitor_status("monitor.0", "leader", leader_term, "0.4.0"),
-                           make_monitor_status("monitor.2", "recovering", 3, recovering_version)},
-              .members = tl::make_unexpected(error),
-              .daemons = tl::make_unexpected(error)})
+  return make_status_report({.monitors = std::move(monitors),
+                             .members = tl::make_unexpected(error),
+                             .daemons = tl::make_unexpected(error)})
       .text;
 }
 
-TEST(ClusterStatusTest, AdvisesAnUpgradeOfRelease02OnlyAfterAForcedRecovery) {
-  EXPECT_THAT(
-      format_status(kTermAfterRecovery, "0.2.0"),
-      HasSubstr("monitor.2 runs release 0.2.0, which cannot rejoin after a forced recovery. Upgrade it"));
-  EXPECT_THAT(format_status(kTermAfterRecovery, "0.3.0"), Not(HasSubstr("Upgrade")));
-  EXPECT_THAT(format_status(4, "0.2.0"), Not(HasSubstr("Upgrade")));
+TEST(ClusterStatusTest, ShowsTheFeatureVersionAndTheMonitorsThatItExcludes) {
+  std::vector<MonitorStatus> monitors{
+      {.name = "monitor.0", .state = "leader", .feature_version = 1, .max_feature_version = 2},
+      {.name = "monitor.1", .state = "unreachable"},
+      {.name = "monitor.2", .state = "recovering", .feature_version = 1, .max_feature_version = 1}};
+  EXPECT_THAT(format_status(monitors),
+              HasSubstr("feature version: 1, and 2 once every monitor runs a release that supports it\n"));
+  monitors[0].feature_version = 2;
+  EXPECT_THAT(format_status(monitors),
+              HasSubstr("feature version: 2; monitor.2 cannot join without an upgrade\n"));
+  monitors[2].max_feature_version = 2;
+  EXPECT_THAT(format_status(monitors), HasSubstr("feature version: 2\n"));
 }
 
 }  // namespace

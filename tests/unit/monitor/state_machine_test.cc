@@ -1,5 +1,6 @@
 #include "client/protocol.h"
 #include "monitor/service/get_response.h"
+#include "monitor/state/feature_version.h"
 #include "monitor/storage/encoding.h"
 #include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
@@ -120,6 +121,25 @@ TEST_F(StateMachineTest, StateAtEachIndexIsIndependentOfBatching) {
   for (const AppliedEntry& entry : require_value(apply_entries(*other, entries)))
     states.push_back(entry.state);
   EXPECT_EQ(states, expected_states);
+}
+
+TEST_F(StateMachineTest, FeatureVersionOnlyRisesAndAnUnsupportedOneIsAnError) {
+  const auto make_command = [](FeatureVersion version) {
+    return encode_command(CommandKind::enable_features, encode_feature_version(version));
+  };
+  EXPECT_EQ(read_feature_version(*store->create_snapshot()), kInitialFeatureVersion);
+  apply_command(*store, make_command(kLatestFeatureVersion));
+  apply_command(*store, make_command(kInitialFeatureVersion));
+  const FeatureVersion unsupported_version = kLatestFeatureVersion.get_next();
+  EXPECT_EQ(get_error_code(apply_entries(*store, {{{{1}, {3}, make_command(unsupported_version)}}})),
+            ErrorCode::protocol_error);
+  EXPECT_EQ(read_feature_version(*store->create_snapshot()), kLatestFeatureVersion);
+
+  // As after the restore of a later release's backup.
+  StoreTransaction transaction = require_value(StoreTransaction::begin(*store));
+  require_value(transaction.write_value(Family::feature, "", encode_feature_version(unsupported_version)));
+  require_value(std::move(transaction).commit());
+  EXPECT_EQ(get_error_code(read_feature_version(*store->create_snapshot())), ErrorCode::protocol_error);
 }
 
 TEST_F(StateMachineTest, UnknownCommandAndIndexGapAreErrors) {
