@@ -5,6 +5,7 @@ import tomllib
 import urllib.request
 
 from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program
+from volumes import find_volume
 
 
 def list_firing_series(metrics_address):
@@ -38,7 +39,7 @@ def test_quarantine_is_exported_after_the_repair(process_group, tmp_path):
     run_program(SEQLINK, "status", "--wait=100", "-d", directory)
     stop_monitor()
     config_path.write_text(f'metrics_address = "{metrics_address}"\n{config_path.read_text()}')
-    (directory / "monitor.2/data/superblock").write_bytes(bytes(64))
+    (find_volume(directory / "monitor.2/data") / "superblock").write_bytes(bytes(64))
     monitor = start_monitor()
     assert list_firing_series(metrics_address) == ["seqlink_monitor_disk_quarantined"]
 

@@ -2,6 +2,7 @@
 
 #include "common/file.h"
 #include "integration/monitor/monitor_fixture.h"
+#include "support/monitor/volume_directory.h"
 
 namespace seqlink::test {
 namespace {
@@ -19,7 +20,8 @@ class MonitorDiskTest : public MonitorTest {
   // Flips a bit in the middle of the largest file with `extension` in `database`.
   void corrupt_file(const std::string& name, const std::string& database, const std::string& extension) {
     std::map<std::uintmax_t, fs::path> files;
-    for (const auto& entry : fs::directory_iterator(get_layout().get_data_directory(name) / database)) {
+    for (const auto& entry :
+         fs::directory_iterator(monitor::find_volume(get_layout().get_data_directory(name)) / database)) {
       if (entry.path().extension() == extension) files[entry.file_size()] = entry.path();
     }
     ASSERT_FALSE(files.empty());
@@ -81,7 +83,7 @@ TEST_F(MonitorDiskTest, FlippedBitInLogSetsDiskAsideAndMonitorRejoins) {
   start_process("monitor.0");
   wait_for_log("monitor.0", "checksum mismatch");
   verify_cluster();
-  EXPECT_FALSE(fs::exists(get_layout().get_data_directory("monitor.0") / "db-1"));
+  EXPECT_FALSE(fs::exists(monitor::find_volume(get_layout().get_data_directory("monitor.0")) / "db-1"));
 }
 
 TEST_F(MonitorDiskTest, FlippedBitInStoreIsNeverServed) {

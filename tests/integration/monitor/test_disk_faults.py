@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 from known_issues import check_promise, known_issue
 from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, wait_until
+from volumes import find_volume
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
 CLONE_NEWNS = 0x20000
@@ -77,7 +78,7 @@ class Cluster:
         self.stop_monitor()
 
     def list_segments(self):
-        return sorted(self.data_directory.glob("db-1/*.log"))
+        return sorted(find_volume(self.data_directory).glob("db-1/*.log"))
 
 
 @pytest.fixture
@@ -146,7 +147,7 @@ def fill_file_system(path):
 def test_monitor_starts_after_the_writeback_of_its_unsynced_files_failed(cluster, pool):
     cluster.write_in_one_run("key")
     fill_file_system(pool / "filler")
-    for path in cluster.data_directory.glob("db-*/LAST_*"):
+    for path in find_volume(cluster.data_directory).glob("db-*/LAST_*"):
         contents = path.read_bytes()
         path.unlink()
         with path.open("wb", buffering=0) as file:
@@ -209,7 +210,7 @@ def test_gap_in_the_log_below_the_store_costs_nothing(cluster, tmp_path):
 @pytest.mark.parametrize("damage_file", [Path.unlink, lambda path: os.truncate(path, 5000)])
 def test_missing_or_truncated_blob_file_is_quarantined(cluster, damage_file):
     cluster.write_in_one_run("key", "x" * 10000)
-    (blob_path,) = cluster.data_directory.glob("db-2/*.blob")
+    (blob_path,) = find_volume(cluster.data_directory).glob("db-2/*.blob")
     damage_file(blob_path)
     cluster.assert_quarantines(blob_path.name)
 
@@ -225,7 +226,7 @@ def test_lost_end_of_the_log_is_quarantined_until_the_operator_accepts_it(cluste
     assert cluster.run_offline("backup", "--output", tmp_path / "backup").returncode == 1
     cluster.assert_quarantines("LAST_WRITE")
     assert "the end of the log is lost" in cluster.run_offline("reinstate").stderr
-    for path in cluster.data_directory.glob("db-*/LAST_*"):
+    for path in find_volume(cluster.data_directory).glob("db-*/LAST_*"):
         path.unlink()
     assert cluster.run_offline("reinstate").returncode == 0
     cluster.assert_serves_keys(["first"])
@@ -241,10 +242,10 @@ def test_lost_end_of_the_log_costs_nothing_if_the_store_holds_it(cluster, damage
 
 @pytest.mark.parametrize(("subdirectory", "expected_reason"), [("db-1", "LAST_BATCH"), (".", "write marker")])
 def test_earlier_copy_of_the_only_monitor_is_quarantined(cluster, tmp_path, subdirectory, expected_reason):
-    directory = cluster.data_directory / subdirectory
     cluster.write_in_one_run("first")
-    shutil.copytree(directory, tmp_path / "copy")
+    shutil.copytree(find_volume(cluster.data_directory) / subdirectory, tmp_path / "copy")
     cluster.write_in_one_run("second", signal_number=signal.SIGKILL)
+    directory = find_volume(cluster.data_directory) / subdirectory
     shutil.rmtree(directory)
     shutil.copytree(tmp_path / "copy", directory)
     cluster.assert_quarantines(expected_reason)
@@ -276,10 +277,10 @@ def test_disk_copied_over_that_of_another_cluster_is_refused(cluster, tmp_path, 
 def test_missing_database_can_be_copied_back_and_reinstated(cluster, tmp_path, missing_names):
     cluster.write_in_one_run("key")
     for name in missing_names:
-        (cluster.data_directory / name).rename(tmp_path / name)
+        (find_volume(cluster.data_directory) / name).rename(tmp_path / name)
     cluster.assert_quarantines("")
     for path in tmp_path.glob("db-*"):
-        shutil.copytree(path, cluster.data_directory / path.name, dirs_exist_ok=True)
+        shutil.copytree(path, find_volume(cluster.data_directory) / path.name, dirs_exist_ok=True)
     assert cluster.run_offline("reinstate").returncode == 0
     cluster.assert_serves_keys(["key"])
 
@@ -291,8 +292,8 @@ def test_leftover_store_is_deleted_on_a_full_disk(cluster, tmp_path, mount_volum
     cluster.data_directory.mkdir()
     mount_volume("-t", "tmpfs", "-o", "size=8m", "tmpfs", cluster.data_directory)
     shutil.copytree(tmp_path / "initial", cluster.data_directory, dirs_exist_ok=True)
-    (cluster.data_directory / "db-3").mkdir()
-    fill_file_system(cluster.data_directory / "db-3/load-1.table")
+    (find_volume(cluster.data_directory) / "db-3").mkdir()
+    fill_file_system(find_volume(cluster.data_directory) / "db-3/load-1.table")
     assert "listens on" in cluster.start_monitor()
     cluster.put_value("later")
 
@@ -366,7 +367,7 @@ def test_copy_of_the_only_monitor_from_before_its_first_start_is_quarantined(clu
 
 def test_only_monitor_confirms_no_write_before_the_end_record_is_durable(cluster):
     # This file accepts each write, and fails each fdatasync.
-    last_write_path = cluster.data_directory / "db-1/LAST_WRITE"
+    last_write_path = find_volume(cluster.data_directory) / "db-1/LAST_WRITE"
     last_write_path.unlink(missing_ok=True)
     last_write_path.symlink_to("/dev/null")
     cluster.start_monitor()
@@ -412,7 +413,7 @@ def test_released_disk_copied_over_an_upgraded_one_is_refused(cluster, tmp_path)
 
 
 def test_backup_distrusts_a_last_batch_that_a_lost_page_cache_has_outdated(cluster, tmp_path):
-    last_batch_path = cluster.data_directory / "db-2/LAST_BATCH"
+    last_batch_path = find_volume(cluster.data_directory) / "db-2/LAST_BATCH"
     cluster.start_monitor()
     cluster.put_value("first")
     outdated_record = last_batch_path.read_bytes()
@@ -620,7 +621,7 @@ def test_earlier_copy_of_the_only_monitor_is_quarantined_without_an_ordered_mark
 
 
 def flip_bit_in_log(data_directory, text):
-    [path] = [path for path in data_directory.glob("db-1/*.log") if text in path.read_bytes()]
+    [path] = [path for path in find_volume(data_directory).glob("db-1/*.log") if text in path.read_bytes()]
     path.write_bytes(path.read_bytes().replace(text, bytes([text[0] ^ 1]) + text[1:]))
 
 
@@ -655,7 +656,7 @@ def test_damaged_earlier_segment_is_quarantined_if_the_store_lacks_its_entries(c
 def test_damaged_segment_is_quarantined_if_only_an_empty_one_follows(cluster):
     cluster.write_in_one_run("first")
     flip_bit_in_log(cluster.data_directory, b"first")
-    (cluster.data_directory / "db-1/000000000003.log").touch(exist_ok=False)
+    (find_volume(cluster.data_directory) / "db-1/000000000003.log").touch(exist_ok=False)
     cluster.assert_quarantines("checksum mismatch")
 
 

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from processes import BINARY_DIRECTORY, SEQLINK, ProcessGroup, run_program, wait_until
+from volumes import find_volume
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
 VALUE = "payload-" * 1250  # Large enough for a blob file, which a start does not read.
@@ -50,7 +51,7 @@ class Cluster:
         return self.directory / f"monitor.{index}/data"
 
     def corrupt_value(self, index, text=b"payload-", extension="blob"):
-        (path,) = self.stop_monitor(index).glob(f"db-*/*.{extension}")
+        (path,) = find_volume(self.stop_monitor(index)).glob(f"db-*/*.{extension}")
         contents = path.read_bytes()
         path.write_bytes(contents.replace(text, text.capitalize(), 1))
         assert path.read_bytes() != contents
@@ -158,7 +159,7 @@ def test_dump_accepts_a_manifest_whose_last_write_is_incomplete(process_group, t
     cluster = Cluster(process_group, tmp_path / "cluster", 1)
     cluster.put_value("key", VALUE)
     data_directory = cluster.stop_monitor(0)
-    (manifest_path,) = data_directory.glob("db-*/MANIFEST-*")
+    (manifest_path,) = find_volume(data_directory).glob("db-*/MANIFEST-*")
     with manifest_path.open("ab") as manifest:
         manifest.write(b"\x01\x02\x03\x04\x40\x00\x01torn")  # The header announces 64 bytes.
     run_program(SEQLINK_MONITOR, "dump", "--summary", "--data-directory", data_directory)
