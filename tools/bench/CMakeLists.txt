@@ -23,9 +23,9 @@ seqlink_add_executable(seqlink-load
   LIBRARIES seqlink::load_daemon seqlink::cluster)
 
 seqlink_add_library(bench
-  SOURCES run/benchmark.cc run/event_loop.cc run/fault_injector.cc run/local_cluster.cc run/network.cc
-          run/network_model.cc run/orchestrator.cc run/packet_relay.cc run/placement.cc run/rate_search.cc
-          run/supervised_process.cc run/system_limits.cc
+  SOURCES run/benchmark.cc run/cpu_affinity.cc run/event_loop.cc run/fault_injector.cc run/local_cluster.cc
+          run/network.cc run/network_model.cc run/orchestrator.cc run/packet_relay.cc run/placement.cc
+          run/rate_search.cc run/supervised_process.cc run/system_limits.cc
   PUBLIC seqlink::bench_control seqlink::check
   PRIVATE seqlink::client seqlink::deploy seqlink::monitor_load seqlink::transport PkgConfig::nftables)
 

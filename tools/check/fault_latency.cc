@@ -12,6 +12,7 @@ using RecordsBySecond = std::vector<std::vector<const LatencyRecord*>>;
 struct SurvivingLatency {
   LatencyHistogram total;
   std::optional<double> worst_second_p99_ms;
+  std::optional<double> after_verdict_p99_ms;
 };
 
 // Leaves out the records whose source is unknown.
@@ -53,6 +54,18 @@ std::vector<bool> find_surviving_sources(const History& history, const LivenessS
   return is_surviving;
 }
 
+// Whether `second` starts while the fault lasts and every live peer has the verdict.
+bool is_after_verdict(const History& history, const LivenessSummary& liveness, std::size_t fault_index,
+                      std::size_t second) {
+  // A fault ends slightly after its planned time, which must not add a second of its recovery.
+  constexpr std::int64_t kEndToleranceUs = 500'000;
+  const Interval interval = get_interval(history.faults[fault_index]);
+  const std::optional<std::int64_t> verdict_us = liveness.recoveries[fault_index].detection.unresponsive_us;
+  const std::int64_t start_us = history.get_start_us() + to_microseconds(static_cast<double>(second));
+  return verdict_us && start_us >= interval.start_us + *verdict_us &&
+         start_us + kEndToleranceUs < interval.end_us;
+}
+
 // Returns one element for each stream.
 std::vector<SurvivingLatency> measure_fault(const History& history, const LivenessSummary& liveness,
                                             const RecordsBySecond& records,
@@ -62,6 +75,11 @@ std::vector<SurvivingLatency> measure_fault(const History& history, const Livene
   const std::vector<std::size_t>& fault_seconds = seconds_by_fault[fault_index];
   for (std::size_t second = 0; second < records.size(); ++second) {
     if (!is_exposed(fault_seconds, second)) continue;
+    // An earlier fault that covers the preceding second reports that second's operations itself.
+    const auto covers_second = [&](const std::vector<std::size_t>& seconds) {
+      return std::ranges::binary_search(seconds, second);
+    };
+    if (second < fault_seconds.front() && std::ranges::any_of(seconds_by_fault, covers_second)) continue;
     const std::vector<bool> is_surviving =
         find_surviving_sources(history, liveness, seconds_by_fault, fault_index, second);
     std::vector<LatencyHistogram> histograms(streams.size());
@@ -72,8 +90,11 @@ std::vector<SurvivingLatency> measure_fault(const History& history, const Livene
     }
     for (std::size_t index = 0; index < streams.size(); ++index) {
       if (histograms[index].get_count() == 0) continue;
-      std::optional<double>& p99_ms = streams[index].worst_second_p99_ms;
-      p99_ms = std::max(p99_ms.value_or(0), histograms[index].compute_percentile_ms(0.99));
+      const double p99_ms = histograms[index].compute_percentile_ms(0.99);
+      SurvivingLatency& stream = streams[index];
+      stream.worst_second_p99_ms = std::max(stream.worst_second_p99_ms.value_or(0), p99_ms);
+      if (is_after_verdict(history, liveness, fault_index, second))
+        stream.after_verdict_p99_ms = std::max(stream.after_verdict_p99_ms.value_or(0), p99_ms);
     }
   }
   return streams;
@@ -92,10 +113,12 @@ void add_fault_latencies(const History& history, const LivenessSummary& liveness
     Report& fault = report["faults"][fault_index];
     for (std::size_t index = 0; index < streams.size(); ++index) {
       const std::string& name = history.run.traffic_names[index];
-      const auto& [total, p99_ms] = streams[index];
+      const auto& [total, p99_ms, after_verdict_p99_ms] = streams[index];
       // Null, not 0, so that a stream without a surviving source cannot seem to meet a target.
       const bool has_operations = total.get_count() > 0;
       fault["surviving_worst_second_p99_ms"][name] = p99_ms ? Report(*p99_ms) : Report();
+      fault["surviving_after_verdict_p99_ms"][name] =
+          after_verdict_p99_ms ? Report(*after_verdict_p99_ms) : Report();
       fault["surviving_max_ms"][name] = has_operations ? Report(total.compute_percentile_ms(1)) : Report();
       fault["surviving_refused"][name] = has_operations ? Report(total.get_refused_count()) : Report();
       fault["surviving_reset"][name] = has_operations ? Report(total.get_reset_count()) : Report();

@@ -94,14 +94,15 @@ std::string format_fault_name(const Report& fault) {
 }
 
 ReportSection make_surviving_section(const Report& report) {
-  ReportSection section{"Operations of surviving sources (latency in ms)",
-                        true,
-                        {{"fault", "traffic", "worst 1 s p99", "max", "refused", "reset"}}};
+  ReportSection section{
+      "Operations of surviving sources (latency in ms)",
+      true,
+      {{"fault", "traffic", "worst 1 s p99", "max", "refused", "reset", "p99 after verdict"}}};
   for (const Report& fault : report.at("faults")) {
     for (const auto& traffic : report.at("traffic").items()) {
       auto& row = section.rows.emplace_back(std::vector{format_fault_name(fault), traffic.key()});
-      for (const char* key :
-           {"surviving_worst_second_p99_ms", "surviving_max_ms", "surviving_refused", "surviving_reset"})
+      for (const char* key : {"surviving_worst_second_p99_ms", "surviving_max_ms", "surviving_refused",
+                              "surviving_reset", "surviving_after_verdict_p99_ms"})
         row.push_back(format_field(fault.at(key), traffic.key()));
     }
   }

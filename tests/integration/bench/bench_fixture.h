@@ -15,6 +15,12 @@
 
 namespace seqlink::test {
 
+inline std::string format_fault(std::string_view kind, std::string_view target, double duration_s = 0,
+                                double at_s = 0.5) {
+  return fmt::format("[[fault]]\nat_s = {}\nkind = \"{}\"\ntarget = \"{}\"\ncount = 1\nduration_s = {}\n",
+                     at_s, kind, target, duration_s);
+}
+
 class BenchTest : public testing::Test {
  protected:
   static constexpr std::chrono::seconds kTimeout{120};

@@ -8,12 +8,6 @@ namespace {
 constexpr int kSessionCount = 15;
 constexpr int kPeerCount = 5;
 
-std::string format_fault(std::string_view kind, std::string_view target, double duration_s = 0,
-                         double at_s = 0.5) {
-  return fmt::format("[[fault]]\nat_s = {}\nkind = \"{}\"\ntarget = \"{}\"\ncount = 1\nduration_s = {}\n",
-                     at_s, kind, target, duration_s);
-}
-
 // The parameter is the monitor count.
 class DaemonFaultTest : public BenchTest, public testing::WithParamInterface<int> {
  protected:
@@ -126,6 +120,21 @@ TEST_F(BenchTest, ClientWriteFailsOverFromAReplicaWhoseSessionIsReset) {
   EXPECT_GT(traffic.at("waiting").at("reset"), 0);
 }
 
+TEST_F(BenchTest, SeveralDispatchThreadsKeepEveryPromiseThroughARestart) {
+  const nlohmann::json report = run_for_report(prepare_command(2, 3, R"(
+    [[traffic]]
+    name = "closed_loop"
+    pattern = "client_write"
+    concurrency = 4
+    sizes = [[4096, 1]]
+    failover = true
+    [application]
+    dispatch_threads = 3
+    )" + format_fault("restart", "daemons", 0.5)));
+  EXPECT_GT(report.at("traffic").at("closed_loop").at("retried"), 0);
+  EXPECT_EQ(report.at("traffic").at("closed_loop").at("reset"), 0);
+}
+
 TEST_F(BenchTest, PowerLossOfAZoneClosesNoConnectionUntilItsRestart) {
   std::vector<std::string> command =
       prepare_command(3, 3, format_fault("power_loss", "zones", 1.5), "\nzones = 3");
@@ -169,17 +178,6 @@ TEST_F(BenchTest, PartitionBetweenTwoZonesBreaksOnlyTheConnectionsBetweenThem) {
   EXPECT_GE(report.at("handshakes"), kSessionCount + 4);
   EXPECT_LT(report.at("handshakes"), kSessionCount + 4 + 8);
   EXPECT_EQ(report.at("session_resets"), 0);
-}
-
-TEST_F(BenchTest, SlowFaultDelaysHandlersOrPacketsUntilItsEnd) {
-  const nlohmann::json report = run_for_report(
-      prepare_command(4, 0,
-                      format_fault("slow", "daemons", 0.5, 0) + "handler_delay_ms = 200\n" +
-                          format_fault("slow", "daemons", 0.5, 2) + "packet_delay_ms = 100\n"));
-  for (const nlohmann::json& fault : report.at("faults"))
-    EXPECT_GE(fault.at("surviving_worst_second_p99_ms").at("writes"), 200);
-  // Half of the writes involve a given daemon, so a delay that outlasted its fault would raise the median.
-  EXPECT_LT(report.at("traffic").at("writes").at("p50_ms"), 200);
 }
 
 TEST_P(DaemonFaultTest, FailoverRepeatsTheWritesOfAResetSession) {
@@ -286,6 +284,16 @@ TEST_P(MonitorFaultTest, HitsOneMonitorAndKeepsTheStoreLinearizable) {
       4, 3, std::string(kMonitorTraffic) + format_fault(fault.kind, fault.target, fault.duration_s)));
   EXPECT_EQ(report.at("faults").at(0).at("targets"), 1);
   EXPECT_GT(report.at("monitor").at("commits"), 0);
+}
+
+TEST_F(BenchTest, MonitorThatIsWipedAtOnceSyncsIfNoLogCanHoldThePreload) {
+  const nlohmann::json report = run_for_report(prepare_command(1, 3, R"(
+    [monitor_traffic]
+    preload_mib = 4
+    retained_log_mib = 1
+    max_retained_log_mib = 2
+    )" + format_fault("wipe", "leader", 0, 0)));
+  EXPECT_GE(report.at("monitor").at("syncs"), 1);
 }
 
 TEST_F(BenchTest, FaultWithoutCandidatesReportsNoTargets) {

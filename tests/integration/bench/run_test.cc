@@ -1,13 +1,21 @@
 // Traffic patterns, options, errors and process cleanup of a single-machine run.
+#include <sched.h>
+
 #include <csignal>
 #include <fstream>
 
+#include "bench/run/cpu_affinity.h"
 #include "integration/bench/bench_fixture.h"
 
 namespace seqlink::test {
 namespace {
 
 using testing::HasSubstr;
+
+std::vector<pid_t> list_children(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/children", pid));
+  return {std::istream_iterator<pid_t>(file), {}};
+}
 
 bool is_process_alive(pid_t pid) {
   const std::string status = read_file(fmt::format("/proc/{}/status", pid)).value_or("State:\tZ");
@@ -97,6 +105,35 @@ TEST_F(BenchTest, LowDescriptorLimitIsNamedAtStartUp) {
   EXPECT_THAT(result.standard_error, HasSubstr("(ulimit -Hn) is 50"));
 }
 
+TEST_F(BenchTest, PinnedDaemonIsAloneOnItsCore) {
+  const std::vector<int> cores = bench::list_usable_cores();
+  if (cores.size() < 2) GTEST_SKIP() << "needs 2 cores";
+  const std::vector<std::string> command = prepare_command(500, 1, R"(
+    sources = 1
+    [[pin]]
+    traffic = "writes"
+    role = "sources"
+    cores = 1)");
+  const deploy::ChildProcess bench = deploy::ChildProcess::start_program(command, get_path("log")).value();
+  ASSERT_TRUE(wait_for_log_text("log", "all sessions connected"));
+  std::vector<int> core_counts;  // Of the processes that may use the last core.
+  for (const pid_t child : list_children(bench.get_pid())) {
+    cpu_set_t mask{};
+    ASSERT_EQ(::sched_getaffinity(child, sizeof(mask), &mask), 0);
+    if (CPU_ISSET(cores.back(), &mask)) core_counts.push_back(CPU_COUNT(&mask));
+  }
+  EXPECT_THAT(core_counts, testing::ElementsAre(1));
+}
+
+TEST_F(BenchTest, PinningMoreThanTheUsableCoresIsRefused) {
+  const deploy::ProgramResult result =
+      deploy::run_program(
+          prepare_command(1, 0, "[[pin]]\ntraffic = \"writes\"\nrole = \"targets\"\ncores = 64"))
+          .value();
+  EXPECT_EQ(result.exit_status, 2);
+  EXPECT_THAT(result.standard_error, HasSubstr("[[pin]] needs 384 cores for 6 daemon(s)"));
+}
+
 class InterruptionTest : public BenchTest, public testing::WithParamInterface<int> {};
 
 INSTANTIATE_TEST_SUITE_P(Signals, InterruptionTest, testing::Values(SIGINT, SIGTERM, SIGKILL));
@@ -107,8 +144,7 @@ TEST_P(InterruptionTest, LeavesNoProcessNotEvenAPausedOne) {
   deploy::ChildProcess bench =
       deploy::ChildProcess::start_program(prepare_command(500, 1, pause), get_path("log")).value();
   ASSERT_TRUE(wait_for_log_text("log", "fault: pause"));
-  std::ifstream children_file(fmt::format("/proc/{0}/task/{0}/children", bench.get_pid()));
-  const std::vector<pid_t> children{std::istream_iterator<pid_t>(children_file), {}};
+  const std::vector<pid_t> children = list_children(bench.get_pid());
   ASSERT_EQ(children.size(), 7);
 
   bench.send_signal(GetParam());

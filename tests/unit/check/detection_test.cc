@@ -109,6 +109,19 @@ TEST_F(VerdictTest, SlowFaultExplainsAVerdictButNoMarkDownOrOutage) {
   EXPECT_EQ(get_violations(report), (ViolationCounts{{"slow_reconnect", 1}}));
 }
 
+TEST_F(VerdictTest, LatencyAfterTheVerdictCoversTheRestOfTheFault) {
+  add_fault("slow", 5, 10.02, {0});
+  record_verdict(0, {1, 2, 3}, 6.5, 15);
+  for (const auto& [second, latency_ms] : {std::pair(6, 40), {7, 2}, {14, 3}, {15, 20}}) {
+    recorders[1]->record_operation({.source = 1,
+                                    .scheduled_time = to_duration(second),
+                                    .latency = std::chrono::milliseconds(latency_ms)});
+  }
+  const Report fault = finish_and_report()["faults"][0];
+  EXPECT_EQ(fault["surviving_worst_second_p99_ms"]["writes"], 40);
+  EXPECT_EQ(fault["surviving_after_verdict_p99_ms"]["writes"], 3);
+}
+
 TEST_F(VerdictTest, AfterTheLossOfALinkTheSideWithoutVerdictsSurvives) {
   add_fault("partition", 5, 20, {0, 1, 2}, /*first_side=*/{0, 1});
   for (const std::uint32_t subject : {0, 1}) record_verdict(subject, {2, 3}, 12, 25);

@@ -61,6 +61,16 @@ TEST_F(FaultLatencyTest, MaximumIncludesAnOperationInFlightAtTheStart) {
   EXPECT_EQ(finish_and_report()["faults"][0]["surviving_max_ms"]["writes"], 2001);
 }
 
+TEST_F(FaultLatencyTest, MaximumLeavesThePrecedingSecondToAnEarlierFault) {
+  add_fault("pause", 4, 0.9, {0});
+  add_fault("pause", 5, 2, {2});
+  record_operations(1, 1, 4, 900);
+  record_operations(1, 1, 5, 1);
+  const Report faults = finish_and_report()["faults"];
+  EXPECT_EQ(faults[0]["surviving_max_ms"]["writes"], 900);
+  EXPECT_EQ(faults[1]["surviving_max_ms"]["writes"], 1);
+}
+
 TEST_F(FaultLatencyTest, StreamWithoutASurvivingSourceHasNoFigure) {
   add_fault("pause", 5, 2, {0});
   record_operations(10, 0, 5, 2000);

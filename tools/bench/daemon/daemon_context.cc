@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "bench/workload/traffic_plan.h"
 #include "common/result.h"
 
 namespace seqlink::bench {
@@ -37,6 +38,8 @@ Result<DaemonContext> load_daemon_context(const DaemonArguments& arguments) {
   for (TrafficSpec& traffic : workload->traffic) traffic.rate_per_daemon *= settings.rate_scale;
 
   Topology topology(workload->cluster, workload->seed);
+  if (const auto pins = list_pinned_daemons(*workload, topology); pins.contains(arguments.daemon_index))
+    workload->application.dispatch_thread_count = pins.at(arguments.daemon_index).dispatch_thread_count;
   const std::span<const DaemonSlot> slots = control->get_slots();
   TransportConfig transport_config{
       .daemon_index = arguments.daemon_index,

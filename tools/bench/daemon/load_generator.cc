@@ -105,7 +105,9 @@ std::shared_ptr<Operation> LoadGenerator::draw_operation(Share& share, Duration 
 void LoadGenerator::fill_idle_slots(Share& share, Duration now) {
   if (now < share.stream.traffic.start_time || now >= share.stream.traffic.stop_time) return;
   for (std::uint32_t count = share.idle_slot_count.exchange(0); count > 0; --count) {
+    std::unique_lock lock(share.random_mutex);
     const std::shared_ptr<Operation> operation = draw_operation(share, now, now);
+    lock.unlock();
     operation->on_finished = &share.on_finished;
     tracker_.start_operation(operation, share.stream.queue_capacity);
   }

@@ -44,6 +44,7 @@ class LoadGenerator {
     Share(const Stream& shared_stream, Random generator) : stream(shared_stream), random(generator) {}
 
     const Stream& stream;
+    std::mutex random_mutex;  // In a closed loop, every dispatch thread draws operations.
     Random random;
     Duration next_time = Duration::max();            // The next arrival, or the start of a closed loop.
     std::atomic<std::uint32_t> idle_slot_count = 0;  // Closed loop: operations that may be started.

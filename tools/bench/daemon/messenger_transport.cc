@@ -15,6 +15,7 @@ namespace seqlink::bench {
 namespace {
 
 // The only definition of the verdict. Failover, unresponsive_ms and false_unresponsive all follow it.
+// scripts/build-baseline.sh also compiles it with the headers of release 0.4.0.
 bool should_fail_over_from(const DaemonInfo& daemon) { return daemon.state != DaemonState::up; }
 
 class MessengerTransport final : public SessionTransport {
@@ -40,6 +41,7 @@ class MessengerTransport final : public SessionTransport {
         .data_directory = context_.arguments.data_directory,
         .listen_address = transport_config.listen_address,
         .security = context_.control.get_header().settings.security,
+        .dispatch_threads = context_.workload.application.dispatch_thread_count,
         .limit_wakeups = context_.workload.application.should_limit_wakeups,
         .batch_scheduling = context_.workload.application.has_batch_scheduling,
         .separate_handler_thread = context_.workload.application.has_separate_handler_thread,
@@ -74,8 +76,10 @@ class MessengerTransport final : public SessionTransport {
 
   bool open_session(std::uint32_t peer_index) override {
     auto session = messenger_->open_session(context_.transport_config.peers[peer_index].name);
-    if (session) peers_[peer_index].session = std::move(*session);
-    return session.has_value();
+    if (!session) return false;
+    peers_[peer_index].session_id = session->get_id();
+    peers_[peer_index].session = std::move(*session);
+    return true;
   }
 
   const Session& get_session(std::uint32_t peer_index) const override { return peers_[peer_index].session; }
@@ -119,8 +123,9 @@ class MessengerTransport final : public SessionTransport {
 
  private:
   struct Peer {
-    Session session;         // After enable_handlers, only the dispatch thread replaces it.
-    std::uint16_t port = 0;  // Main thread.
+    Session session;                            // Guarded by the caller; see SessionTransport.
+    std::atomic<std::uint64_t> session_id = 0;  // For the handlers, which hold no lock.
+    std::uint16_t port = 0;                     // Main thread.
   };
 
   Result<void> start_standalone(MessengerConfig config) {
@@ -171,7 +176,7 @@ class MessengerTransport final : public SessionTransport {
   // Returns nothing unless `session` is the one that open_session took for its peer.
   std::optional<std::uint32_t> find_session_index(const Session& session) const {
     const std::optional<std::uint32_t> index = find_peer_index(session.get_peer_name());
-    return index && peers_[*index].session == session ? index : std::nullopt;
+    return index && peers_[*index].session_id == session.get_id() ? index : std::nullopt;
   }
 
   Handlers make_handlers() {
@@ -201,12 +206,14 @@ class MessengerTransport final : public SessionTransport {
 
   void handle_delivery(Delivery& delivery) {
     const std::uint64_t session_id = delivery.session.get_id();
-    if (session_id >= peer_indexes_by_session_id_.size()) peer_indexes_by_session_id_.resize(session_id + 1);
-    std::optional<std::uint32_t>& index = peer_indexes_by_session_id_[session_id];
+    // A process has one transport, whose dispatch threads each have this cache.
+    thread_local std::vector<std::optional<std::uint32_t>> peer_indexes_by_session_id;
+    if (session_id >= peer_indexes_by_session_id.size()) peer_indexes_by_session_id.resize(session_id + 1);
+    std::optional<std::uint32_t>& index = peer_indexes_by_session_id[session_id];
     if (!index) index = find_peer_index(delivery.session.get_peer_name());
     if (!index) return;
-    if (peers_[*index].session != delivery.session) handler_.handle_session_available(*index);
-    if (peers_[*index].session != delivery.session)
+    if (peers_[*index].session_id != session_id) handler_.handle_session_available(*index);
+    if (peers_[*index].session_id != session_id)
       return handler_.handle_unanswerable_message(*index, delivery.message);
     handler_.handle_delivery(*index, delivery);
   }
@@ -226,7 +233,6 @@ class MessengerTransport final : public SessionTransport {
   const DaemonContext& context_;
   SessionHandler& handler_;
   std::unordered_map<std::string, std::uint32_t> peer_indexes_;
-  std::vector<std::optional<std::uint32_t>> peer_indexes_by_session_id_;  // Dispatch thread.
   std::vector<Peer> peers_;
   std::latch handlers_enabled_{1};
   Messenger* messenger_ = nullptr;

@@ -193,6 +193,7 @@ class OperationTracker {
   std::vector<Link> links_;
   std::vector<PayloadPool> reply_pools_;  // By stream.
   CheckedPayload empty_payload_;
+  std::atomic<std::uint64_t> verdict_count_ = 0;
   std::mutex failover_mutex_;
   std::size_t failover_cursor_ = 0;  // Guarded by failover_mutex_.
   std::array<std::atomic<std::uint64_t>, 3> outcome_counts_{};

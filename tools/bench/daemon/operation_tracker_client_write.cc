@@ -16,6 +16,7 @@ struct OperationTracker::PendingWrite {
   CheckedPayload payload;
   std::uint32_t client_index = 0;
   const check::HandleState* client_handle = nullptr;
+  std::uint64_t initial_verdict_count = 0;
   std::atomic<std::uint32_t> unanswered_count = 0;
   std::atomic<bool> has_failed = false;
   std::atomic<bool> is_retried = false;
@@ -33,6 +34,7 @@ void OperationTracker::replicate_write(std::uint32_t client_index, const LoadHea
   write->header = header;
   write->payload = {delivery.message.payload, payload_checksum};
   write->client_index = client_index;
+  write->initial_verdict_count = verdict_count_;
   write->unanswered_count = replica_count;
   {
     const std::lock_guard lock(links_[client_index].mutex);
@@ -85,7 +87,12 @@ void OperationTracker::forward_write(std::uint32_t replica_index,
                                      const std::shared_ptr<PendingWrite>& write) {
   for (std::optional<std::uint32_t> index = replica_index; index;) {
     const Expected<void, ErrorCode> result = call_replica(*index, write);
-    if (result) return;
+    if (result) {
+      // Another dispatch thread may have handled a verdict between the choice of the replica and the call.
+      if (links_[*index].is_unresponsive() && verdict_count_ != write->initial_verdict_count)
+        fail_over_replica_calls(*index);
+      return;
+    }
     index = handle_replica_error(*write, result.error());
   }
 }

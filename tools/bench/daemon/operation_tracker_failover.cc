@@ -45,6 +45,7 @@ void OperationTracker::set_peer_unresponsive(std::uint32_t peer_index, bool is_u
     if (link.is_unresponsive() == is_unresponsive) return;
     link.unresponsive_since = is_unresponsive ? Clock::now() : TimePoint::max();
     if (!is_unresponsive) return;
+    ++verdict_count_;
     const auto take_operation = [&](const std::shared_ptr<Operation>& operation) {
       if (!can_fail_over(operation->stream_index)) return false;
       operation->is_retried = true;

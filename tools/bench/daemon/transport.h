@@ -1,8 +1,9 @@
 // What the load daemon needs from a messaging layer. The seqlink messenger and each comparison transport
 // implement it in an executable of their own, whose main calls run_load_daemon.
 //
-// A peer is named by its `peer_index`: its position in TransportConfig::peers. A transport has one dispatch
-// thread, which runs every TransportHandler call and every scheduled task, with no transport lock held.
+// A peer is named by its `peer_index`: its position in TransportConfig::peers. Dispatch threads run every
+// TransportHandler call, with no transport lock held, and calls for one peer never overlap. The first one
+// runs the scheduled tasks. Only the messenger can have more than one.
 #pragma once
 
 #include <cstddef>

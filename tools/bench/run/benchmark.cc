@@ -9,6 +9,7 @@
 #include <csignal>
 #include <thread>
 
+#include "bench/run/cpu_affinity.h"
 #include "bench/run/event_loop.h"
 #include "bench/run/network.h"
 #include "bench/run/orchestrator.h"
@@ -136,6 +137,7 @@ Result<int> run_on_one_of_many_hosts(const BenchOptions& options, RunConfig conf
   auto placement = load_multi_host_placement(options.hosts_path, config.workload.cluster, options.host_index);
   SEQLINK_RETURN_IF_ERROR(placement);
   config.placement = std::move(*placement);
+  SEQLINK_RETURN_IF_ERROR(reserve_pinned_cores(config.workload, config.placement));
   SEQLINK_RETURN_IF_ERROR(
       check_system_limits(raise_and_read_system_limits(), estimate_resource_needs(config)));
   if (has_fault_kind(config.workload, FaultKind::partition))
@@ -258,6 +260,7 @@ Result<int> run_on_this_host(const BenchOptions& options, RunConfig config) {
   config.placement = make_local_placement(config.workload.cluster,
                                           static_cast<std::uint8_t>(isolation ? 1 : 2 + ::getpid() % 250));
   config.placement.drain_time = config.workload.drain_time;
+  SEQLINK_RETURN_IF_ERROR(reserve_pinned_cores(config.workload, config.placement));
   SEQLINK_RETURN_IF_ERROR(
       check_system_limits(raise_and_read_system_limits(), estimate_resource_needs(config)));
 

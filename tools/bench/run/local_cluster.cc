@@ -115,6 +115,7 @@ Result<void> LocalCluster::add_daemons() {
                                  config_.authority_directory, "--data-directory", daemon.data_directory},
         config_.run_directory / "logs" / name);
     daemon.process->set_first_program(*first_program);
+    daemon.process->set_cores(placement.pinned_cores);
     local_daemons_.push_back(&daemon);
   }
   return {};

@@ -1,7 +1,6 @@
 #include "bench/run/orchestrator.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <csignal>
@@ -9,6 +8,7 @@
 #include <numeric>
 #include <sstream>
 
+#include "bench/run/cpu_affinity.h"
 #include "bench/run/fault_injector.h"
 #include "bench/run/progress.h"
 #include "check/monitor_load.h"
@@ -37,10 +37,14 @@ constexpr std::uint32_t kStartProgressInterval = 500;
 
 double to_milliseconds(Duration duration) { return 1e3 * to_seconds(duration); }
 
-std::uint32_t count_usable_cores() {
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof(cores), &cores);
-  return static_cast<std::uint32_t>(CPU_COUNT(&cores));
+// Without those of pinned daemons.
+std::uint32_t count_usable_cores() { return static_cast<std::uint32_t>(list_usable_cores().size()); }
+
+// scripts/build-baseline.sh also compiles this file with release 0.4.0, whose status lacks the index.
+template <typename Status>
+bool has_trimmed_log(const Status& status) {
+  if constexpr (requires { status.log_base_index; }) return status.log_base_index > 0;
+  return true;
 }
 
 Duration sum_cpu_time(std::span<ClusterProcess* const> processes) {
@@ -107,6 +111,8 @@ check::RunManifest make_manifest(const RunConfig& config, TimePoint start_time) 
       .local_monitors = list_local_indexes(config.placement.monitors),
   };
   for (const TrafficSpec& traffic : workload.traffic) manifest.traffic_names.push_back(traffic.name);
+  for (const ProcessPlacement& daemon : config.placement.daemons)
+    manifest.core_count += daemon.pinned_cores.size();
   return manifest;
 }
 
@@ -182,7 +188,26 @@ class Orchestrator {
     const std::optional<MonitorTrafficSpec>& traffic = config_.workload.monitor_traffic;
     if (!monitor_load_ || !traffic || traffic->preload_mib == 0) return {};
     print_progress(fmt::format("writing {} MiB to the monitors", traffic->preload_mib));
-    return run_blocking_call([this] { return monitor_load_->preload_store(); });
+    SEQLINK_RETURN_IF_ERROR(run_blocking_call([this] { return monitor_load_->preload_store(); }));
+    if (!traffic->max_retained_log_mib ||
+        2 * static_cast<double>(*traffic->max_retained_log_mib) > traffic->preload_mib)
+      return {};
+    return wait_for_trimmed_logs();
+  }
+
+  // A monitor trims its log only after a flush of its store. Until then, a wiped one could copy that log.
+  Result<void> wait_for_trimmed_logs() {
+    const Result<bool> is_trimmed = loop_.run_until(
+        [this] {
+          const auto statuses = monitor_client_->get_monitor_statuses();
+          return statuses && std::ranges::all_of(*statuses, has_trimmed_log<MonitorStatus>);
+        },
+        Clock::now() + kMonitorCatchUpTimeout);
+    SEQLINK_RETURN_IF_ERROR(is_trimmed);
+    if (*is_trimmed) return {};
+    return make_error(ErrorCode::timed_out,
+                      fmt::format("a monitor had not trimmed its log {} s after the preload",
+                                  to_seconds(kMonitorCatchUpTimeout)));
   }
 
   Result<void> start_processes(std::span<ClusterProcess* const> processes) {

@@ -156,24 +156,37 @@ std::optional<TimePoint> PacketRelay::schedule_frame(Worker& worker, NetworkMode
 }
 
 void PacketRelay::run_worker(Worker& worker, NetworkModel& model, const std::stop_token& stop_token) const {
-  std::multimap<TimePoint, std::string> frames;  // By arrival time. Equal times keep their order.
+  struct HeldFrame {
+    std::string bytes;
+    bool was_read_late;
+  };
+  std::multimap<TimePoint, HeldFrame> frames;  // By arrival time. Equal times keep their order.
   std::vector<char> buffer(kMaxFrameBytes);
+  // Since when the device's queue has not been empty. A frame has no timestamp, so this bounds its wait
+  // there.
+  TimePoint backlog_start_time = TimePoint::max();
   while (!stop_token.stop_requested()) {
     model.set_start_time(start_time_);
+    backlog_start_time = std::min(backlog_start_time, Clock::now());
+    const bool is_behind = Clock::now() - backlog_start_time > kLateThreshold;
     for (int count = 0; count < kMaxReadBatchSize; ++count) {
       const ssize_t size = ::read(worker.device.get(), buffer.data(), buffer.size());
-      if (size <= 0) break;
+      if (size <= 0) {
+        backlog_start_time = TimePoint::max();
+        break;
+      }
       // The kernel accepts only a frame for the device's own address.
       std::ranges::copy(worker.mac_address, buffer.begin());
       const std::string_view frame(buffer.data(), static_cast<std::size_t>(size));
       if (const std::optional<TimePoint> time = schedule_frame(worker, model, frame))
-        frames.emplace(*time, frame);
+        frames.emplace(*time, HeldFrame{std::string(frame), is_behind});
     }
     for (const TimePoint now = Clock::now(); !frames.empty() && frames.begin()->first <= now;
          frames.erase(frames.begin())) {
       const auto& [time, frame] = *frames.begin();
-      if (Clock::now() - time > kLateThreshold) ++worker.late_count;
-      if (::write(worker.device.get(), frame.data(), frame.size()) < 0) ++worker.failed_write_count;
+      if (frame.was_read_late || Clock::now() - time > kLateThreshold) ++worker.late_count;
+      if (::write(worker.device.get(), frame.bytes.data(), frame.bytes.size()) < 0)
+        ++worker.failed_write_count;
     }
     const Duration wait_time =
         frames.empty() ? kStopCheckPeriod

@@ -14,6 +14,7 @@ struct ProcessPlacement {
   std::uint16_t last_port = 0;  // It rebinds within address.port to last_port.
   bool listens_on_any_ip = false;
   bool is_local = true;
+  std::vector<int> pinned_cores;  // Empty unless it has cores of its own.
 };
 
 struct Placement {

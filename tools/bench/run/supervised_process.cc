@@ -12,7 +12,9 @@
 #include <tuple>
 
 #include "bench/daemon/signals.h"
+#include "bench/run/cpu_affinity.h"
 #include "common/file.h"
+#include "common/result.h"
 
 namespace seqlink::bench {
 namespace {
@@ -47,12 +49,15 @@ Result<void> SupervisedProcess::start() {
   block_signals({SIGUSR1});
   std::vector<std::string> arguments = arguments_;
   if (!first_program_.empty()) arguments.front() = std::exchange(first_program_, {});
-  return deploy::ChildProcess::start_supervised_program(arguments, log_path_)
-      .map([this](deploy::ChildProcess child) {
-        earlier_cpu_time_ += child_.get_cpu_time();
-        child_ = std::move(child);
-        is_kill_requested_ = false;
-      });
+  const std::vector<int> own_cores = list_usable_cores();
+  if (!cores_.empty()) SEQLINK_RETURN_IF_ERROR(set_usable_cores(cores_));
+  Result<deploy::ChildProcess> child = deploy::ChildProcess::start_supervised_program(arguments, log_path_);
+  if (!cores_.empty()) SEQLINK_RETURN_IF_ERROR(set_usable_cores(own_cores));
+  SEQLINK_RETURN_IF_ERROR(child);
+  earlier_cpu_time_ += child_.get_cpu_time();
+  child_ = std::move(*child);
+  is_kill_requested_ = false;
+  return {};
 }
 
 void SupervisedProcess::request_kill() {

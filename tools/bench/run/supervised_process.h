@@ -22,6 +22,8 @@ class SupervisedProcess {
   [[nodiscard]] Result<void> start();
   // The next start, and no later one, runs `program` in place of the first argument.
   void set_first_program(std::string program) { first_program_ = std::move(program); }
+  // Unless `cores` is empty, every later start runs only on them.
+  void set_cores(std::vector<int> cores) { cores_ = std::move(cores); }
   [[nodiscard]] bool is_running() const { return child_.get_pid() != 0; }
 
   // The functions below do nothing if the process is not running.
@@ -48,6 +50,7 @@ class SupervisedProcess {
   std::string name_;
   std::vector<std::string> arguments_;
   std::string first_program_;
+  std::vector<int> cores_;
   std::filesystem::path log_path_;
   deploy::ChildProcess child_;
   bool is_kill_requested_ = false;

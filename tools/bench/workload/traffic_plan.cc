@@ -49,6 +49,24 @@ std::optional<SourcePlan> TrafficPlan::get_source_plan(std::uint32_t daemon_inde
   return plan;
 }
 
+std::vector<std::uint32_t> TrafficPlan::list_targets() const {
+  std::vector<std::uint32_t> targets;
+  for (std::uint32_t daemon = 0; daemon < is_target_.size(); ++daemon) {
+    if (is_target_[daemon]) targets.push_back(daemon);
+  }
+  return targets;
+}
+
+std::map<std::uint32_t, PinSpec> list_pinned_daemons(const Workload& workload, const Topology& topology) {
+  std::map<std::uint32_t, PinSpec> pins;
+  for (const PinSpec& pin : workload.pins) {
+    const TrafficPlan plan(workload, topology, pin.stream_index);
+    for (const std::uint32_t daemon : pin.applies_to_targets ? plan.list_targets() : plan.get_sources())
+      pins.emplace(daemon, pin);
+  }
+  return pins;
+}
+
 Duration draw_next_arrival(const TrafficSpec& traffic, double operations_per_second, Duration time,
                            Random& random) {
   // The rate is piecewise constant. The next arrival is where its integral reaches an exponential variate.

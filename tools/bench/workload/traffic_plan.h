@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -23,6 +24,8 @@ class TrafficPlan {
 
   // Less than the stream's `sources` if fewer daemons have `fanout` target peers.
   [[nodiscard]] std::size_t get_source_count() const { return sources_.size(); }
+  [[nodiscard]] const std::vector<std::uint32_t>& get_sources() const { return sources_; }
+  [[nodiscard]] std::vector<std::uint32_t> list_targets() const;
   // Returns nothing unless the daemon is a source.
   [[nodiscard]] std::optional<SourcePlan> get_source_plan(std::uint32_t daemon_index) const;
 
@@ -33,6 +36,10 @@ class TrafficPlan {
   std::vector<bool> is_target_;
   std::vector<std::uint32_t> sources_;  // Most loaded first.
 };
+
+// By daemon index. The first [[pin]] that applies to a daemon counts.
+[[nodiscard]] std::map<std::uint32_t, PinSpec> list_pinned_daemons(const Workload& workload,
+                                                                   const Topology& topology);
 
 // Returns the arrival that follows one at `time` in a Poisson process with the given base rate, or
 // Duration::max() if there is none before `traffic.stop_time`. Burst periods count from time 0.

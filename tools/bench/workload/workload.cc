@@ -22,6 +22,7 @@ constexpr double kMaxDelayMilliseconds = 10000;
 constexpr double kMaxRate = 1e8;
 constexpr double kMaxSkew = 16;
 constexpr std::size_t kMaxStreamCount = 64;
+constexpr std::uint32_t kMaxDispatchThreadCount = 64;
 constexpr double kMaxFaultRepetitions = 100000;
 
 // In the order of the enumerators.
@@ -111,6 +112,7 @@ ApplicationSpec read_application(const TomlTable& table) {
   const ApplicationSpec application{
       .handler_cpu_time = to_duration(table.get_number("handler_cpu_us", 0, 1e8).value_or(0) / 1e6),
       .sender_thread_count = read_count(table, "sender_threads", 0, 256, 0),
+      .dispatch_thread_count = read_count(table, "dispatch_threads", 1, kMaxDispatchThreadCount, 1),
       .send_queue_limit_bytes = read_limit_bytes("send_queue_limit_mib"),
       .inbox_limit_bytes = read_limit_bytes("inbox_limit_mib"),
       .lock_hold_time = to_duration(table.get_number("lock_hold_ms", 0, 1e3 * kMaxSeconds).value_or(0) / 1e3),
@@ -232,6 +234,18 @@ void fit_channel_maxima(const std::vector<TrafficSpec>& streams, ApplicationSpec
   application.channel_max_message_bytes = std::move(maxima);
 }
 
+PinSpec read_pin(const TomlTable& table, const Workload& workload) {
+  table.require_keys({"traffic", "role", "cores"});
+  std::vector<std::string_view> names;
+  std::ranges::transform(workload.traffic, std::back_inserter(names), &TrafficSpec::name);
+  const std::uint32_t core_count = read_count(table, "cores", 1, kMaxDispatchThreadCount, 1);
+  return {
+      .stream_index = read_enumerator<std::uint32_t>(table, "traffic", names),
+      .applies_to_targets = table.get_choice("role", {"sources", "targets"}) == "targets",
+      .core_count = core_count,
+      .dispatch_thread_count = read_count(table, "dispatch_threads", 1, kMaxDispatchThreadCount, core_count)};
+}
+
 MonitorTrafficSpec read_monitor_traffic(const TomlTable& table) {
   const MonitorTrafficSpec traffic{
       .preload_mib = table.get_number("preload_mib", 0, 1 << 20).value_or(0),
@@ -342,6 +356,8 @@ Result<Workload> read_workload(const TomlTable& root) {
                                              workload.traffic.size()));
   }
   fit_channel_maxima(workload.traffic, workload.application);
+  for (const TomlTable& table : root.get_table_array("pin"))
+    workload.pins.push_back(read_pin(table, workload));
   if (root.has_key("monitor_traffic"))
     workload.monitor_traffic = read_monitor_traffic(root.get_table("monitor_traffic"));
   for (const TomlTable& table : root.get_table_array("fault"))

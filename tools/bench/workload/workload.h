@@ -51,6 +51,7 @@ struct NetworkSpec {
 struct ApplicationSpec {
   Duration handler_cpu_time{};
   std::uint32_t sender_thread_count = 0;
+  std::uint32_t dispatch_thread_count = 1;
   std::size_t send_queue_limit_bytes = std::size_t{1} << 30;
   std::size_t inbox_limit_bytes = std::size_t{1} << 30;
   std::vector<std::size_t> channel_max_message_bytes;  // Empty unless the traffic exceeds the default maxima.
@@ -93,6 +94,14 @@ struct TrafficSpec {
   Duration start_time{};
   Duration stop_time{};
   std::optional<BurstSpec> burst;
+};
+
+// Gives each source or each target of a stream cores of its own.
+struct PinSpec {
+  std::uint32_t stream_index = 0;
+  bool applies_to_targets = false;
+  std::uint32_t core_count = 1;
+  std::uint32_t dispatch_thread_count = 1;
 };
 
 struct MonitorTrafficSpec {
@@ -183,6 +192,7 @@ struct Workload {
   ApplicationSpec application;
   std::optional<NetworkSpec> network;
   std::vector<TrafficSpec> traffic;
+  std::vector<PinSpec> pins;
   std::optional<MonitorTrafficSpec> monitor_traffic;
   std::vector<FaultSpec> faults;
 
