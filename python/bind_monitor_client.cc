@@ -28,9 +28,31 @@ class ClosableClient {
 
   // Returns the value of operation(client), which runs without the GIL.
   auto call_client(const auto& operation) const {
-    std::shared_ptr<MonitorClient> client = client_;
-    if (!client) raise_error({ErrorCode::shutting_down, "the monitor client is closed"});
+    std::shared_ptr<MonitorClient> client = get_client();
     return get_value_or_raise(call_without_gil([&] { return operation(*std::exchange(client, nullptr)); }));
+  }
+
+  // The handlers of signals and `on_progress` run on this thread. An exception in either cancels the backup.
+  [[nodiscard]] BackupStatus write_backup(const std::filesystem::path& path,
+                                          const std::optional<py::function>& on_progress) const {
+    std::shared_ptr<MonitorClient> client = get_client();
+    std::exception_ptr exception;
+    std::optional<GilRelease> release(std::in_place);
+    Result<BackupStatus> result =
+        std::exchange(client, nullptr)->write_backup(path, [&](BackupStatus status) {
+          release.reset();
+          try {
+            run_signal_handlers();
+            if (on_progress) (*on_progress)(std::move(status));
+          } catch (const std::exception&) {
+            exception = std::current_exception();
+          }
+          release.emplace();
+          return !exception;
+        });
+    release.reset();
+    if (exception) std::rethrow_exception(exception);
+    return get_value_or_raise(std::move(result));
   }
 
   // Calls in progress run to their end, and the last one destroys the client.
@@ -41,6 +63,11 @@ class ClosableClient {
   }
 
  private:
+  [[nodiscard]] std::shared_ptr<MonitorClient> get_client() const {
+    if (!client_) raise_error({ErrorCode::shutting_down, "the monitor client is closed"});
+    return client_;
+  }
+
   std::shared_ptr<MonitorClient> client_;
 };
 
@@ -179,6 +206,12 @@ void bind_results(py::module_& module) {
       .def_readonly("previous_version", &WriteResult::previous_version)
       .def("__bool__", [](const WriteResult& self) { return self.is_applied; });
 
+  py::class_<BackupStatus>(module, "BackupStatus")
+      .def_readonly("monitor_name", &BackupStatus::monitor_name)
+      .def_readonly("version", &BackupStatus::version)
+      .def_readonly("copied_bytes", &BackupStatus::copied_bytes)
+      .def_readonly("total_bytes", &BackupStatus::total_bytes);
+
   py::class_<ListPage> page_class(module, "ListPage", py::dynamic_attr(), untrack_before_destruction());
   add_cached_property(page_class, "entries", &ListPage::entries);
   page_class.def_readonly("has_more", &ListPage::has_more).def_readonly("index", &ListPage::index);
@@ -262,6 +295,8 @@ void bind_administration_calls(py::class_<ClosableClient>& python_class) {
            [](Self self) {
              return self.call_client([](MonitorClient& client) { return client.get_monitor_statuses(); });
            })
+      .def("write_backup", &ClosableClient::write_backup, "path"_a, py::kw_only(),
+           "on_progress"_a = py::none())
       .def("list_daemons",
            [](Self self) {
              return self.call_client([](MonitorClient& client) { return client.list_daemons(); }).daemons;

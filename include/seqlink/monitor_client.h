@@ -172,6 +172,18 @@ struct MonitorStatus {
   bool has_intact_peer = false;     // Another voter has verified its disk since that damage was found.
 };
 
+struct BackupStatus {
+  std::string monitor_name;  // The monitor that provides the store.
+  std::uint64_t version =
+      0;  // The file holds exactly the writes up to this one. 0 until that monitor has answered.
+  std::uint64_t copied_bytes = 0;
+  std::uint64_t total_bytes = 0;
+};
+
+// Runs on the calling thread, for each chunk and every 100 ms of waiting for one. Returning false cancels the
+// backup.
+using BackupProgressHandler = std::function<bool(const BackupStatus&)>;
+
 struct MonitorClientOptions {
   Duration request_timeout = std::chrono::seconds(10);  // At most kMaxRequestTimeout.
   // A request that would take the pending requests past this size fails at once with would_block.
@@ -218,6 +230,14 @@ class MonitorClient {
   [[nodiscard]] Result<void> remove_grant(const std::string& name, const std::string& prefix);
   [[nodiscard]] Result<void> revoke_certificate(const RevokedCertificate& certificate);
   [[nodiscard]] Result<AccessPolicy> get_access_policy();
+
+  // Replaces `path` by a backup with every write that was confirmed before the call. It needs an admin.*
+  // certificate, and a quorum at its start. If its monitor fails or is silent for request_timeout, it starts
+  // again with another one. Errors, which leave `path` unchanged: unavailable, permission_denied,
+  // shutting_down (cancelled), invalid_argument (`path` is a special file, or no monitor has release 0.5.0),
+  // not_found, io_error.
+  [[nodiscard]] Result<BackupStatus> write_backup(const std::filesystem::path& path,
+                                                  const BackupProgressHandler& on_progress = {});
 
   // Asks every monitor about itself, so it needs no quorum. One entry for each monitor, sorted by name.
   [[nodiscard]] Result<std::vector<MonitorStatus>> get_monitor_statuses(

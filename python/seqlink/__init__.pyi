@@ -5,7 +5,7 @@ seconds, and None means no limit. An address is "HOST:PORT". After fork, an obje
 with the code "used_after_fork" in the child.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Literal, Self, TypeAlias
 
 from _typeshed import ReadableBuffer, StrPath
@@ -322,6 +322,12 @@ class WriteResult:
     def __bool__(self) -> bool:
         """Returns is_applied."""
 
+class BackupStatus:
+    monitor_name: str  # The monitor that provides the store.
+    version: int  # The file holds exactly the writes up to this one. 0 until that monitor has answered.
+    copied_bytes: int
+    total_bytes: int
+
 class ListPage:
     entries: list[KeyValue]
     has_more: bool
@@ -391,6 +397,13 @@ class MonitorClient:
     ) -> ListPage: ...
     def watch_prefix(self, prefix: _Text = "", *, after_version: int | None = None) -> Watch: ...
     def get_monitor_statuses(self) -> list[MonitorStatus]: ...
+    def write_backup(
+        self, path: StrPath, *, on_progress: Callable[[BackupStatus], object] | None = None
+    ) -> BackupStatus:
+        """Replaces `path` by a backup with every write that was confirmed before the call.
+
+        Needs an admin.* certificate. Any exception, also one from `on_progress`, leaves `path` unchanged.
+        """
     def list_daemons(self) -> list[DaemonInfo]: ...
     def mark_daemons_down(self, names: Sequence[str]) -> int:
         """Returns the map epoch that holds the change."""

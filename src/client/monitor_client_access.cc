@@ -35,6 +35,7 @@ Result<void> MonitorClient::revoke_certificate(const RevokedCertificate& certifi
   body.set_key_fingerprint(certificate.key_fingerprint);
   body.set_name(certificate.name);
   SEQLINK_RETURN_IF_ERROR(client::call_leader(*state_->router, std::move(request)));
+  state_->router->add_revoked_key(certificate.key_fingerprint);
   return {};
 }
 

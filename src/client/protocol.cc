@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "client/revoked_keys_file.h"
 #include "common/allocation.h"
 #include "common/result.h"
 #include "messenger/memory_fit.h"
@@ -14,7 +15,6 @@ namespace {
 
 using EnvelopeHeader = std::array<std::uint8_t, 2>;
 
-constexpr std::size_t kFingerprintDigitCount = 64;
 constexpr int kMaxAdminNameCount = 10'000;
 constexpr std::size_t kMaxAdminRequestBytes = std::size_t{1} << 20;
 
@@ -53,13 +53,7 @@ Result<void> validate_access_change(const proto::ChangeAccess& change) {
   if (change.has_add_grant()) return validate_grant(change.add_grant());
   if (change.has_remove_grant()) return validate_grant(change.remove_grant());
   const proto::Revocation& revocation = change.revoke_certificate();
-  const std::string& digits = revocation.key_fingerprint();
-  if (digits.size() != kFingerprintDigitCount ||
-      digits.find_first_not_of("0123456789abcdef") != std::string::npos) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        fmt::format("key_fingerprint must be {} lowercase hexadecimal digits", kFingerprintDigitCount));
-  }
+  SEQLINK_RETURN_IF_ERROR(validate_key_fingerprint(revocation.key_fingerprint()));
   return revocation.name().empty() ? Result<void>() : validate_name(revocation.name());
 }
 
@@ -237,6 +231,7 @@ bool has_side_effect(const proto::Request& request) {
     case proto::Request::kWatch:
     case proto::Request::kGetStatus:
     case proto::Request::kGetAccess:
+    case proto::Request::kBackup:
       return false;
     case proto::Request::kAdmin:
       return request.admin().operation() != map::proto::AdminRequest::LIST &&
@@ -247,7 +242,7 @@ bool has_side_effect(const proto::Request& request) {
 }
 
 Result<void> authorize_request(const proto::Request& request, std::string_view peer_name) {
-  const bool needs_admin = request.has_get_access() ||
+  const bool needs_admin = request.has_get_access() || request.has_backup() ||
                            (has_side_effect(request) && !request.has_write() && !request.has_membership());
   if (!needs_admin || get_peer_role(peer_name) == PeerRole::admin) return {};
   return make_error(

@@ -22,6 +22,7 @@ inline constexpr std::size_t kClientIdBytes = 16;
 inline constexpr std::size_t kMaxListPageBytes = std::size_t{4} << 20;
 inline constexpr std::size_t kMaxReadResponseBytes =
     kMaxListPageBytes + kMaxValueBytes + (std::size_t{1} << 20);
+inline constexpr std::size_t kBackupWindowChunks = 32;
 inline constexpr Duration kMaxWatchWait = std::chrono::seconds(5);
 // Monitors keep a client's retry records for at least this long after its last write.
 inline constexpr auto kRetryRecordLifetime = 2 * kMaxRequestTimeout;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "client/revoked_keys_file.h"
 #include "common/allocation.h"
 #include "common/log.h"
 #include "common/result.h"
@@ -68,6 +69,8 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
                                                              MonitorClientOptions options) {
   std::unique_ptr<RequestRouter> owner(new RequestRouter(config, options));
   RequestRouter* router = owner.get();
+  router->is_administrator_ = get_peer_role(config.messenger.name) == PeerRole::admin;
+  SEQLINK_RETURN_IF_ERROR(load_revoked_keys(config, router->directory_));
   MessengerConfig messenger_config = config.messenger;
   messenger_config.is_client = true;
   messenger_config.data_directory.clear();
@@ -228,6 +231,7 @@ void RequestRouter::handle_message(const Delivery& delivery) {
     if (!has_changed) SEQLINK_LOG(warning, "message from {} ignored: {}", name, has_changed.error().message);
     has_directory_ = has_directory_ || has_changed.has_value();
     if (has_changed.value_or(false)) apply_directory();
+    if (is_administrator_) report_revoked_keys(delivery);
     return;
   }
   proto::Response response;
@@ -243,6 +247,34 @@ void RequestRouter::handle_message(const Delivery& delivery) {
   } else {
     handle_response(name, std::move(response));
   }
+}
+
+// A monitor sends its directory before any response, so the report precedes each request that follows one.
+void RequestRouter::report_revoked_keys(const Delivery& directory_delivery) const {
+  proto::Directory received;
+  if (!decode_message(directory_delivery.message, MessageType::directory, received) ||
+      !received.accepts_revoked_keys())
+    return;
+  std::set<std::string> missing_keys = directory_.get_revoked_keys();
+  for (const std::string& key : received.revoked_keys()) missing_keys.erase(key);
+  if (missing_keys.empty()) return;
+  proto::Directory report;
+  report.set_cluster_id(directory_.get_cluster_id());
+  report.mutable_revoked_keys()->Add(missing_keys.begin(), missing_keys.end());
+  if (const SendResult sent = directory_delivery.session.send(encode_message(MessageType::directory, report));
+      !sent) {
+    SEQLINK_LOG(warning, "{} revoked keys were not reported to {}: {}", missing_keys.size(),
+                directory_delivery.session.get_peer_name(), to_string(sent.error()));
+  }
+}
+
+void RequestRouter::add_revoked_key(const std::string& key_fingerprint) {
+  run_locked([&] {
+    proto::Directory update;
+    update.set_cluster_id(directory_.get_cluster_id());
+    update.add_revoked_keys(key_fingerprint);
+    if (!is_closed_ && directory_.apply_update(update).value_or(false)) apply_directory();
+  });
 }
 
 void RequestRouter::apply_directory() {

@@ -53,6 +53,9 @@ class RequestRouter {
   void send_to_monitor(const std::string& name, proto::Request request, Duration timeout,
                        Completion completion);
 
+  // Saves a confirmed revocation with the directory, so that this client can report it.
+  void add_revoked_key(const std::string& key_fingerprint);
+
   [[nodiscard]] std::map<std::string, Address> get_monitor_addresses() const;
   [[nodiscard]] const MonitorClientOptions& get_options() const { return options_; }
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
@@ -99,6 +102,7 @@ class RequestRouter {
   void record_position(const proto::Response& response);
   // Makes the messenger, the links and the selector match directory_.
   void apply_directory();
+  void report_revoked_keys(const Delivery& directory_delivery) const;
 
   [[nodiscard]] bool has_only_sent_watches() const;
   [[nodiscard]] Duration get_probe_interval() const;
@@ -126,6 +130,7 @@ class RequestRouter {
   MonitorSelector selector_;
   bool is_target_leader_ = false;
   bool is_closed_ = false;
+  bool is_administrator_ = false;
   bool has_directory_ = false;  // A monitor of the cluster has sent its member list.
   TimePoint quorum_time_;       // Of the last OK from a leader.
   TimePoint next_tick_time_ = TimePoint::max();

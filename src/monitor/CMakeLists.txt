@@ -13,6 +13,7 @@ seqlink_add_library(monitor_core
     node_history.cc
     node_maintenance.cc
     node_peers.cc
+    node_revocations.cc
     node_status.cc
     node_sync.cc
     peer_protocol.cc
@@ -25,6 +26,7 @@ seqlink_add_library(monitor_core
     offline/offline.cc
     offline/offline_volume.cc
     offline/overlay_database.cc
+    service/backup_service.cc
     service/change_reader.cc
     service/client_service.cc
     service/forwarding.cc

@@ -267,6 +267,8 @@ void Node::handle_client_message(const std::string& client_name, const Message& 
                                  const ClientKeys& client_keys) {
   if (map::is_map_message(message))
     return map_service_.handle_client_message(client_name, message, environment_.get_time(), client_keys);
+  if (client::get_message_type(message) == client::MessageType::directory)
+    return handle_revocation_report(client_name, client_keys, message);
   client_service_->handle_message(client_name, client_keys, message);
 }
 
@@ -277,6 +279,7 @@ void Node::handle_client_reset(const std::string& client_name) {
 void Node::handle_tick() {
   log_wait_reason();
   record_rollback_reports();
+  backups_.expire_transfers();
   provider_.review_transfers();
   if (is_waiting_for_repair()) {
     send_announcements();
@@ -287,6 +290,7 @@ void Node::handle_tick() {
   membership_service_->advance_requests(store_state_.applied.index);
   handle_role_change();
   client_service_->handle_tick();
+  commit_lost_revocations_if_due();
   start_map_history_if_due();
   if (is_leader()) feature_gate_.propose_if_supported(*replica_, store_state_.applied.term);
   address_verifier_.check_learners(*replica_);

@@ -19,6 +19,7 @@
 #include "monitor/latency_tracker.h"
 #include "monitor/membership/membership_service.h"
 #include "monitor/revocation_exchange.h"
+#include "monitor/service/backup_service.h"
 #include "monitor/service/client_service.h"
 #include "monitor/sync/log_retention.h"
 #include "monitor/sync/sync_provider.h"
@@ -31,6 +32,7 @@ struct NodeConfig {
   std::string name;
   MemberDirectory::Addresses monitor_addresses;  // From the configuration file. Includes `name`.
   consensus::Config consensus;                   // The node sets id and configured_membership.
+  std::set<std::string> revoked_keys;            // From the files outside the store.
   SyncConfig sync;
   WatchConfig watches;
   Duration announcement_interval = std::chrono::milliseconds(200);
@@ -158,7 +160,11 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   bool send_map_message(const std::string& peer_name, const Message& message) override;
   void propose_map_command(std::string command) override;
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {
-    return client_service_->is_key_revoked(key_fingerprint);
+    return client_service_->is_key_revoked(key_fingerprint) || is_revocation_known(key_fingerprint);
+  }
+  void handle_backup_request(const std::string& client_name, const ClientKeys& client_keys,
+                             const client::proto::Request& request) override {
+    backups_.handle_request(client_name, client_keys, request, handled_status_.leader.has_value());
   }
   [[nodiscard]] std::uint64_t get_directory_version() const override;
 
@@ -181,6 +187,14 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void stop_if_given_up(const consensus::ReplicaStatus& status);
   [[nodiscard]] bool has_current_map() const;
   void start_map_history_if_due();
+
+  // Revocations that the log has lost (node_revocations.cc).
+  [[nodiscard]] bool is_revocation_known(const std::string& key_fingerprint) const override {
+    return revocations_.is_revoked(key_fingerprint);
+  }
+  void handle_revocation_report(const std::string& client_name, const ClientKeys& client_keys,
+                                const Message& message);
+  void commit_lost_revocations_if_due();
 
   // Periodic work (node_maintenance.cc).
   void flush_store_if_due();
@@ -227,7 +241,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   LatencyTracker latency_;
   map::MapService map_service_;
   std::optional<ClientService> client_service_;
-  RevocationExchange revocations_{config_.cluster_id, environment_};
+  RevocationExchange revocations_{config_.cluster_id, config_.revoked_keys, environment_};
+  TimePoint next_revocation_commit_time_;
+  BackupService backups_{config_.sync, *volume_, environment_, *this};
   SyncProvider provider_;
   SyncRequester requester_;
   LogRetention log_retention_;

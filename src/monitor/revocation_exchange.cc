@@ -1,7 +1,11 @@
 #include "monitor/revocation_exchange.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
+#include "client/revoked_keys_file.h"
+#include "common/result.h"
 #include "monitor/storage/digest.h"
 
 namespace seqlink::monitor {
@@ -10,11 +14,68 @@ namespace {
 // A reply can have 1 MiB, so on a slow link the retries must not outpace it.
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(500);
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
+constexpr std::size_t kMaxReportedKeyCount = kMaxRevocationListBytes / 64;
 
 }  // namespace
 
 void RevocationExchange::add_key(const std::string& key_fingerprint) {
-  if (keys_.insert(key_fingerprint).second) digest_ += compute_checksum(key_fingerprint);
+  if (!keys_.insert(key_fingerprint).second) return;
+  digest_ += compute_checksum(key_fingerprint);
+  for (auto& [reporter, keys] : reports_) keys.erase(key_fingerprint);
+  remove_reports_of(key_fingerprint);
+}
+
+void RevocationExchange::remove_reports_of(const std::string& reporter_key) {
+  std::erase_if(reports_, [&](const auto& report) {
+    return report.second.empty() || std::ranges::count(report.first, reporter_key) > 0;
+  });
+}
+
+Result<void> RevocationExchange::add_report(const ClientKeys& reporter,
+                                            const client::proto::Directory& report) {
+  for (const std::string& key : reporter) {
+    if (is_revoked(key)) return make_revocation_error(key);
+  }
+  if (report.cluster_id() != cluster_id_)
+    return make_error(ErrorCode::invalid_argument, "it has another cluster_id");
+  std::set<std::string> keys = reports_.contains(reporter) ? reports_.at(reporter) : std::set<std::string>();
+  for (const std::string& key : report.revoked_keys()) {
+    SEQLINK_RETURN_IF_ERROR(client::validate_key_fingerprint(key));
+    if (!keys_.contains(key)) keys.insert(key);
+    if (keys.size() > kMaxReportedKeyCount)
+      return make_error(ErrorCode::invalid_argument,
+                        fmt::format("it has reported over {} keys", kMaxReportedKeyCount));
+  }
+  for (const std::string& key : keys) remove_reports_of(key);
+  if (!keys.empty()) reports_[reporter] = std::move(keys);
+  return {};
+}
+
+bool RevocationExchange::is_revoked(const std::string& key_fingerprint) const {
+  return keys_.contains(key_fingerprint) || std::ranges::any_of(reports_, [&](const auto& report) {
+           return report.second.contains(key_fingerprint);
+         });
+}
+
+std::map<std::string, ClientKeys> RevocationExchange::list_missing_keys(
+    const std::shared_ptr<const client::proto::AccessPolicy>& policy, std::size_t max_count) {
+  add_policy(policy);
+  std::map<std::string, ClientKeys> missing;
+  if (std::ssize(keys_) > policy->revocations_size()) {
+    const GrantTable committed(*policy);
+    for (const std::string& key : keys_) {
+      if (missing.size() < max_count && !committed.is_key_revoked(key)) missing.try_emplace(key);
+    }
+  }
+  for (const auto& [reporter, keys] : reports_) {
+    // A reporter that lists its own key has no right to revoke another.
+    const auto own_key = std::ranges::find_first_of(reporter, keys);
+    if (own_key != reporter.end()) missing.try_emplace(*own_key);
+    for (const std::string& key : keys) {
+      if (missing.size() < max_count && own_key == reporter.end()) missing.try_emplace(key, reporter);
+    }
+  }
+  return missing;
 }
 
 void RevocationExchange::add_policy(const std::shared_ptr<const client::proto::AccessPolicy>& policy) {

@@ -1,22 +1,31 @@
-// The revoked keys that a monitor's transport refuses. Owned by the node's thread.
+// The revoked keys that a monitor knows from any source. Owned by the node's thread.
 //
 // The store is not the only source, because it stays behind while its disk hangs, during a sync, and after a
 // conflict of histories. Each announcement carries a digest of the sender's set, and a monitor with another
 // digest requests that set. Only applied revocations enter a set, and none is ever undone, so the union is
 // right in any order. Access in log order is still decided from the leader's store.
+//
+// A forced recovery or a restore can remove a revocation from the log. The leader then commits it again from
+// this set, or from an administrator's report. The reporter may itself be revoked without this monitor
+// knowing it. So a report only refuses requests here. It is neither passed on nor stored, it is committed
+// with the reporter's keys, and it ends with the reporter's revocation.
 #pragma once
 
 #include <set>
 
 #include "client/protocol.pb.h"
 #include "monitor/peer_protocol.h"
+#include "monitor/state/access_policy.h"
 
 namespace seqlink::monitor {
 
 class RevocationExchange {
  public:
-  RevocationExchange(std::string cluster_id, Environment& environment)
-      : cluster_id_(std::move(cluster_id)), environment_(environment) {}
+  RevocationExchange(std::string cluster_id, const std::set<std::string>& saved_keys,
+                     Environment& environment)
+      : cluster_id_(std::move(cluster_id)), environment_(environment) {
+    for (const std::string& key : saved_keys) add_key(key);
+  }
 
   void add_policy(const std::shared_ptr<const client::proto::AccessPolicy>& policy);
   // Precondition: `peer_name` is a member of this monitor's cluster.
@@ -24,8 +33,15 @@ class RevocationExchange {
   void handle_request(const std::string& peer_name);
   // Ignores the keys of a peer that was not asked.
   void handle_reply(const std::string& peer_name, const proto::RevokedKeys& reply);
+  // Precondition: `reporter` is an administrator. Errors: unavailable (it is revoked), invalid_argument.
+  [[nodiscard]] Result<void> add_report(const ClientKeys& reporter, const client::proto::Directory& report);
 
-  // Only grows.
+  // Includes the reported keys.
+  [[nodiscard]] bool is_revoked(const std::string& key_fingerprint) const;
+  // Up to `max_count` keys that `policy` lacks, each with the keys that must be valid at its commit.
+  [[nodiscard]] std::map<std::string, ClientKeys> list_missing_keys(
+      const std::shared_ptr<const client::proto::AccessPolicy>& policy, std::size_t max_count);
+  // For the transport. Excludes the reported keys, and only grows.
   [[nodiscard]] const std::set<std::string>& get_keys() const { return keys_; }
   // 0 for an empty set.
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
@@ -38,6 +54,7 @@ class RevocationExchange {
   };
 
   void add_key(const std::string& key_fingerprint);
+  void remove_reports_of(const std::string& reporter_key);
 
   const std::string cluster_id_;
   Environment& environment_;
@@ -45,6 +62,8 @@ class RevocationExchange {
   std::set<std::string> keys_;
   std::uint64_t digest_ = 0;
   std::map<std::string, PeerState> peers_;
+  std::map<ClientKeys, std::set<std::string>>
+      reports_;  // By reporter. No set is empty, or shares a key with keys_.
 };
 
 }  // namespace seqlink::monitor

@@ -6,14 +6,14 @@ set_target_properties(seqlink_cli PROPERTIES OUTPUT_NAME seqlink)
 
 seqlink_add_library(deploy
   SOURCES deploy/child_process.cc deploy/layout.cc deploy/local_processes.cc deploy/monitor_address.cc
-          deploy/authority_replacement.cc deploy/parallel_steps.cc
+          deploy/authority_replacement.cc deploy/parallel_steps.cc deploy/revocation_record.cc
   PUBLIC seqlink::client)
 
 find_package(absl REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL 3.0 REQUIRED)
 target_sources(seqlink_cli PRIVATE auth_command.cc client_command.cc cluster_command.cc cluster_files_command.cc cluster_status.cc
-                                   daemon_command.cc daemon_report.cc
+                                   backup_command.cc daemon_command.cc daemon_report.cc
                                    peer_ranking.cc session_queries.cc settings_command.cc
                                    kv_command.cc monitor_command.cc output.cc sessions_command.cc status_command.cc stop_signal.cc)
 target_link_libraries(seqlink_cli PRIVATE seqlink::deploy absl::strings nlohmann_json::nlohmann_json OpenSSL::Crypto)

@@ -10,6 +10,7 @@
 #include "cli/client_command.h"
 #include "cli/cluster_command.h"
 #include "cli/deploy/authority_replacement.h"
+#include "cli/deploy/revocation_record.h"
 #include "common/result.h"
 #include "config/limited_file.h"
 #include "transport/openssl.h"
@@ -127,12 +128,29 @@ Result<void> check_revocation(const Credentials& own_credentials, const std::str
   return {};
 }
 
+Result<void> record_revocation(const ClientContext& context, const std::string& key_fingerprint) {
+  const std::optional<deploy::ClusterLayout> layout = find_layout(context);
+  if (!layout) return {};
+  std::set<std::string> keys{key_fingerprint};
+  // An earlier release, a program or another machine may have revoked the others.
+  for (const RevokedCertificate& other :
+       context.client.get_access_policy().value_or(AccessPolicy{}).revoked_certificates)
+    keys.insert(other.key_fingerprint);
+  return deploy::record_revoked_keys(*layout, keys).map_error([](const Error& error) {
+    return Error{ErrorCode::io_error,
+                 "the certificate is revoked, but the cluster's directory does not record that, so repeat "
+                 "the command: " +
+                     error.message};
+  });
+}
+
 Result<Report> run_revoke_certificate(const ClientContext& context, const AuthArguments& arguments) {
   const Result<RevokedCertificate> certificate = read_certificate_argument(arguments);
   SEQLINK_RETURN_IF_ERROR(certificate);
   SEQLINK_RETURN_IF_ERROR(
       check_revocation(context.config.messenger.credentials, certificate->key_fingerprint));
   SEQLINK_RETURN_IF_ERROR(context.client.revoke_certificate(*certificate));
+  SEQLINK_RETURN_IF_ERROR(record_revocation(context, certificate->key_fingerprint));
   return Report{
       .json = {{"key_fingerprint", certificate->key_fingerprint}, {"name", certificate->name}},
       .text = fmt::format("revoked the certificate with key fingerprint {}\n", certificate->key_fingerprint)};

@@ -32,6 +32,12 @@ Result<std::unique_ptr<MonitorClient>> create_quiet_client(const ProcessConfig& 
   return MonitorClient::create(config, {.request_timeout = timeout});
 }
 
+std::optional<deploy::ClusterLayout> find_layout(const ClientContext& context) {
+  std::error_code error;
+  const deploy::ClusterLayout layout{absolute(context.config.path, error).parent_path().parent_path()};
+  return is_directory(layout.get_authority_directory(), error) ? std::optional(layout) : std::nullopt;
+}
+
 void add_directory_option(CLI::App& command, std::filesystem::path& directory) {
   // With Option::envname, a sibling subcommand that shares `directory` would overwrite the argument.
   const char* variable = std::getenv("SEQLINK_DIRECTORY");

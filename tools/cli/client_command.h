@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "cli/deploy/layout.h"
 #include "cli/options.h"
 #include "cli/output.h"
 #include "seqlink/monitor_client.h"
@@ -16,6 +17,9 @@ struct ClientContext {
   Duration timeout;
   bool is_json;
 };
+
+// The cluster directory that holds the client's configuration file, if it is in one.
+[[nodiscard]] std::optional<deploy::ClusterLayout> find_layout(const ClientContext& context);
 
 // Adds --directory, which stores into `directory`.
 void add_directory_option(CLI::App& command, std::filesystem::path& directory);

@@ -41,13 +41,6 @@ Report make_member_report(const MonitorMemberList& list) {
           .text = std::move(text)};
 }
 
-// The cluster directory that holds the client's configuration file, if it is in one.
-std::optional<deploy::ClusterLayout> find_layout(const ClientContext& context) {
-  std::error_code error;
-  const deploy::ClusterLayout layout{absolute(context.config.path, error).parent_path().parent_path()};
-  return is_directory(layout.get_authority_directory(), error) ? std::optional(layout) : std::nullopt;
-}
-
 Result<void> explain_file_error(Result<void> result) {
   if (!result)
     result.error().message =

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "client/cluster_directory.h"
+#include "client/revoked_keys_file.h"
 #include "common/address.h"
 #include "common/log.h"
 #include "common/result.h"
@@ -85,6 +86,8 @@ class MessengerServer final : public Server, Environment {
     // The map's commands still fit when the clients' writes are at their limit.
     NodeConfig node_config = config_.node;
     node_config.consensus.max_pending_bytes += 2 * ClientService::kMaxPendingWriteBytes;
+    SEQLINK_RETURN_IF_ERROR(client::load_revoked_keys(config_.process, saved_directory_));
+    node_config.revoked_keys = saved_directory_.get_revoked_keys();
     auto node = Node::create(std::move(node_config), *disk_, *this);
     SEQLINK_RETURN_IF_ERROR(node);
     node_ = std::move(*node);
@@ -428,6 +431,7 @@ class MessengerServer final : public Server, Environment {
     client::proto::Directory directory = saved_directory_.encode_directory();
     directory.set_member_list_version(members_.version);
     directory.set_origin(members_.origin);
+    directory.set_accepts_revoked_keys(true);
     directory.clear_log_id();
     if (members_.log_id) directory.set_log_id(*members_.log_id);
     *directory.mutable_addresses() = {members_.addresses.begin(), members_.addresses.end()};

@@ -107,6 +107,7 @@ void ClientService::handle_message(const std::string& client_name, const ClientK
     return send_response(client_name, response);
   }
   if (refuse_revoked_client(client_name, client_keys, request)) return;
+  if (request.has_backup()) return host_.handle_backup_request(client_name, client_keys, request);
   if (!request.unreachable_leader().empty() && !is_forwarded_name(client_name) &&
       host_.can_forward_to(request.unreachable_leader())) {
     const Result<void> forwarded =
@@ -129,9 +130,16 @@ void ClientService::handle_message(const std::string& client_name, const ClientK
   submit_change({client_name, client_keys, std::move(request), message.payload.size()});
 }
 
+Result<void> ClientService::check_keys(const ClientKeys& client_keys) const {
+  for (const std::string& key : client_keys) {
+    if (host_.is_revocation_known(key)) return make_revocation_error(key);
+  }
+  return grants_.check_keys(client_keys);
+}
+
 bool ClientService::refuse_revoked_client(const std::string& client_name, const ClientKeys& client_keys,
                                           const Request& request) {
-  const Result<void> checked = grants_.check_keys(client_keys);
+  const Result<void> checked = check_keys(client_keys);
   if (checked) return false;
   ++counters_.permission_denied_count;
   environment_.write_log(LogLevel::warning,
@@ -298,7 +306,7 @@ void ClientService::confirm_write(const PendingWrite& write, const Result<WriteR
 }
 
 Result<void> ClientService::check_access(const PendingRead& read) const {
-  SEQLINK_RETURN_IF_ERROR(grants_.check_keys(read.client_keys));
+  SEQLINK_RETURN_IF_ERROR(check_keys(read.client_keys));
   return grants_.check_access(get_certificate_name(read.client_name), read.request);
 }
 

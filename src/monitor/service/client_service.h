@@ -32,6 +32,11 @@ class ClientServiceHost {
   // After corrupt_data, the service keeps running.
   virtual void handle_client_read_error(const Error& error) = 0;
   [[nodiscard]] virtual bool is_disk_damaged() const = 0;
+  // Called in any role, and must send the response.
+  virtual void handle_backup_request(const std::string& client_name, const ClientKeys& client_keys,
+                                     const client::proto::Request& request) = 0;
+  // Whether a source outside the log shows the key as revoked.
+  [[nodiscard]] virtual bool is_revocation_known(const std::string& key_fingerprint) const = 0;
   // Called in any role. `respond` must run once.
   virtual void handle_membership_request(const std::string& /*client_name*/, std::string_view /*request*/,
                                          std::function<void(Result<std::string>)> respond) {
@@ -110,6 +115,7 @@ class ClientService final : ReadQueueHost {
   [[nodiscard]] bool contains_seen_map(const client::proto::Request& probe) const;
   void answer_probe(const std::string& client_name, const ClientKeys& client_keys,
                     client::proto::Request request);
+  [[nodiscard]] Result<void> check_keys(const ClientKeys& client_keys) const;
   // Answers the request and returns true if one of the keys is revoked.
   bool refuse_revoked_client(const std::string& client_name, const ClientKeys& client_keys,
                              const client::proto::Request& request);

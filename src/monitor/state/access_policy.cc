@@ -121,6 +121,11 @@ bool needs_grant(std::string_view certificate_name, const Request& request) {
   return !prefix->starts_with(certificate_name) || (*prefix)[certificate_name.size()] != '/';
 }
 
+tl::unexpected<Error> make_revocation_error(const std::string& key_fingerprint) {
+  return make_error(ErrorCode::unavailable,
+                    fmt::format("the certificate of this connection is revoked (key {})", key_fingerprint));
+}
+
 GrantTable::GrantTable(const AccessPolicy& policy) {
   for (const Revocation& revocation : policy.revocations())
     revoked_keys_.insert(revocation.key_fingerprint());
@@ -135,10 +140,7 @@ GrantTable::GrantTable(const AccessPolicy& policy) {
 
 Result<void> GrantTable::check_keys(const ClientKeys& keys) const {
   for (const std::string& key : keys) {
-    if (is_key_revoked(key)) {
-      return make_error(ErrorCode::unavailable,
-                        fmt::format("the certificate of this connection is revoked (key {})", key));
-    }
+    if (is_key_revoked(key)) return make_revocation_error(key);
   }
   return {};
 }

@@ -31,6 +31,9 @@ inline constexpr std::size_t kMaxRevocationListBytes = std::size_t{1} << 20;
 // The key fingerprints of the certificate chain with which a client has connected.
 using ClientKeys = std::vector<std::string>;
 
+// Its code is unavailable, so that a client whose certificate was renewed retries on its next connection.
+[[nodiscard]] tl::unexpected<Error> make_revocation_error(const std::string& key_fingerprint);
+
 class GrantTable {
  public:
   GrantTable() = default;
@@ -42,7 +45,6 @@ class GrantTable {
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const {
     return revoked_keys_.contains(key_fingerprint);
   }
-  // Errors: unavailable, so that a client whose certificate was renewed retries on its next connection.
   [[nodiscard]] Result<void> check_keys(const ClientKeys& keys) const;
 
  private:

@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "cli/deploy/child_process.h"
+#include "cli/deploy/revocation_record.h"
 #include "common/file.h"
 #include "common/result.h"
 #include "config/config_loader.h"
@@ -68,6 +69,7 @@ Result<void> write_credentials(const ClusterLayout& layout, const transport::Cre
                                std::string_view name, CertificateValidity validity) {
   const auto credentials = issuer(name, validity);
   SEQLINK_RETURN_IF_ERROR(credentials);
+  SEQLINK_RETURN_IF_ERROR(copy_revoked_keys(layout, name));
   return save_credentials(layout.get_credentials_directory(name), name, *credentials);
 }
 
