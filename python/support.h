@@ -48,6 +48,7 @@ const T& get_capsule_value(const py::capsule& capsule) {
 
 // Loads a module of this package without its import lock, which a fork by another thread would leave locked
 // in the child. For the same reason, that module may import only modules that are already loaded.
+// Concurrent first calls each execute the module and return one of the copies, so copies must not interact.
 [[nodiscard]] py::object load_submodule(const char* qualified_name);
 
 // Calls a coroutine function of seqlink/_asyncio.py.

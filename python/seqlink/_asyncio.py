@@ -18,9 +18,12 @@ from typing import Any
 from seqlink import UnavailableError
 
 WATCH_POLL_SECONDS = 0.1  # Bounds how long a cancelled wait occupies its thread.
-THREAD_NAME = "seqlink-asyncio"
 
 exit_event = threading.Event()
+
+
+class WorkerThread(threading.Thread):
+    """A thread of this copy of the module, and so one that observes this copy's `exit_event`."""
 
 
 @atexit.register
@@ -28,7 +31,7 @@ def join_threads() -> None:
     """A running thread references its event loop, and would prevent the finalization of globals."""
     exit_event.set()
     for thread in threading.enumerate():
-        if thread.name == THREAD_NAME and thread.daemon and thread.is_alive():
+        if isinstance(thread, WorkerThread) and thread.daemon and thread.is_alive():
             thread.join()
 
 
@@ -43,7 +46,7 @@ def run_in_thread(function: Callable[[], object], *, is_daemon: bool) -> asyncio
         except BaseException as error:
             future.set_exception(error)
 
-    threading.Thread(target=run_function, name=THREAD_NAME, daemon=is_daemon).start()
+    WorkerThread(target=run_function, name="seqlink-asyncio", daemon=is_daemon).start()
     return asyncio.wrap_future(future)
 
 

@@ -98,6 +98,7 @@ struct ConfigReloader {
     if (Clock::now() < next_expiry_check_time) return;
     next_expiry_check_time = Clock::now() + kExpiryWarningInterval;
     const std::time_t expiry_time = get_validity_period(config.messenger.credentials).expiry_time;
+    if (expiry_time == 0) return;  // The process is exiting, and OpenSSL parses no more certificates.
     if (expiry_time - std::time(nullptr) > kExpiryWarningPeriod.count()) return;
     SEQLINK_LOG(warning, "the credentials of {} are valid only until {}; renew them", config.messenger.name,
                 format_utc_time(expiry_time));

@@ -767,3 +767,29 @@ loop.run_until_complete(asyncio.sleep(0.2))
 """
     run_python(process_group, program, tmp_path / "cluster/admin.0/seqlink.toml", tmp_path / "output")
     assert (tmp_path / "output").read_text() == "buffered"
+
+
+def test_process_exits_after_concurrent_first_async_calls(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    # Both threads execute seqlink._asyncio. The discarded copy's exit handler runs first.
+    program = """
+import asyncio, atexit, seqlink, sys, threading, time
+client = seqlink.MonitorClient(sys.argv[1], request_timeout=120)
+barrier = threading.Barrier(2)
+register_handler = atexit.register
+def register_in_order(handler):
+    if barrier.wait() == 1:
+        while "seqlink._asyncio" not in sys.modules:
+            time.sleep(0.01)
+    return register_handler(handler)
+atexit.register = register_in_order
+async def wait_for_change(watch):
+    await watch.wait_for_change_async()
+for _ in range(2):
+    threading.Thread(target=asyncio.run, args=[wait_for_change(client.watch_prefix())], daemon=True).start()
+while sum(thread.name == "seqlink-asyncio" and thread.is_alive() for thread in threading.enumerate()) < 2:
+    time.sleep(0.01)
+"""
+    assert run_python(process_group, program, tmp_path / "cluster/admin.0/seqlink.toml") == ""
