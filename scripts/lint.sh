@@ -39,6 +39,6 @@ run_mypy < <(list_files '.*\.pyi?' | grep -v '/test_[^/]*$')
 # Tests need no annotations. Their annotated functions are still checked.
 run_mypy --allow-untyped-defs --allow-incomplete-defs --allow-untyped-calls --no-check-untyped-defs \
   < <(list_files '.*/test_[^/]*\.py')
-run_linter run-clang-tidy-19 -p build/release -quiet -j "${JOBS:-$(nproc)}" "^(?!.*/build/release/)" \
+run_linter run-clang-tidy-22 -p build/release -quiet -j "${JOBS:-$(nproc)}" "^(?!.*/build/release/)" \
   > >(grep -Ev '^(\[ *[0-9]+/[0-9]+\]|[0-9]+ warnings? generated|$)') 2>&1
 exit "$exit_status"
