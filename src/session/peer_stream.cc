@@ -37,6 +37,15 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
     const Result<void> result = wire::decode_frame(frames).and_then([&](const wire::Frame& frame) {
       if (wire::is_handshake_frame(frame))
         return handle_handshake_frame(connection, frame, input.first(input.size() - frames.size()), now);
+      if (const auto* close = std::get_if<wire::Close>(&frame);
+          close != nullptr && close->cause == wire::Close::Cause::peer_limit) {
+        close_connection(connection,
+                         {ErrorCode::resource_exhausted,
+                          "the peer has reached its session limit (max_peer_count), and this certificate "
+                          "name has its share"},
+                         now);
+        return Result<void>();
+      }
       // On another connection, it belongs to a session that has ended or to a first flight that was not
       // taken.
       return connection == active_.id ? handle_session_frame(frame, now) : Result<void>();
