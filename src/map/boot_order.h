@@ -16,7 +16,7 @@ class BootOrder {
  public:
   // How the sender's boot compares with that of the process in the map's entry.
   enum class Rank {
-    not_older,  // Also if either is of an earlier release, or if the entry's process sends no timely status.
+    not_older,  // Also if the entry's process sends no timely status.
     older,
     undecided,  // The next status of the entry's process may show that it is older.
   };
@@ -27,8 +27,9 @@ class BootOrder {
   [[nodiscard]] Rank record_status(const DaemonMap& map, const proto::DaemonStatus& status, TimePoint now) {
     const MapEntry* entry = map.find_entry(status.name());
     const bool is_of_entry = entry != nullptr && is_status_of_entry(status, *entry);
-    if (!status.has_boot_age_ms() || (!is_of_entry && status.request() != proto::DaemonStatus::BOOT))
-      return Rank::not_older;
+    // A monitor's notice of a closed connection has no age.
+    if (!status.has_boot_age_ms()) return Rank::not_older;
+    if (!is_of_entry && status.request() != proto::DaemonStatus::BOOT) return Rank::not_older;
     std::vector<Boot>& boots = boots_[status.name()];
     const TimePoint start_time = record_boot(boots, status, entry, now);
     if (entry == nullptr || status.boot_nonce() == entry->boot_nonce) return Rank::not_older;
@@ -42,18 +43,25 @@ class BootOrder {
       return may_run && may_be_older && now - term_start_time_ < kReportCollectionTime ? Rank::undecided
                                                                                        : Rank::not_older;
     }
-    if (start_time + kMaxEchoAge >= current->start_time) return Rank::not_older;
-    if (current->has_timely_status) return Rank::older;
+    // The margin keeps a dead predecessor, whose estimate is too late, from outranking its successor. A
+    // process that has run beside the sender needs none.
+    const bool has_run_concurrently = current->timely_status_time > start_time + kMaxTimelyStatusAge;
+    if (start_time + (has_run_concurrently ? Duration() : kMaxEchoAge) >= current->start_time)
+      return Rank::not_older;
+    if (current->timely_status_time) return Rank::older;
     return now - current->first_status_time < kReportCollectionTime ? Rank::undecided : Rank::not_older;
   }
 
  private:
+  // On its way to a follower, and from there to the leader.
+  static constexpr Duration kMaxTimelyStatusAge = 2 * kMaxEchoAge;
+
   struct Boot {
     std::uint64_t id = 0;  // As in DaemonRecord.superseded_boots.
     TimePoint first_status_time;
     // A status's time in transit makes this too late, by at most kMaxEchoAge if one was timely.
     TimePoint start_time = TimePoint::max();
-    bool has_timely_status = false;
+    std::optional<TimePoint> timely_status_time;  // Of the latest one.
   };
 
   // Returns its start time. The boots that have not committed count too: another BOOT can follow a commit at
@@ -74,7 +82,7 @@ class BootOrder {
     }
     boot->start_time = std::min<TimePoint>(
         boot->start_time, now - std::chrono::milliseconds(std::min(status.boot_age_ms(), kMaxAgeMs)));
-    boot->has_timely_status |= !status.is_late();
+    if (!status.is_late()) boot->timely_status_time = now;
     return boot->start_time;
   }
 

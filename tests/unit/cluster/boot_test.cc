@@ -248,6 +248,17 @@ TEST_F(BootTest, ProcessThatWasCutOffSinceItsStartDoesNotRetireALaterOne) {
   expect_owner(1);
 }
 
+TEST_F(BootTest, ProcessThatWasLongCutOffDoesNotRetireOneThatStartedASecondLater) {
+  now += std::chrono::seconds(1);
+  Process replacement(2000, 3, now);
+  exchange_statuses(replacement);
+  now += std::chrono::seconds(60);
+  exchange_statuses(replacement);
+  exchange_statuses(old_process);
+  expect_owner(3);
+  EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::boot));
+}
+
 TEST_F(BootTest, OlderBootThatFollowsTheCommitOfALaterOneAtOnceDoesNotRetireIt) {
   now += std::chrono::seconds(7);
   Process replacement(2000, 3, now);
