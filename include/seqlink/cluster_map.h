@@ -102,6 +102,8 @@ struct DaemonList {
   // Set only by MonitorClient::list_daemons: up to 1,000 daemons that are up, and from which the leader has
   // had no status for status_timeout.
   std::vector<std::string> unheard_daemons;
+  // Likewise: those that send statuses, and whose address or client_address has answered no probe for 10 s.
+  std::vector<std::string> unverified_daemons;
 };
 
 }  // namespace seqlink

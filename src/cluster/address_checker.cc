@@ -17,17 +17,11 @@ constexpr Duration kSuccessLifetime = map::kAddressQueryTime;
 // Lets each success be renewed before it expires.
 constexpr Duration kMinSuccessAge = map::kStatusInterval * 3 / 2;
 
-map::proto::NeighborReport::Result to_neighbor_result(ProbeResult result) {
-  using map::proto::NeighborReport;
-  if (result == ProbeResult::reached) return NeighborReport::REACHED;
-  if (result == ProbeResult::untrusted) return NeighborReport::UNKNOWN;
-  return result == ProbeResult::no_answer ? NeighborReport::NO_ANSWER : NeighborReport::FAILED;
-}
-
 }  // namespace
 
-void AddressChecker::set_neighbors(const std::vector<const map::MapEntry*>& neighbors, TimePoint now) {
-  add_probes(neighbor_checker_.schedule_probes(neighbors, now));
+void AddressChecker::set_neighbors(const DaemonInfo& self, const std::vector<const map::MapEntry*>& neighbors,
+                                   TimePoint now) {
+  add_probes(neighbor_checker_.schedule_probes(self, neighbors, now));
 }
 
 void AddressChecker::add_probes(std::vector<AddressProbe> probes) {
@@ -87,21 +81,22 @@ void AddressChecker::schedule_probes(TimePoint now) {
     if (key.second != AddressKind::source && ++probe_count > kMaxProbeCount) continue;
     target.is_probing = true;
     target.probe_time = now;
-    probes_.push_back({key.first, target.address, key.second, supports_name_query(*target.peer.entry)});
+    probes_.push_back({key.first, target.address, key.second});
   }
 }
 
 void AddressChecker::handle_probe_result(const AddressProbe& probe, ProbeResult result) {
+  // An answer from this host shows no route to another one.
+  if (probe.purpose == ProbePurpose::same_host)
+    return neighbor_checker_.record_result(probe, result, /*has_route=*/false);
   if (result == ProbeResult::reached || result == ProbeResult::other_name)
     reached_networks_.emplace(probe.kind, probe.network, probe.host);
   const bool has_route = reached_networks_.contains({probe.kind, probe.network, probe.host});
   if (probe.purpose == ProbePurpose::crash) return crash_checker_.record_result(probe, result, has_route);
   if (probe.purpose == ProbePurpose::closed_session)
     return closed_session_checker_.record_result(probe, result == ProbeResult::reached);
-  if (probe.purpose == ProbePurpose::neighbor) {
-    return neighbor_checker_.record_result(
-        probe, has_route ? to_neighbor_result(result) : map::proto::NeighborReport::UNKNOWN);
-  }
+  if (probe.purpose == ProbePurpose::neighbor)
+    return neighbor_checker_.record_result(probe, result, has_route);
   const auto found = targets_.find({probe.peer_name, probe.kind});
   if (found == targets_.end()) return;
   Target& target = found->second;

@@ -36,8 +36,9 @@ class AddressChecker {
   [[nodiscard]] map::PathFlags get_flags(const std::string& peer_name, TimePoint now) const;
   [[nodiscard]] bool has_failed_probe() const;
 
-  // Call it once a status interval.
-  void set_neighbors(const std::vector<const map::MapEntry*>& neighbors, TimePoint now);
+  // Call it once a status interval. `self` describes this daemon.
+  void set_neighbors(const DaemonInfo& self, const std::vector<const map::MapEntry*>& neighbors,
+                     TimePoint now);
   [[nodiscard]] const NeighborChecker& get_neighbor_checker() const { return neighbor_checker_; }
   [[nodiscard]] ClosedSessionChecker& get_closed_session_checker() { return closed_session_checker_; }
   [[nodiscard]] const ClosedSessionChecker& get_closed_session_checker() const {

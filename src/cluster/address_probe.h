@@ -23,6 +23,7 @@ enum class AddressKind : std::uint8_t {
 enum class ProbePurpose : std::uint8_t {
   observed_peer,   // AddressChecker
   neighbor,        // NeighborChecker
+  same_host,       // NeighborChecker, for this daemon itself or a neighbor on its host.
   closed_session,  // ClosedSessionChecker
   crash,           // CrashChecker
 };
@@ -31,7 +32,6 @@ struct AddressProbe {
   std::string peer_name;
   Address address;  // The advertised one. The owner replaces its IP for AddressKind::source.
   AddressKind kind = AddressKind::peer;
-  bool can_query_name = true;
   ProbePurpose purpose = ProbePurpose::observed_peer;
   bool should_query_keys = false;
   std::size_t query_bytes = 0;  // With should_query_keys, the query is padded to this size.
@@ -52,15 +52,5 @@ enum class ProbeResult : std::uint8_t {
   untrusted,  // Its name has answered, with a certificate that is revoked, has expired, or has no known
               // authority.
 };
-
-// Release 0.2.0 has no name query.
-[[nodiscard]] inline bool supports_name_query(const DaemonInfo& daemon) {
-  return !daemon.version.starts_with("0.2.");
-}
-
-// Release 0.3.0 has no key query.
-[[nodiscard]] inline bool supports_key_query(const DaemonInfo& daemon) {
-  return supports_name_query(daemon) && !daemon.version.starts_with("0.3.");
-}
 
 }  // namespace seqlink::cluster

@@ -68,6 +68,9 @@ const SessionStatus* AddressProber::find_session(const std::string& peer_name) {
 
 // Failed probes of an observed peer can mark it down, which a slow path must not.
 void AddressProber::extend_timeout(RunningProbe& running) {
+  // Any answer verifies an address, however long a shortage of CPU has delayed it.
+  if (running.probe.purpose == ProbePurpose::same_host && running.has_sent_query)
+    running.timeout = kOverloadAnswerTimeout;
   if (running.probe.purpose != ProbePurpose::observed_peer) return;
   const SessionStatus* session = find_session(running.probe.peer_name);
   Duration round_trip_time = session != nullptr ? session->round_trip_time : Duration::zero();
@@ -126,11 +129,6 @@ std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, c
     if (running.is_answer_overdue && age < kOverloadAnswerTimeout) return std::nullopt;
   } else if (transport::has_connect_ended(socket)) {
     record_round_trip_time(running, now);
-    if (!probe.can_query_name) {
-      if (const auto result = transport::get_connect_result(socket); !result)
-        return classify_connect_error(result.error());
-      return transport::is_connected(socket) ? ProbeResult::reached : ProbeResult::closed;
-    }
     const std::string query = probe.should_query_keys ? transport::make_key_query(probe.query_bytes)
                                                       : std::string(transport::kNameQuery);
     const ssize_t size = ::send(socket, query.data(), query.size(), MSG_NOSIGNAL);

@@ -17,6 +17,8 @@ constexpr Duration kMinRecoveryBackoff = std::chrono::seconds(1);
 constexpr Duration kMaxRecoveryBackoff = std::chrono::seconds(4);
 constexpr Duration kRecoveryBackoffLifetime = std::chrono::seconds(120);
 
+constexpr Duration kMinBacklogWait = std::chrono::seconds(3);
+
 constexpr Duration kMinReachPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxReachPollInterval = std::chrono::milliseconds(250);
 
@@ -291,7 +293,8 @@ void Agent::handle_timeout(TimePoint now) {
     follow_own_entry(now);
     next_status_time_ = get_next_periodic_time(config_.boot_nonce, now);
     // Also during the boot, so that the first status after it already reports the shortage of a cold start.
-    overload_detector_.record_status(lateness, host_.read_run_queue_wait(), host_.get_thread_metrics(), now);
+    overload_detector_.record_status(lateness, host_.read_run_queue_wait(), host_.read_run_time(),
+                                     host_.get_thread_metrics(), now);
     if (state_ == MemberState::up || state_ == MemberState::down) measure_health(now);
   } else if (!is_urgent && !is_repeat_due) {
     return;
@@ -321,6 +324,10 @@ void Agent::measure_health(TimePoint now) {
     host_.set_closely_observed(peer->name, is_observed);
 
   const Duration delivery_stall = stall_tracker_.measure_stall(sessions, now);
+  // The leader must know of it before a sender's report of a slow path.
+  has_backlog_ = std::ranges::any_of(sessions, [](const SessionStatus& session) {
+    return !session.peer_name.empty() && session.delivery_stall >= kMinBacklogWait;
+  });
   stall_cause_.reset();
   if (metrics.dispatch_stall >= config_.stall_threshold) {
     stall_cause_ = map::proto::HANDLER;
@@ -340,10 +347,12 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
     observer_.add_reports(status, now);
     status.set_is_overloaded(overload_detector_.is_overloaded(now));
     status.set_is_on_time(!overload_detector_.is_starved(now));
+    status.set_has_backlog(has_backlog_);
     status.set_is_stalled(stall_cause_.has_value());
     status.set_stall_cause(stall_cause_.value_or(map::proto::HANDLER));
   }
   get_address_checker().get_crash_checker().add_reports(status, now);
+  status.set_checks_own_addresses(true);
   status.set_is_urgent(is_urgent);
   status.set_name(config_.name);
   status.set_incarnation(config_.incarnation.value);

@@ -35,6 +35,8 @@ class AgentHost : public virtual SubscriberHost {
 
   // For how long the agent's thread has waited for a CPU in total, if the kernel measures that.
   [[nodiscard]] virtual std::optional<Duration> read_run_queue_wait() const = 0;
+  // For how long it has run in total, or 0 if that is unknown.
+  [[nodiscard]] virtual Duration read_run_time() const { return {}; }
 
   virtual void report_map_changes(const MapChanges& changes) = 0;
   virtual void report_state(MemberState state) = 0;
@@ -137,6 +139,7 @@ class Agent {
   TimePoint last_urgent_status_time_;
   TimePoint urgent_status_time_ = TimePoint::max();
   std::optional<map::proto::StallCause> stall_cause_;  // As of the last measure_health.
+  bool has_backlog_ = false;                           // Likewise.
   std::set<std::string, std::less<>> connected_monitors_;
   OverloadDetector overload_detector_;
   DeliveryStallTracker stall_tracker_;

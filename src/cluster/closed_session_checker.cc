@@ -36,9 +36,8 @@ std::vector<AddressProbe> ClosedSessionChecker::schedule_probes(TimePoint now) {
       target.probe_interval = std::min(now - previous_time, kMaxProbeInterval);
     probes.push_back({.peer_name = name,
                       .address = target.entry->address,
-                      .can_query_name = supports_name_query(*target.entry),
                       .purpose = ProbePurpose::closed_session,
-                      .should_query_keys = supports_key_query(*target.entry),
+                      .should_query_keys = true,
                       .query_bytes = target.message_bytes});
   }
   return probes;

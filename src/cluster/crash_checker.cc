@@ -30,7 +30,6 @@ std::vector<AddressProbe> CrashChecker::schedule_probes(const map::proto::CrashQ
     has_new_result_ |= is_connected;
     probes.push_back({.peer_name = entry->name,
                       .address = entry->address,
-                      .can_query_name = supports_name_query(*entry),
                       .purpose = ProbePurpose::crash,
                       .crash_query_id = query.id()});
   }
@@ -41,7 +40,7 @@ void CrashChecker::record_result(const AddressProbe& probe, ProbeResult result, 
   const auto found = queries_.find(probe.peer_name);
   if (found == queries_.end() || found->second.id != probe.crash_query_id) return;
   Query& query = found->second;
-  if (result == ProbeResult::reached && probe.can_query_name) {
+  if (result == ProbeResult::reached) {
     query.result = CrashReport::ALIVE;
   } else if (query.result == CrashReport::UNKNOWN && (has_route || query.is_on_same_host)) {
     if (result == ProbeResult::refused || result == ProbeResult::other_name)

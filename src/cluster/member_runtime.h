@@ -81,6 +81,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   void mark_joined() override { messenger_->mark_joined(); }
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor, bool is_for_boot) override;
   [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override;
+  [[nodiscard]] Duration read_run_time() const override { return delay_reader_->read_delay().run_time; }
   void report_map_changes(const MapChanges& changes) override { queue_map_changes(changes); }
   void report_state(MemberState state) override;
   void report_join(Incarnation incarnation) override;

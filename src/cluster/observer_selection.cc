@@ -14,29 +14,49 @@ namespace {
 // Bounds the probes of a daemon if most others are down, or on one host.
 constexpr std::size_t kMaxNeighborCount = 64;
 
+using Successors = std::vector<std::pair<std::uint64_t, const map::MapEntry*>>;  // With their distances.
+
+// Adds each daemon whose nearest predecessors on `host_count` other hosts include `self`.
+void add_remote_neighbors(const DaemonInfo& self, Successors successors, std::size_t host_count,
+                          std::vector<const map::MapEntry*>& neighbors) {
+  const auto end =
+      successors.begin() + static_cast<std::ptrdiff_t>(std::min(successors.size(), kMaxNeighborCount));
+  std::ranges::partial_sort(successors, end, {}, &Successors::value_type::first);
+  successors.erase(end, successors.end());
+  std::set<std::string_view> nearer_hosts;
+  for (const auto& [distance, entry] : successors) {
+    if (entry->host == self.host) break;
+    if (nearer_hosts.size() - nearer_hosts.count(entry->host) < host_count &&
+        std::ranges::count(neighbors, entry) == 0)
+      neighbors.push_back(entry);
+    if (entry->state == DaemonState::up) nearer_hosts.insert(entry->host);
+  }
+}
+
 }  // namespace
 
 std::vector<const map::MapEntry*> select_neighbors(const DaemonInfo& self, const map::DaemonMap& daemon_map) {
   const std::uint64_t own_hash = map::hash_name(self.name);
-  std::vector<std::pair<std::uint64_t, const map::MapEntry*>> successors;  // With their distances.
-  for (const auto& [name, entry] : daemon_map.get_entries()) {
-    const bool is_relevant =
-        entry.host == self.host ? entry.state == DaemonState::up : entry.state != DaemonState::retired;
-    if (is_relevant && name != self.name) successors.emplace_back(map::hash_name(name) - own_hash, &entry);
-  }
-  const auto end =
-      successors.begin() + static_cast<std::ptrdiff_t>(std::min(successors.size(), kMaxNeighborCount));
-  std::ranges::partial_sort(successors, end, {}, [](const auto& successor) { return successor.first; });
-  successors.erase(end, successors.end());
-
+  const std::string_view own_domain = map::get_failure_domain(self);
   std::vector<const map::MapEntry*> neighbors;
-  std::set<std::string_view> nearer_hosts;
-  for (const auto& [distance, entry] : successors) {
-    if (entry->host == self.host) break;
-    if (nearer_hosts.size() - nearer_hosts.count(entry->host) < map::kNeighborHostCount)
-      neighbors.push_back(entry);
-    if (entry->state == DaemonState::up) nearer_hosts.insert(entry->host);
+  Successors successors;
+  Successors rack_successors;
+  bool has_other_host = false;
+  for (const auto& [name, entry] : daemon_map.get_entries()) {
+    if (name == self.name) {
+      neighbors.push_back(&entry);
+    } else if (entry.host == self.host ? entry.state == DaemonState::up
+                                       : entry.state != DaemonState::retired) {
+      successors.emplace_back(map::hash_name(name) - own_hash, &entry);
+      has_other_host |= entry.host != self.host;
+      if (self.client_address && map::get_failure_domain(entry) == own_domain)
+        rack_successors.push_back(successors.back());
+    }
   }
+  if (!has_other_host && !successors.empty())
+    neighbors.push_back(std::ranges::min(successors, {}, &Successors::value_type::first).second);
+  add_remote_neighbors(self, std::move(successors), map::kNeighborHostCount, neighbors);
+  add_remote_neighbors(self, std::move(rack_successors), 1, neighbors);
   return neighbors;
 }
 

@@ -13,9 +13,9 @@ namespace seqlink::cluster {
 
 class OverloadDetector {
  public:
-  // Call once for each status. `lateness` is that of its timer, and `run_queue_wait` the total of its thread.
-  // If the kernel does not measure that, any lateness counts.
-  void record_status(Duration lateness, std::optional<Duration> run_queue_wait,
+  // Call once for each status. `lateness` is that of its timer, and `run_queue_wait` and `total_run_time` are
+  // the totals of its thread. If the kernel does not measure those, any lateness counts.
+  void record_status(Duration lateness, std::optional<Duration> run_queue_wait, Duration total_run_time,
                      const MessengerMetrics& metrics, TimePoint now) {
     const Duration wait =
         run_queue_wait ? *run_queue_wait - std::exchange(run_queue_wait_, *run_queue_wait) : Duration();
@@ -24,7 +24,10 @@ class OverloadDetector {
     const bool was_late = lateness >= kMinLateness || was_paused;
     const bool had_shortage =
         std::exchange(last_cpu_shortage_end_, metrics.last_cpu_shortage_end) != metrics.last_cpu_shortage_end;
-    if (!was_late || !has_waited) {
+    const Duration run_time = total_run_time - std::exchange(total_run_time_, total_run_time);
+    const bool has_long_run_queue =
+        run_time > Duration::zero() && wait >= std::max(kMinLongQueueWait, kMinLongQueueLength * run_time);
+    if (!has_long_run_queue && (!was_late || !has_waited)) {
       if (had_shortage) add_time(shortage_times_, now);
       return;
     }
@@ -43,6 +46,12 @@ class OverloadDetector {
  private:
   static constexpr Duration kMinLateness = std::chrono::milliseconds(200);
   static constexpr Duration kWindow = std::chrono::seconds(15);
+  // A thread waits for about as many times its run time as there are runnable threads on its CPU. With
+  // hundreds, one that has used up its time slice waits for many seconds without any earlier lateness, and
+  // cannot report that. The threads that are still on time can. See
+  // journal/bug-204-mark-downs-on-saturated-cpus.md.
+  static constexpr int kMinLongQueueLength = 200;
+  static constexpr Duration kMinLongQueueWait = std::chrono::milliseconds(50);
 
   // The latest ones, oldest first. One long wait can cause two: the agent's, and then the event loop's.
   using Times = std::array<TimePoint, 3>;
@@ -58,6 +67,7 @@ class OverloadDetector {
   Times late_times_{};
   Times shortage_times_{};
   Duration run_queue_wait_{};
+  Duration total_run_time_{};
   TimePoint last_pause_end_;
   TimePoint last_cpu_shortage_end_;
 };

@@ -150,7 +150,7 @@ void PeerObserver::record_confirmations(PeerState& peer, TimePoint now) {
 std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     const std::vector<SessionStatus>& sessions, TimePoint last_pause_end, TimePoint now) {
   if (selection_epoch_ != map_.get_epoch()) neighbors_ = select_neighbors(self_, map_);
-  address_checker_.set_neighbors(neighbors_, now);
+  address_checker_.set_neighbors(self_, neighbors_, now);
   address_checker_.add_probes(address_checker_.get_closed_session_checker().schedule_probes(now));
   if (match_sessions(sessions) || selection_epoch_ != map_.get_epoch() ||
       selection_session_count_ != sessions.size())
@@ -190,8 +190,8 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     }
     const bool is_peer_heard =
         is_heard_since_pause(session, last_pause_end, now) && session.peer_incarnation == entry.incarnation;
-    peer.is_in_doubt = is_queried || entry.state == DaemonState::down;
-    if (is_peer_heard && (is_observed || peer.is_in_doubt)) peer.flags |= map::kHeard;
+    if (is_peer_heard && (is_observed || is_queried || entry.state == DaemonState::down))
+      peer.flags |= map::kHeard;
     if (is_observed && entry.host != self_.host)
       probed_peers.push_back({&entry, session.connection.connection_count, is_peer_heard, is_queried});
     up_peer_count_ += entry.state == DaemonState::up ? 1 : 0;
@@ -303,7 +303,6 @@ void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) 
         (peer.entry->state == DaemonState::up && peer.state_epoch != peer.entry->state_epoch))
       continue;
     map::add_path_report(status, name, peer.flags);
-    if (peer.is_in_doubt && (peer.flags & map::kHeard) != 0) status.add_heard_peers(name);
   }
   // Between two sessions. Only a slow path is reported, because that marks no daemon down.
   for (const auto& [name, history] : histories_) {

@@ -73,7 +73,6 @@ class PeerObserver {
     MapEpoch state_epoch;
     TimePoint evidence_start_time;  // When this daemon first saw the peer at state_epoch.
     bool is_selected = false;       // By select_observed_peers.
-    bool is_in_doubt = false;       // It is queried or down.
     map::PathFlags flags = 0;
     // The session's totals at the last measurement.
     std::uint64_t connection_count = 0;

@@ -53,7 +53,7 @@ void FailureDetector::start_crash_query(DaemonIndex index, const PathGraph& grap
   std::vector<std::tuple<Rank, std::uint64_t, DaemonIndex>> candidates;
   for (DaemonIndex witness = 0; witness < observations_.size(); ++witness) {
     const Observation& candidate = observations_[witness];
-    if (graph.daemons[witness].is_active() && candidate.status && candidate.status->answers_crash_queries)
+    if (graph.daemons[witness].is_active() && candidate.status)
       candidates.emplace_back(get_rank(candidate), mix_bits(observation.crash_evidence.query_id + witness),
                               witness);
   }

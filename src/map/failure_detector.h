@@ -59,6 +59,8 @@ class FailureDetector {
   }
   // Those of the evaluations since the last call. The owner passes each to its witnesses, once.
   [[nodiscard]] proto::CrashQueries take_crash_queries() { return std::exchange(crash_queries_, {}); }
+  // See DaemonList::unverified_daemons. Takes time linear in the number of daemons.
+  [[nodiscard]] std::vector<std::string> list_unverified_daemons() const;
 
  private:
   static constexpr Duration kNever = -std::chrono::days(365);
@@ -74,11 +76,12 @@ class FailureDetector {
     MapEpoch map_epoch;
     bool requests_mark_up = false;
     bool has_peers = false;
-    std::size_t peer_host_count = 0;  // See DaemonStatus. An upper bound, for an earlier release.
+    std::size_t peer_host_count = 0;  // See DaemonStatus.
     bool is_discounted = false;
     bool is_overloaded = false;
     bool is_starved = false;
-    bool answers_crash_queries = false;
+    bool has_backlog = false;
+    bool checks_own_addresses = false;
     std::optional<StallCause> stall_cause;  // Never StallCause::network.
     std::vector<Report> impaired_reports;
     std::vector<Report> good_reports;
@@ -91,6 +94,14 @@ class FailureDetector {
     Duration success_time = kNever;
     Duration failure_time = kNever;
     Duration no_answer_time = kNever;
+    // The same for each kind of AddressCheck.
+    Duration own_answer_time = kNever;
+    Duration same_host_answer_time = kNever;
+    Duration failed_check_time = kNever;
+
+    [[nodiscard]] Duration get_other_daemon_answer_time() const {
+      return std::max(success_time, same_host_answer_time);
+    }
   };
 
   // What restarts when the daemon enters a state. Each Duration is a value of clock_.
@@ -172,6 +183,10 @@ class FailureDetector {
   void add_daemons(Evaluation& evaluation);
   void mark_overloaded_daemons(PathGraph& graph, bool Status::* reported_flag, bool DaemonNode::* flag) const;
   void add_reports(PathGraph& graph) const;
+
+  // address_verification.cc
+  void read_address_checks(const proto::DaemonStatus& message, DaemonIndex sender_index);
+  [[nodiscard]] bool is_verified(const ProbeTimes& times) const;
 
   // crash_queries.cc
   void read_crash_reports(const proto::DaemonStatus& message, DaemonIndex sender_index);

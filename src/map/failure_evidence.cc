@@ -148,22 +148,23 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
     observation.timers.map_progress_time = clock_;
   }
   Status previous = std::move(observation.status).value_or(Status());  // Its buffers are reused.
-  observation.status = {
-      .sequence = status.sequence(),
-      .map_epoch = map_epoch,
-      .requests_mark_up = status.request() == proto::DaemonStatus::MARK_UP,
-      .has_peers = status.peer_count() > 0,
-      .peer_host_count = status.has_peer_host_count() ? status.peer_host_count() : status.peer_count(),
-      .is_discounted = status.is_discounted(),
-      .is_overloaded = status.is_overloaded(),
-      .is_starved = status.is_overloaded() && !status.is_on_time(),
-      .answers_crash_queries = status.has_peer_host_count(),
-      .impaired_reports = std::move(previous.impaired_reports),
-      .good_reports = std::move(previous.good_reports),
-      .neighbors = std::move(previous.neighbors),
-      .expiry = now + kReportLifetime};
+  observation.status = {.sequence = status.sequence(),
+                        .map_epoch = map_epoch,
+                        .requests_mark_up = status.request() == proto::DaemonStatus::MARK_UP,
+                        .has_peers = status.peer_count() > 0,
+                        .peer_host_count = status.peer_host_count(),
+                        .is_discounted = status.is_discounted(),
+                        .is_overloaded = status.is_overloaded(),
+                        .is_starved = status.is_overloaded() && !status.is_on_time(),
+                        .has_backlog = status.has_backlog(),
+                        .checks_own_addresses = status.checks_own_addresses(),
+                        .impaired_reports = std::move(previous.impaired_reports),
+                        .good_reports = std::move(previous.good_reports),
+                        .neighbors = std::move(previous.neighbors),
+                        .expiry = now + kReportLifetime};
   read_reports(status, index);
   read_neighbor_reports(status, *observation.status);
+  read_address_checks(status, index);
   read_crash_reports(status, index);
   if (status.is_stalled() && status.stall_cause() != proto::NETWORK)
     observation.status->stall_cause = static_cast<StallCause>(status.stall_cause());
@@ -282,6 +283,8 @@ void FailureDetector::mark_overloaded_daemons(PathGraph& graph, bool Status::* r
     const Observation& observation = observations_[index];
     if (!observation.status || clock_ - observation.contact_time > kOverloadTimeout) continue;
     graph.daemons[index].*flag = (*observation.status).*reported_flag;
+    // The last status of a silent daemon can precede the shortage.
+    if (!graph.daemons[index].is_heard && !(graph.daemons[index].*flag)) continue;
     for (Counts* counts : {&cluster, &hosts[observation.host]}) {
       ++counts->total;
       counts->overloaded += graph.daemons[index].*flag ? 1 : 0;
@@ -299,14 +302,16 @@ void FailureDetector::add_reports(PathGraph& graph) const {
   struct Subject {
     MapEpoch up_epoch;
     MapEpoch address_epoch;
-    bool is_stalled = false;
+    bool explains_slow_paths = false;
   };
   std::vector<Subject> subjects;
   std::vector<DaemonIndex> reporters;
   for (DaemonIndex index = 0; index < observations_.size(); ++index) {
     const Observation& observation = observations_[index];
     subjects.push_back({graph.daemons[index].is_up() ? observation.timers.epoch : MapEpoch(),
-                        observation.address_epoch, observation.status && observation.status->stall_cause});
+                        observation.address_epoch,
+                        has_current_status(observation) &&
+                            (observation.status->stall_cause || observation.status->has_backlog)});
     if (has_current_status(observation) && graph.daemons[index].state != DaemonState::retired)
       reporters.push_back(index);
   }
@@ -319,8 +324,8 @@ void FailureDetector::add_reports(PathGraph& graph) const {
         if (peer.up_epoch > status.map_epoch) continue;
         if (peer.address_epoch > status.map_epoch)
           flags &= static_cast<PathFlags>(~(kUnreachable | kMisaddressed | kRefusing));
-        // A handler or worker that is known to be stalled explains a slow path.
-        if (peer.is_stalled) flags &= static_cast<PathFlags>(~kSlow);
+        // Only the peer itself can tell whether its worker is stalled or has a long queue.
+        if (peer.explains_slow_paths) flags &= static_cast<PathFlags>(~kSlow);
         graph.daemons[peer_index].incoming_flags |= flags;
         if (flags != 0) visit(Edge{index, peer_index, flags});
       }

@@ -44,6 +44,9 @@ class MapLeader {
   // Answers every waiting administrator. Call it when the leadership ends.
   void fail_admin_requests();
 
+  [[nodiscard]] std::vector<std::string> list_unverified_daemons() const {
+    return detector_.list_unverified_daemons();
+  }
   [[nodiscard]] const Queries& get_queries() const { return detector_.get_queries(); }
   [[nodiscard]] proto::CrashQueries take_crash_queries() { return detector_.take_crash_queries(); }
 

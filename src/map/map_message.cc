@@ -198,9 +198,11 @@ Result<MapEntry> decode_record(std::string_view encoded) {
 Result<DaemonList> decode_admin_reply(const proto::AdminReply& reply) {
   auto cluster = decode_cluster_record(reply.cluster_record());
   SEQLINK_RETURN_IF_ERROR(cluster);
-  DaemonList list{.epoch = {reply.epoch()},
-                  .settings = std::move(cluster->settings),
-                  .unheard_daemons = {reply.unheard_daemons().begin(), reply.unheard_daemons().end()}};
+  DaemonList list{
+      .epoch = {reply.epoch()},
+      .settings = std::move(cluster->settings),
+      .unheard_daemons = {reply.unheard_daemons().begin(), reply.unheard_daemons().end()},
+      .unverified_daemons = {reply.unverified_daemons().begin(), reply.unverified_daemons().end()}};
   for (const std::string& encoded : reply.records()) {
     auto entry = decode_record(encoded);
     SEQLINK_RETURN_IF_ERROR(entry);

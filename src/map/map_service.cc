@@ -376,6 +376,7 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
     auto reply = list_records(state_->store_.get_map(), request);
     if (reply && request.names().empty()) {
       for (std::string& name : list_unheard_daemons()) reply->add_unheard_daemons(std::move(name));
+      for (std::string& name : list_unverified_daemons()) reply->add_unverified_daemons(std::move(name));
     }
     callback(std::move(reply));
   } else if (request.operation() == proto::AdminRequest::READ_EPOCH) {
@@ -423,6 +424,10 @@ std::vector<std::string> MapService::list_unheard_daemons() const {
   return names;
 }
 
+std::vector<std::string> MapService::list_unverified_daemons() const {
+  return state_->leader_ ? state_->leader_->list_unverified_daemons() : std::vector<std::string>();
+}
+
 MapSummary MapService::get_summary() const {
   const DaemonMap& map = state_->store_.get_map();
   MapSummary summary{.epoch = map.get_epoch(),
@@ -437,6 +442,8 @@ MapSummary MapService::get_summary() const {
   }
   for (const std::string& name : list_unheard_daemons())
     summary.unheard_count += map.find_entry(name)->is_stalled ? 0 : 1;
+  for (const std::string& name : list_unverified_daemons())
+    summary.unverified_count += map.find_entry(name)->is_stalled ? 0 : 1;
   return summary;
 }
 

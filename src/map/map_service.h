@@ -69,6 +69,8 @@ class MapService {
   [[nodiscard]] bool contains_epoch(MapEpoch epoch, std::uint64_t digest) const;
   // See DaemonList::unheard_daemons.
   [[nodiscard]] std::vector<std::string> list_unheard_daemons() const;
+  // See DaemonList::unverified_daemons. Empty on a follower.
+  [[nodiscard]] std::vector<std::string> list_unverified_daemons() const;
   [[nodiscard]] MapSummary get_summary() const;
 
  private:

@@ -53,7 +53,6 @@ void visit_path_reports(const DaemonStatus& status,
   for (const PathList& list : kPathLists) {
     for (const std::string& name : (status.*list.get_names)()) visit(get_peer_key(name), list.flag);
   }
-  for (const std::string& name : status.heard_peers()) visit(get_peer_key(name), kHeard);
   for (const std::uint64_t path : status.good_paths())
     visit(path & ~std::uint64_t{kGoodFlags}, static_cast<PathFlags>(path & kGoodFlags));
 }

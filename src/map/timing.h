@@ -77,7 +77,13 @@ inline constexpr Duration kHeardLifetime = std::chrono::seconds(4);
 // retirement_timeout is shorter, covers a pause of 30 s and the reconnect after it.
 inline constexpr Duration kMinRetirementHeardLifetime = std::chrono::seconds(10);
 inline constexpr Duration kMaxRetirementHeardLifetime = std::chrono::seconds(45);
+// An address is unverified once no answer of it has been reported for this long.
+inline constexpr Duration kVerificationLifetime = std::chrono::seconds(10);
 
+// An answer is reported for up to kHeardThreshold.
+static_assert(kStatusInterval + kHeardThreshold + kForwardInterval + kVerificationLifetime <
+                  std::chrono::seconds(15),
+              "the bound for an unhealthy status");
 // The first status to a monitor has no heartbeat to echo, so the second one carries the reports.
 static_assert(2 * kStatusInterval + kForwardInterval < kReportCollectionTime);
 static_assert(2 * kStatusInterval + kForwardInterval < kReportLifetime);

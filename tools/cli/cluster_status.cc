@@ -228,7 +228,7 @@ bool ClusterStatus::is_healthy(const std::vector<std::string>& allowed_down_name
     return is_following(member.name) && is_disk_verified(member.name) &&
            std::ranges::find(monitors, member.name, &MonitorStatus::name)->disk_damage.empty();
   };
-  return daemons && daemons->unheard_daemons.empty() &&
+  return daemons && daemons->unheard_daemons.empty() && daemons->unverified_daemons.empty() &&
          std::ranges::none_of(monitors, &MonitorStatus::is_rollback_reported) &&
          std::ranges::all_of(members->members, is_acceptable) &&
          std::ranges::all_of(daemons->daemons, is_daemon_healthy);

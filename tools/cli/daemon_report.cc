@@ -58,21 +58,27 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
   if (std::ranges::count(not_up.daemons, DaemonState::retired, &DaemonInfo::state) > 0)
     report.text += "Start each retired daemon, or remove it with `seqlink daemon retire NAME`.\n";
   const ClusterSettings& settings = daemons->settings;
-  if (const std::span<const std::string> names = daemons->unheard_daemons; !names.empty()) {
+  const auto append_names = [&](std::span<const std::string> names, std::string_view condition) {
     constexpr std::size_t kMaxPrintedNames = 10;
+    if (names.empty()) return;
     report.text +=
-        escape_text(fmt::format("{} up without a status for {} s: {}{}", names.size(),
-                                std::chrono::duration<double>(settings.status_timeout).count(),
+        escape_text(fmt::format("{} {}: {}{}", names.size(), condition,
                                 fmt::join(names.first(std::min(names.size(), kMaxPrintedNames)), ", "),
                                 names.size() > kMaxPrintedNames ? ", ..." : "")) +
         "\n";
-  }
+  };
+  append_names(daemons->unheard_daemons,
+               fmt::format("up without a status for {} s",
+                           std::chrono::duration<double>(settings.status_timeout).count()));
+  append_names(daemons->unverified_daemons,
+               "unverified, because the address or client_address answers no probe");
   if (settings.is_in_maintenance || !settings.maintenance_hosts.empty())
     report.text += describe_maintenance(settings);
   counts["is_in_maintenance"] = settings.is_in_maintenance;
   counts["maintenance_hosts"] = settings.maintenance_hosts;
   counts["epoch"] = daemons->epoch.value;
   counts["unheard"] = daemons->unheard_daemons;
+  counts["unverified"] = daemons->unverified_daemons;
   counts["unhealthy"] = details.json["daemons"];
   report.json["daemons"] = std::move(counts);
 }

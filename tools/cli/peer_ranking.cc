@@ -17,10 +17,8 @@ double to_milliseconds(std::uint64_t microseconds) { return static_cast<double>(
 
 std::uint64_t get_delay_us(const map::proto::SessionRow& row) {
   const std::uint64_t message_age_us = std::max(row.unconfirmed_age_us(), row.transmit_stall_us());
-  const std::uint64_t disconnected_us = row.connection_state() == "disconnected" ? row.silence_us() : 0;
   return std::max({row.round_trip_us(), row.peer_dispatch_stall_us(),
-                   message_age_us >= kMinStallUs ? message_age_us : 0,
-                   row.has_unanswered_probe_age_us() ? row.unanswered_probe_age_us() : disconnected_us});
+                   message_age_us >= kMinStallUs ? message_age_us : 0, row.unanswered_probe_age_us()});
 }
 
 void PeerRanking::add_report(const std::string& name, const Result<map::proto::SessionReport>& report) {

@@ -80,9 +80,10 @@ std::vector<metrics::Metric> collect_metrics(const Node& node) {
                                      {"retired", map.retired_count}}) {
     add_gauge("seqlink_monitor_daemons", "Daemons in the map, by state.", count, {{"state", state}});
   }
-  add_gauge("seqlink_monitor_unhealthy_daemons",
-            "Daemons that are unheard, stalled, down, or retired other than by an administrator.",
-            map.unheard_count + map.stalled_count + map.down_count + map.missing_count);
+  add_gauge(
+      "seqlink_monitor_unhealthy_daemons",
+      "Daemons that are unheard, unverified, stalled, down, or retired other than by an administrator.",
+      map.unheard_count + map.unverified_count + map.stalled_count + map.down_count + map.missing_count);
   return result;
 }
 

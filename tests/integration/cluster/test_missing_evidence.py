@@ -1,5 +1,7 @@
 """Faults that no session between daemons shows, on real sockets."""
 
+import json
+import subprocess
 import sys
 import time
 
@@ -53,6 +55,24 @@ def check_revoked_daemon_that_is_cut_from_the_monitor():
     assert_no_state_change(12)
     run_program(SEQLINK, "auth", "revoke-certificate", "cluster/daemon.0/credentials/daemon.0.crt")
     poll_until(lambda: list_causes() == ["silence", "boot", "boot"])
+
+
+def check_only_daemon_whose_port_is_filtered():
+    def run_status(*options: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([SEQLINK, "status", *options], capture_output=True, text=True, check=False)
+
+    start_daemons_without_peers(Network(1, load_options=["--peers=0"]), 1)
+    time.sleep(7)  # Its address now needs an answer to stay verified.
+    assert run_status().returncode == 0
+    enter_host = ["nsenter", "--net=/run/netns/host0"]
+    chain = "type filter hook input priority 0; tcp dport 7200 drop;"
+    run_program(*enter_host, "nft", f"table ip firewall {{ chain input {{ {chain} }}; }}")
+    poll_until(lambda: run_status().returncode != 0)
+    assert "1 unverified" in run_status().stdout
+    assert json.loads(run_status("--json").stdout)["daemons"]["unverified"] == ["daemon.0"]
+    run_program(*enter_host, "nft", "delete table ip firewall")
+    poll_until(lambda: run_status().returncode == 0)
+    assert list_causes() == ["boot"]
 
 
 SCENARIOS = {name: function for name, function in globals().items() if name.startswith("check_")}

@@ -75,6 +75,10 @@ void DaemonProcess::add_pause(int count) {
   last_pause_end_ = get_local_time();
 }
 
+void DaemonProcess::set_worker_state(WorkerState state) {
+  if (std::exchange(worker_state_, state) == WorkerState::idle) worker_busy_time_ = environment_.get_time();
+}
+
 void DaemonProcess::set_handler_blocked(bool is_blocked) {
   handler_start_time_ = is_blocked ? std::optional(environment_.get_time()) : std::nullopt;
 }
@@ -93,6 +97,8 @@ std::vector<Machine> DaemonProcess::list_monitors() const {
 void DaemonProcess::run_step() {
   if (!is_running()) return;
   running_time_ += kStep;
+  run_queue_wait_ += kStep * run_queue_length_ / kTimePerAgentRunTime;
+  if (worker_state_ != WorkerState::hung) ++oldest_work_number_;
   last_step_time_ = environment_.get_time();
   if (running_time_ % kPeerStep == Duration::zero()) {
     for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {

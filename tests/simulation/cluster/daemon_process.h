@@ -16,6 +16,10 @@ namespace seqlink::cluster::simulation {
 class DaemonProcess;
 
 inline constexpr Duration kMaxDialBackoff = 1s;
+inline constexpr int kTimePerAgentRunTime = 2000;
+
+// With a backlog or a hung worker, a daemon receives its peers' messages and confirms none.
+enum class WorkerState { idle, backlog, hung };
 
 // What outlives the processes of one name.
 struct DaemonSlot {
@@ -39,7 +43,7 @@ struct DaemonSlot {
   Duration round_trip_time{};            // Of its sessions, as their kernels measure it. It delays no packet.
   bool is_port_proxy_waiting = false;    // The proxy keeps those connections open instead.
   bool is_certificate_refused = false;   // By the monitors and by the probes of its keys.
-  bool ignores_crash_queries = false;    // As release 0.3.0 does.
+  bool ignores_crash_queries = false;    // As if each were lost.
   // Each counts overlapping faults.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
   int mute_listener_count = 0;  // Its listeners accept, and never answer.
@@ -58,6 +62,9 @@ class DaemonProcess final : public AgentHost {
   void kill_process(bool is_power_loss);
   void add_pause(int count);
   void add_run_queue_wait(Duration duration) { run_queue_wait_ += duration; }
+  // Its agent waits for this many other threads each time that it runs, and still is on time.
+  void set_run_queue_length(int length) { run_queue_length_ = length; }
+  void set_worker_state(WorkerState state);
   void set_handler_blocked(bool is_blocked);
   // Its event loops wait for a CPU, and its agent does not.
   void set_cpu_shortage(bool has_shortage) { has_cpu_shortage_ = has_shortage; }
@@ -144,6 +151,9 @@ class DaemonProcess final : public AgentHost {
   }
   [[nodiscard]] Duration get_keepalive_interval(std::size_t peer_index) const;
   [[nodiscard]] Duration get_unconfirmed_age(std::size_t peer_index) const;
+  [[nodiscard]] Duration get_worker_wait() const {
+    return worker_state_ == WorkerState::idle ? Duration() : environment_.get_time() - worker_busy_time_;
+  }
   void receive_frame(std::size_t peer_index);
   void run_connection(std::size_t peer_index);
   void run_peer_session(std::size_t peer_index);
@@ -170,6 +180,7 @@ class DaemonProcess final : public AgentHost {
   void mark_joined() override;
   Result<Incarnation> advance_incarnation(Incarnation floor, bool is_for_boot) override;
   [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override { return run_queue_wait_; }
+  [[nodiscard]] Duration read_run_time() const override { return running_time_ / kTimePerAgentRunTime; }
   void report_map_changes(const MapChanges& /*changes*/) override {}
   void report_state(MemberState /*state*/) override {}
   void report_join(Incarnation /*incarnation*/) override {}
@@ -193,6 +204,10 @@ class DaemonProcess final : public AgentHost {
   int pause_count_ = 0;
   Duration running_time_{};
   Duration run_queue_wait_{};
+  int run_queue_length_ = 0;
+  WorkerState worker_state_ = WorkerState::idle;
+  TimePoint worker_busy_time_;  // When it left WorkerState::idle.
+  std::uint64_t oldest_work_number_ = 1;
   TimePoint last_step_time_;
   TimePoint heartbeat_time_;
   Duration clock_offset_{};

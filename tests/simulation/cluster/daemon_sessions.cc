@@ -130,7 +130,7 @@ void DaemonProcess::run_probes() {
     if (probe.purpose == ProbePurpose::neighbor && probe.kind == AddressKind::client) {
       neighbor_client_hosts_[slots_[parse_name_index(probe.peer_name)].host] |=
           result == ProbeResult::reached;
-    } else if (result == ProbeResult::reached) {
+    } else if (result == ProbeResult::reached && probe.purpose != ProbePurpose::same_host) {
       reached_kinds_.insert(probe.kind);
     }
     Duration delay =
@@ -310,6 +310,10 @@ std::vector<SessionStatus> DaemonProcess::list_sessions(bool include_round_trip_
     session.silence = running_time_ - peer.heard_time;
     session.unanswered_probe_age = std::max(Duration(), running_time_ - peer.probe_time);
     session.confirmation_stall = get_unconfirmed_age(peer_index);
+    if (has_traffic(peer_index) && peer.remote != nullptr)
+      session.confirmation_stall = std::max(session.confirmation_stall, peer.remote->get_worker_wait());
+    session.delivery_stall = get_worker_wait();
+    session.oldest_work_number = worker_state_ == WorkerState::idle ? 0 : oldest_work_number_;
     if (has_traffic(peer_index) && peer.connection_count > 0)
       session.transmit_stall = running_time_ - peer.progress_time;
   }

@@ -99,6 +99,102 @@ TEST_P(ClusterScenarioTest, ListenersThatNeverAnswerMakeTheClusterUnhealthy) {
   }
 }
 
+TEST_P(ClusterScenarioTest, ListenersThatNeverAnswerShowInTimeAmongStarvedDaemons) {
+  start_cluster({.host_count = 3, .peer_percent = 0});
+  for (const std::size_t index : make_indexes(world->get_daemon_count())) {
+    for (Duration start{}; start < 30s; start += 700ms)
+      world->schedule_action(start, [=, this] { world->starve_daemon(index, 500ms); });
+  }
+  world->run_for(15s);
+  ASSERT_TRUE(world->is_healthy());
+  for (const std::size_t index : {0, 3}) world->mute_listeners(index, 30s);
+  const bool is_unhealthy = world->run_until([&] { return !world->is_healthy(); }, 15s);
+  EXPECT_TRUE(is_unhealthy) << "healthy for 15 s";
+}
+
+TEST_P(ClusterScenarioTest, ListenerOfADaemonWithoutPeersThatNeverAnswersShowsOnASingleHost) {
+  start_cluster({.host_count = 1, .peer_percent = 0});
+  world->mute_listeners(0, 30s);
+  const bool is_unhealthy = world->run_until([&] { return !world->is_healthy(); }, 15s);
+  EXPECT_TRUE(is_unhealthy) << "healthy for 15 s";
+}
+
+TEST_P(ClusterScenarioTest, ClientAddressThatHasNeverWorkedShowsWithoutSessions) {
+  for (const std::size_t host_count : {2, 5}) {
+    for (const PathFault kind : {PathFault::client_dials, PathFault::client_packets}) {
+      // Two hosts that both miss each other equal two that a firewall isolates by design.
+      if (host_count == 2 && kind == PathFault::client_packets) continue;
+      create_world({.host_count = host_count, .peer_percent = 0, .has_client_network = true});
+      world->add_host_fault({0, kind, Direction::incoming}, 1h);
+      world->start_all_daemons();
+      world->run_for(13s);
+      EXPECT_FALSE(world->run_until([&] { return world->is_healthy(); }, 1min));
+      EXPECT_EQ(world->get_unverified_names(),
+                (std::vector<std::string>{"daemon.0", "daemon.1", "daemon.2"}));
+      ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+    }
+  }
+}
+
+TEST_P(ClusterScenarioTest, UnpluggedDaemonThatHadReportedAStallIsDownInTimeOnASlowPath) {
+  start_cluster({.host_count = 5, .daemons_per_host = 1});
+  world->run_for(map::kWitnessHoldTime);
+  world->get_process(0).set_handler_blocked(true);
+  ASSERT_TRUE(world->run_until([&] { return world->get_entry(0).is_stalled; }, 15s));
+  for (const std::size_t index : make_indexes(3)) {
+    world->get_slot(index).round_trip_time = 2s;
+    world->cut_host(index, Scope::everyone, 2min);
+  }
+  EXPECT_TRUE(world->run_until([&] { return list_down_daemons() == make_indexes(3); }, 10s));
+}
+
+TEST_P(ClusterScenarioTest, OnlyDaemonIsUnverifiedWhileItsListenerDoesNotAnswerWithoutAnEpoch) {
+  start_cluster({.host_count = 1, .daemons_per_host = 1});
+  EXPECT_FALSE(world->run_until([&] { return !world->is_healthy(); }, 30s));
+  const MapEpoch epoch = world->get_map().get_epoch();
+  world->mute_listeners(0, 15s);
+  world->run_for(15s - kStep);
+  EXPECT_EQ(world->get_unverified_names(), std::vector<std::string>{"daemon.0"});
+  EXPECT_TRUE(world->run_until([&] { return world->is_healthy(); }, 3s));
+  EXPECT_EQ(world->get_map().get_epoch(), epoch);
+}
+
+TEST_P(ClusterScenarioTest, BacklogIsHealthyUntilItsWorkerHangs) {
+  start_cluster({.daemons_per_host = 1});
+  world->get_process(0).set_worker_state(WorkerState::backlog);
+  EXPECT_FALSE(world->run_until([&] { return !world->is_healthy(); }, 40s));
+  world->get_process(0).set_worker_state(WorkerState::hung);
+  world->run_for(13s);
+  EXPECT_EQ(list_stalled_daemons(), make_indexes(1));
+  EXPECT_EQ(world->get_entry(0).stall_cause, StallCause::delivery);
+  world->get_process(0).set_worker_state(WorkerState::idle);
+  world->require_convergence();
+}
+
+// On a CPU with hundreds of runnable threads, Linux keeps some on time while the others wait for many
+// seconds.
+TEST_P(ClusterScenarioTest, DaemonsWhoseFirstWaitForACpuIsLongStayUpIfTheOthersSeeALongRunQueue) {
+  for (const std::size_t waiting_count : {6, 12}) {
+    start_cluster({.peer_percent = 0});
+    for (const std::size_t index : make_indexes(world->get_daemon_count())) {
+      world->get_process(index).set_run_queue_length(300);
+      if (index < waiting_count) world->starve_daemon(index, 25s);
+    }
+    world->run_for(30s);
+    EXPECT_EQ(count_mark_downs(), 0) << waiting_count << " daemons wait";
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
+TEST_P(ClusterScenarioTest, RunQueueOfABusyHostDelaysNoMarkDown) {
+  start_cluster();
+  for (const std::size_t index : make_indexes(world->get_daemon_count()))
+    world->get_process(index).set_run_queue_length(100);
+  world->run_for(15s);
+  world->kill_daemon(0, true);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down));
+}
+
 TEST_P(ClusterScenarioTest, ShortPausesDoNotDelayALaterMarkDown) {
   start_cluster({.host_count = 4, .daemons_per_host = 1});
   for (int count = 0; count < 3; ++count) {

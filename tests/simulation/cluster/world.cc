@@ -106,6 +106,7 @@ std::optional<std::string> World::find_unconverged_daemon() const {
       return fmt::format("{} has no connection to {}", slot.name, peer->name);
     }
   }
+  if (!unverified_names_.empty()) return unverified_names_.front() + " is unverified";
   return std::nullopt;
 }
 
@@ -190,9 +191,11 @@ void World::check_retirement(const MapEntry& previous) {
 }
 
 void World::record_monitor_health() {
+  unverified_names_.clear();
   if (!monitors_.can_commit()) return;
-  for (const std::string& name :
-       monitors_.get_monitor(*monitors_.get_leader()).service->list_unheard_daemons())
+  const map::MapService& service = *monitors_.get_monitor(*monitors_.get_leader()).service;
+  unverified_names_ = service.list_unverified_daemons();
+  for (const std::string& name : service.list_unheard_daemons())
     unheard_time_ = records_[parse_name_index(name)].unheard_time = environment_.get_time();
 }
 
@@ -265,6 +268,7 @@ void World::check_detection() {
     const DaemonSlot& slot = slots_[parse_name_index(name)];
     record_isolation(slot, *process);
     check_stalled_messages(slot, *process);
+    check_verification(slot, *process);
     for (const bool is_client_address : {false, true}) {
       if (is_client_address && !slot.has_client_address) continue;
       check_address(slot, is_client_address);
@@ -276,7 +280,8 @@ void World::check_detection() {
 bool World::is_healthy() const {
   return monitors_.can_commit() && environment_.get_time() - unheard_time_ >= 100ms &&
          std::ranges::all_of(get_map().get_entries(),
-                             [](const auto& item) { return is_up_and_working(item.second); });
+                             [](const auto& item) { return is_up_and_working(item.second); }) &&
+         unverified_names_.empty();
 }
 
 void World::record_isolation(const DaemonSlot& slot, const DaemonProcess& process) {
@@ -328,6 +333,21 @@ void World::check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& 
   }
 }
 
+// No fault of another process makes a daemon unverified whose addresses answer every host.
+void World::check_verification(const DaemonSlot& slot, const DaemonProcess& process) {
+  const TimePoint now = environment_.get_time();
+  DaemonRecord& record = records_[slot.index];
+  const auto is_reaching = [&](const DaemonSlot& other) {
+    return other.processes.empty() || (other.processes.back()->can_open_connection(slot.index, false) &&
+                                       other.processes.back()->can_open_connection(slot.index, true));
+  };
+  if (!process.is_running() || !std::ranges::all_of(slots_, is_reaching)) record.unreachable_time = now;
+  environment_.require_invariant(
+      now - std::max(record.unreachable_time, record.fault_end_time) <= kLivenessBound ||
+          std::ranges::count(unverified_names_, slot.name) == 0,
+      "{} has answered every host for 10 s, and is unverified", slot.name);
+}
+
 bool World::has_neighbor_with_route(const DaemonSlot& slot, bool is_client_address) const {
   return std::ranges::any_of(get_map().get_entries(), [&](const auto& item) {
     const DaemonProcess* process = find_process(item.second);
@@ -354,7 +374,8 @@ void World::check_address_without_sessions(const DaemonSlot& slot, bool is_clien
         process != nullptr && (is_client_address ? process->has_always_missed_client_addresses(slot.host)
                                                  : !process->has_reached_network(false));
   }
-  if (may_get_answer || (may_lack_route && !has_neighbor_with_route(slot, is_client_address)))
+  if (slot.mute_listener_count == 0 &&
+      (may_get_answer || (may_lack_route && !has_neighbor_with_route(slot, is_client_address))))
     answer_time = now;
   environment_.require_invariant(
       now - std::max({answer_time, unhealthy_time_, records_[slot.index].up_time}) <= kUnhealthyBound,

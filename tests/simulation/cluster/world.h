@@ -98,6 +98,7 @@ class World {
   [[nodiscard]] std::size_t count_changes(StateCause cause) const;
   // As `seqlink status` judges it, except that a minority of the monitors may be faulty.
   [[nodiscard]] bool is_healthy() const;
+  [[nodiscard]] const std::vector<std::string>& get_unverified_names() const { return unverified_names_; }
   [[nodiscard]] std::optional<std::string> find_unconverged_daemon() const;
 
  private:
@@ -118,6 +119,7 @@ class World {
     // Until when a status that reports its starvation can reach the leader, and the leader can believe that.
     TimePoint starvation_report_time;
     TimePoint starvation_belief_time;
+    TimePoint unreachable_time;  // When it last did not run, or a host could not connect to it.
     TimePoint down_time;
     TimePoint up_time;
     std::array<TimePoint, 2> reachable_times;  // Of its address and its client address.
@@ -144,6 +146,7 @@ class World {
   void check_detection();
   void record_isolation(const DaemonSlot& slot, const DaemonProcess& process);
   void check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& process);
+  void check_verification(const DaemonSlot& slot, const DaemonProcess& process);
   void check_address(const DaemonSlot& slot, bool is_client_address);
   void check_address_without_sessions(const DaemonSlot& slot, bool is_client_address);
   [[nodiscard]] const DaemonProcess* find_process(const map::MapEntry& entry) const;
@@ -159,7 +162,8 @@ class World {
   TimePoint monitor_contact_time_;    // When a monitor last answered any daemon.
   TimePoint no_quorum_time_;          // When the monitors last could not commit, which is unhealthy.
   TimePoint unhealthy_time_;
-  TimePoint unheard_time_;  // The latest of any DaemonRecord.
+  std::vector<std::string> unverified_names_;  // As the leader lists them.
+  TimePoint unheard_time_;                     // The latest of any DaemonRecord.
   // For each host and cause, and each other host with a fault of that appearance toward it and not toward
   // all.
   std::map<std::pair<std::size_t, StateCause>, std::map<std::size_t, TimePoint>> partial_fault_end_times_;

@@ -80,14 +80,5 @@ TEST(AddressCheckerTest, ClientAddressIsUnreachableOnlyInANetworkThatHasAnswered
   EXPECT_EQ(checker.get_flags("daemon.3", now), map::kReachable);
 }
 
-TEST(AddressCheckerTest, PeerOfThePreviousReleaseGetsNoNameQuery) {
-  for (const std::string version : {"0.2.0", "0.3.0"}) {
-    const map::MapEntry entry{{.name = "daemon.1", .address = {"192.0.2.1", 7000}, .version = version}};
-    AddressChecker checker;
-    checker.set_peers({{.entry = &entry, .is_heard = true}}, TimePoint() + 1h);
-    EXPECT_EQ(checker.take_probes().at(0).can_query_name, version == "0.3.0");
-  }
-}
-
 }  // namespace
 }  // namespace seqlink::cluster

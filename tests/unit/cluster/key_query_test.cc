@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 class KeyQueryTest : public testing::Test {
  protected:
   // Returns whether one probe of a neighbor with these credentials makes its answer count as contact.
-  bool is_trusted(const Credentials& credentials, const std::string& version = "0.4.0") {
+  bool is_trusted(const Credentials& credentials) {
     const auto listener = Messenger::create({.name = "daemon.1",
                                              .credentials = credentials,
                                              .data_directory = directory_.get_path(),
@@ -22,13 +22,12 @@ class KeyQueryTest : public testing::Test {
                                              .peer_prefix_before_join = peer_prefix_before_join},
                                             {})
                               .value();
-    const map::MapEntry entry{
-        {.name = "daemon.1", .address = listener->get_listen_address(), .version = version}};
+    const map::MapEntry entry{{.name = "daemon.1", .address = listener->get_listen_address()}};
     AddressChecker checker;
     AddressProber prober("0.0.0.0", revoked_keys, [] { return std::vector<SessionStatus>(); });
     // The time stands still, so no probe times out.
     const TimePoint now = Clock::now();
-    checker.set_neighbors({&entry}, now);
+    checker.set_neighbors({.name = "daemon.0", .host = "host.0"}, {&entry}, now);
     do {
       prober.run_probes(checker, *messenger_, now);
     } while (prober.has_running_probes());
@@ -74,10 +73,6 @@ TEST_F(KeyQueryTest, ProcessThatHasNotJoinedIsNotTrusted) {
   join_policy = JoinPolicy::manual;
   peer_prefix_before_join = "monitor.";
   EXPECT_FALSE(is_trusted(valid_credentials));
-}
-
-TEST_F(KeyQueryTest, DaemonOfAReleaseWithoutTheQueryIsNotTrusted) {
-  EXPECT_FALSE(is_trusted(valid_credentials, "0.3.0"));
 }
 
 }  // namespace

@@ -29,13 +29,14 @@ map::DaemonMap make_map(std::size_t host_count, std::size_t daemons_per_host) {
 }
 
 TEST(NeighborSelectionTest, EachDaemonIsProbedOnceFromEachOfThreeOtherHosts) {
-  for (const std::size_t host_count : {1, 2, 3, 4, 30}) {
+  for (const std::size_t host_count : {2, 3, 4, 30}) {
     const map::DaemonMap daemon_map = make_map(host_count, 12);
     std::map<std::string, std::multiset<std::string>> prober_hosts;
     for (const auto& [name, entry] : daemon_map.get_entries()) {
       if (entry.state != DaemonState::up) continue;
-      for (const map::MapEntry* neighbor : select_neighbors(entry, daemon_map))
-        prober_hosts[neighbor->name].insert(entry.host);
+      for (const map::MapEntry* neighbor : select_neighbors(entry, daemon_map)) {
+        if (neighbor != &entry) prober_hosts[neighbor->name].insert(entry.host);
+      }
     }
     for (const auto& [name, entry] : daemon_map.get_entries()) {
       const std::multiset<std::string>& hosts = prober_hosts[name];
@@ -43,6 +44,20 @@ TEST(NeighborSelectionTest, EachDaemonIsProbedOnceFromEachOfThreeOtherHosts) {
       EXPECT_EQ(std::set(hosts.begin(), hosts.end()).size(), hosts.size()) << name;
       EXPECT_FALSE(hosts.contains(entry.host)) << name;
     }
+  }
+}
+
+TEST(NeighborSelectionTest, OnOneHostEachDaemonThatIsUpIsProbedByItselfAndOneOther) {
+  const map::DaemonMap daemon_map = make_map(1, 12);
+  std::map<std::string, std::multiset<std::string>> probers;
+  for (const auto& [name, entry] : daemon_map.get_entries()) {
+    if (entry.state != DaemonState::up) continue;
+    for (const map::MapEntry* neighbor : select_neighbors(entry, daemon_map))
+      probers[neighbor->name].insert(name);
+  }
+  for (const auto& [name, entry] : daemon_map.get_entries()) {
+    EXPECT_EQ(probers[name].size(), entry.state == DaemonState::up ? 2 : 0) << name;
+    EXPECT_EQ(probers[name].count(name), entry.state == DaemonState::up ? 1 : 0) << name;
   }
 }
 

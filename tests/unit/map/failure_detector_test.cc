@@ -65,6 +65,19 @@ TEST_F(FailureDetectorTest, LastingAddressReportsDoNotDisplaceTheQueryOfAnUnhear
   EXPECT_EQ(verdict->cause, StateCause::silence);
 }
 
+TEST_F(FailureDetectorTest, NoDaemonIsUnverifiedUntilAllCheckTheirOwnAddresses) {
+  add_daemons(2);
+  statuses[0].set_checks_own_addresses(true);
+  run_for(2 * kVerificationLifetime);
+  EXPECT_THAT(detector.list_unverified_daemons(), testing::IsEmpty());
+  statuses[1].set_checks_own_addresses(true);
+  proto::AddressCheck& check = *statuses[1].add_address_checks();
+  check.set_name(make_name(1));
+  check.set_has_answered(true);
+  EXPECT_THAT(run_for(kEvaluationInterval), testing::IsEmpty());
+  EXPECT_THAT(detector.list_unverified_daemons(), testing::ElementsAre(make_name(0)));
+}
+
 class NeighborAnswerTest : public FailureDetectorTest {
  protected:
   // The last daemon sends no more statuses, and answers a neighbor.
@@ -117,7 +130,7 @@ class RefusedDialTest : public FailureDetectorTest {
   static auto has_crash() { return testing::Contains(testing::Field(&Verdict::cause, StateCause::crash)); }
 };
 
-// No witness answers the crash query, as with those of an earlier release.
+// No witness answers the crash query, as when it is lost.
 TEST_F(RefusedDialTest, OnlyPeerConfirmsACrash) {
   close_connection(1);
   EXPECT_THAT(run_for(1s), has_crash());
@@ -168,7 +181,7 @@ TEST_F(FailureDetectorTest, DaemonWithBadPathsToTenThousandPeersIsTheOnlyOneBlam
   run_for(kWitnessHoldTime);
   for (std::size_t index = 1; index < kDaemonCount; ++index) {
     statuses[index].add_silent_peers(make_name(0));
-    statuses[index].add_heard_peers(make_name(index % (kDaemonCount - 1) + 1));
+    add_path_report(statuses[index], make_name(index % (kDaemonCount - 1) + 1), kHeard);
   }
   const std::vector<Verdict> verdicts = run_for(2s);
   ASSERT_EQ(verdicts.size(), 1);
