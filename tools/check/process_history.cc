@@ -31,6 +31,7 @@ void visit_tables(const auto& visit) {
   visit(&ProcessHistory::latencies);
   visit(&ProcessHistory::requests);
   visit(&ProcessHistory::syncs);
+  visit(&ProcessHistory::reply_runs);
 }
 
 tl::unexpected<Error> make_corrupt_error(std::string message) {
@@ -134,7 +135,7 @@ Result<void> validate_process(const ProcessHistory& process) {
       all_of(process.events,
              [](const auto& event) {
                return is_valid_time(event.time_us) && event.value > -kMaxTimeUs && event.value < kMaxTimeUs &&
-                      event.peer < kClientIndex && event.kind <= EventKind::replica_wait;
+                      event.peer < kClientIndex && event.kind <= EventKind::abandonment;
              }) &&
       all_of(process.latencies, [](const auto& latency) {
         return latency.octave >= LatencyRecord::kMinOctave && latency.octave <= LatencyRecord::kMaxOctave &&
@@ -237,6 +238,7 @@ Result<std::vector<ProcessHistory>> decode_pack(std::string_view bytes) {
   bool is_valid = read_table(input, process_records);
   std::vector<ProcessHistory> processes(process_records.size());
   visit_tables([&]<typename T>(std::vector<T> ProcessHistory::* table) {
+    if (is_format_2 && std::is_same_v<T, ReplyRunRecord>) return;
     std::vector<std::uint64_t> row_counts;
     std::vector<T> rows;
     is_valid = is_valid && read_table(input, row_counts) &&

@@ -19,6 +19,7 @@ namespace seqlink::check {
 
 struct HandleState {
   std::array<OutboundRecord*, kChannelCount> streams{};  // Each is created by its first make_stamp.
+  std::array<ReplyRunRecord*, kChannelCount> reply_runs{};
   std::uint16_t peer = 0;
   std::uint32_t handle = 0;
   // Guarded by the recorder's mutex.
@@ -115,6 +116,16 @@ struct Recorder::State {
         EventRecord{.time_us = to_unix_microseconds(time), .value = value, .peer = peer, .kind = kind});
   }
 
+  void append_call_event(EventKind kind, const HandleState& handle, Channel channel, std::uint64_t counter) {
+    SEQLINK_ASSERT(counter >> 32 == 0, "counter {}", counter);
+    file->append_record(
+        EventRecord{.time_us = to_unix_microseconds(Clock::now()),
+                    .value = static_cast<std::int64_t>(std::uint64_t{handle.handle} << 32 | counter),
+                    .peer = handle.peer,
+                    .kind = kind,
+                    .channel = channel});
+  }
+
   RunRecord& start_run(const Stamp& stamp, std::uint32_t payload_checksum) {
     CurrentRuns& runs = current_runs[stamp.sender];
     // Ends the runs of any other handle, so that the order of the records shows each change of handle.
@@ -185,15 +196,29 @@ void Recorder::record_accepted(HandleState* handle, const Stamp& stamp) {
 }
 
 void Recorder::record_withdrawal(HandleState* handle, Channel channel, std::uint64_t counter) {
-  SEQLINK_ASSERT(counter >> 32 == 0, "counter {}", counter);
   const std::lock_guard lock(state_->mutex);
   handle->withdrawn_counters[channel].insert(counter);
-  state_->file->append_record(
-      EventRecord{.time_us = to_unix_microseconds(Clock::now()),
-                  .value = static_cast<std::int64_t>(std::uint64_t{handle->handle} << 32 | counter),
-                  .peer = handle->peer,
-                  .kind = EventKind::withdrawal,
-                  .channel = channel});
+  state_->append_call_event(EventKind::withdrawal, *handle, channel, counter);
+}
+
+void Recorder::record_abandonment(HandleState* handle, Channel channel, std::uint64_t counter) {
+  state_->append_call_event(EventKind::abandonment, *handle, channel, counter);
+}
+
+void Recorder::record_reply(HandleState* handle, const Stamp& call, const Stamp& reply) {
+  ReplyRunRecord*& run = handle->reply_runs.at(reply.channel);
+  if (run == nullptr || run->call_channel != call.channel || run->first_call + run->count != call.counter ||
+      run->first_reply + run->count != reply.counter) {
+    run = &state_->file->append_record(ReplyRunRecord{.peer = handle->peer,
+                                                      .call_process = call.process,
+                                                      .call_handle = call.handle,
+                                                      .call_channel = call.channel,
+                                                      .reply_channel = reply.channel,
+                                                      .reply_handle = handle->handle,
+                                                      .first_call = call.counter,
+                                                      .first_reply = reply.counter});
+  }
+  ++run->count;
 }
 
 std::optional<Stamp> Recorder::record_delivery(std::uint32_t peer_index, Channel channel,

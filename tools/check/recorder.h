@@ -56,6 +56,11 @@ class Recorder {
   void record_accepted(HandleState* handle, const Stamp& stamp);
   // Call in the callback of a withdrawn call, whose counter then has no sequence number.
   void record_withdrawal(HandleState* handle, Channel channel, std::uint64_t counter);
+  // Call in the callback of an accepted call that ends without a reset before its reply, which is then
+  // dropped.
+  void record_abandonment(HandleState* handle, Channel channel, std::uint64_t counter);
+  // Call after sending the reply to a call, in the critical section of make_stamp.
+  void record_reply(HandleState* handle, const Stamp& call, const Stamp& reply);
 
   // Verifies a message and folds it into its stream's hash chain. Returns its stamp, or nothing if it is
   // corrupt or misrouted. Precondition: calls for one `peer_index` do not overlap.

@@ -87,6 +87,7 @@ enum class EventKind : std::uint16_t {
   // value: microseconds, from time_us, for which a request of `peer` has stayed unconfirmed because it waits
   // for the replica whose daemon index is in `channel`.
   replica_wait,
+  abandonment,  // value: as for a withdrawal, of an accepted call that ended early, so its reply is dropped.
 };
 
 struct EventRecord {
@@ -95,7 +96,7 @@ struct EventRecord {
   std::int64_t value;
   std::uint32_t peer;
   EventKind kind;
-  std::uint16_t channel;  // Of a withdrawal or a replica_wait.
+  std::uint16_t channel;  // Of a withdrawal, an abandonment or a replica_wait.
 };
 
 // Totals since the process started.
@@ -159,6 +160,20 @@ struct SyncRecord {
   std::int64_t time_us;
   std::uint64_t duration_us;
   std::uint64_t byte_count;
+};
+
+// Consecutive replies of one stream that answer consecutive calls of one of the peer's, updated in place.
+struct ReplyRunRecord {
+  static constexpr std::uint32_t kType = 9;
+  std::uint16_t peer;
+  std::uint16_t call_process;
+  std::uint32_t call_handle;
+  std::uint16_t call_channel;
+  std::uint16_t reply_channel;
+  std::uint32_t reply_handle;
+  std::uint64_t first_call;
+  std::uint64_t first_reply;
+  std::uint64_t count;
 };
 
 template <typename T>

@@ -48,14 +48,19 @@ std::uint64_t subtract_or_zero(std::uint64_t left, std::uint64_t right) {
 // Counters of one stream, as disjoint ranges.
 class CounterSet {
  public:
+  // Calls `visit(first, last)` for each range of the set, cut to the counters from `first` to `last`.
+  void visit_ranges(std::uint64_t first, std::uint64_t last, const auto& visit) const {
+    auto range = ranges_.upper_bound(first);
+    if (range != ranges_.begin()) --range;
+    for (; first <= last && range != ranges_.end() && range->first <= last; ++range) {
+      if (range->second >= first) visit(std::max(range->first, first), std::min(range->second, last));
+    }
+  }
+
   // Returns how many counters from `first` to `last` are in the set.
   [[nodiscard]] std::uint64_t count_range(std::uint64_t first, std::uint64_t last) const {
     std::uint64_t count = 0;
-    auto range = ranges_.upper_bound(first);
-    if (range != ranges_.begin()) --range;
-    for (; range != ranges_.end() && range->first <= last; ++range) {
-      count += subtract_or_zero(std::min(range->second, last) + 1, std::max(range->first, first));
-    }
+    visit_ranges(first, last, [&](std::uint64_t low, std::uint64_t high) { count += high - low + 1; });
     return count;
   }
 
@@ -155,23 +160,24 @@ std::uint64_t check_notice(const StreamPart& sender, const CounterSet& delivered
   return unconfirmed_count - returned_count;
 }
 
-// Only withdrawn calls may separate two runs.
-bool has_diverged_run(std::span<const StreamPart> parts, const CounterSet& withdrawn) {
+// Only `omitted` messages may separate two runs.
+bool has_diverged_run(std::span<const StreamPart> parts, const CounterSet& omitted) {
   for (std::size_t index = 0; index < parts.size(); ++index) {
     const RunRecord& run = *parts[index].run;
     if (run.has_diverged != 0) return true;
     if (index == 0) continue;
     const std::uint64_t gap_start = parts[index - 1].run->last + 1;
     if (parts[index].process != parts[index - 1].process || run.first <= gap_start ||
-        withdrawn.count_range(gap_start, run.first - 1) != run.first - gap_start)
+        omitted.count_range(gap_start, run.first - 1) != run.first - gap_start)
       return true;
   }
   return false;
 }
 
-// `parts` holds the sender's record, if there is one, and then the runs in delivery order.
+// `parts` holds the sender's record, if there is one, and then the runs in delivery order. `omitted` has the
+// messages that must not be delivered: `withdrawn` calls, and the replies to abandoned ones.
 std::uint64_t check_stream(const History& history, std::span<const StreamPart> parts,
-                           const CounterSet& withdrawn, Findings& findings) {
+                           const CounterSet& withdrawn, const CounterSet& omitted, Findings& findings) {
   const StreamPart& first_part = parts.front();
   const StreamId& id = first_part.id;
   const OutboundRecord* stream = first_part.outbound;
@@ -187,18 +193,18 @@ std::uint64_t check_stream(const History& history, std::span<const StreamPart> p
   const std::uint64_t confirmed =
       stream != nullptr ? std::max(stream->confirmed, stream->notice_confirmed) : 0;
   const std::uint64_t required_count = std::max(highest, confirmed);
-  std::uint64_t delivered_withdrawn_count = 0;
+  std::uint64_t delivered_omitted_count = 0;
   for (const StreamPart& part : run_parts)
-    delivered_withdrawn_count += withdrawn.count_range(part.run->first, part.run->last);
-  findings.add_violation(Violation::duplicated, delivered_withdrawn_count,
-                         "{}: a withdrawn call was delivered", id);
+    delivered_omitted_count += omitted.count_range(part.run->first, part.run->last);
+  findings.add_violation(Violation::duplicated, delivered_omitted_count,
+                         "{}: a withdrawn call, or the reply to an abandoned one, was delivered", id);
   const std::uint64_t missing_count =
-      subtract_or_zero(required_count - delivered.count_range(1, required_count) + delivered_withdrawn_count,
-                       withdrawn.count_range(1, required_count));
+      subtract_or_zero(required_count - delivered.count_range(1, required_count) + delivered_omitted_count,
+                       omitted.count_range(1, required_count));
   findings.add_violation(Violation::lost, missing_count,
                          "{}: {} messages not delivered (confirmed {}, highest delivered {})", id,
                          missing_count, confirmed, highest);
-  bool has_diverged = missing_count > 0 || has_diverged_run(run_parts, withdrawn);
+  bool has_diverged = missing_count > 0 || has_diverged_run(run_parts, omitted);
 
   if (has_records(id.sender)) {
     // A sender killed between send and record_accepted has one more message than its record shows.
@@ -226,20 +232,41 @@ std::uint64_t check_stream(const History& history, std::span<const StreamPart> p
   return stream != nullptr ? delivered.count_range(1, highest) : 0;
 }
 
-std::map<StreamId, CounterSet> collect_withdrawals(const History& history) {
-  std::map<StreamId, CounterSet> withdrawals;
+std::map<StreamId, CounterSet> collect_calls(const History& history, EventKind kind) {
+  std::map<StreamId, CounterSet> calls;
   for (const auto& processes : history.daemons) {
     for (const ProcessHistory& process : processes) {
       for (const EventRecord& event : process.events) {
-        if (event.kind != EventKind::withdrawal) continue;
+        if (event.kind != kind) continue;
         const auto counter = static_cast<std::uint32_t>(event.value);
-        withdrawals[{process.record.daemon_index, process.record.process, event.peer,
-                     static_cast<std::uint32_t>(event.value >> 32), event.channel}]
+        calls[{process.record.daemon_index, process.record.process, event.peer,
+               static_cast<std::uint32_t>(event.value >> 32), event.channel}]
             .insert_range(counter, counter);
       }
     }
   }
-  return withdrawals;
+  return calls;
+}
+
+void add_dropped_replies(const History& history, std::map<StreamId, CounterSet>& omissions) {
+  const std::map<StreamId, CounterSet> abandonments = collect_calls(history, EventKind::abandonment);
+  for (const auto& processes : history.daemons) {
+    for (const ProcessHistory& process : processes) {
+      const std::uint32_t daemon = process.record.daemon_index;
+      for (const ReplyRunRecord& run : process.reply_runs) {
+        const auto calls =
+            abandonments.find({run.peer, run.call_process, daemon, run.call_handle, run.call_channel});
+        if (calls == abandonments.end()) continue;
+        CounterSet& replies =
+            omissions[{daemon, process.record.process, run.peer, run.reply_handle, run.reply_channel}];
+        const std::uint64_t offset = run.first_reply - run.first_call;
+        calls->second.visit_ranges(run.first_call, run.first_call + run.count - 1,
+                                   [&](std::uint64_t first, std::uint64_t last) {
+                                     replies.insert_range(first + offset, last + offset);
+                                   });
+      }
+    }
+  }
 }
 
 std::vector<StreamPart> collect_stream_parts(const History& history) {
@@ -272,16 +299,20 @@ std::vector<StreamPart> collect_stream_parts(const History& history) {
 std::uint64_t check_streams(const History& history, Findings& findings) {
   for (const auto& processes : history.daemons) check_sender_order(processes, findings);
   const std::vector<StreamPart> parts = collect_stream_parts(history);
-  const std::map<StreamId, CounterSet> withdrawals = collect_withdrawals(history);
+  const std::map<StreamId, CounterSet> withdrawals = collect_calls(history, EventKind::withdrawal);
+  std::map<StreamId, CounterSet> omissions = withdrawals;
+  add_dropped_replies(history, omissions);
   const CounterSet empty_set;
   std::uint64_t checked_count = 0;
   for (auto first = parts.begin(); first != parts.end();) {
     const auto last = std::find_if(first + 1, parts.end(), [&](const StreamPart& part) {
       return part.id != first->id || part.run == nullptr;
     });
-    const auto withdrawn = withdrawals.find(first->id);
-    checked_count += check_stream(history, {first, last},
-                                  withdrawn != withdrawals.end() ? withdrawn->second : empty_set, findings);
+    const auto find_counters = [&](const std::map<StreamId, CounterSet>& sets) -> const CounterSet& {
+      return sets.contains(first->id) ? sets.at(first->id) : empty_set;
+    };
+    checked_count +=
+        check_stream(history, {first, last}, find_counters(withdrawals), find_counters(omissions), findings);
     first = last;
   }
   return checked_count;

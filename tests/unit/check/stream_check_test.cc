@@ -249,5 +249,42 @@ TEST_F(StreamCheckTest, DetectsOldHandleAfterNewOne) {
   expect_violations({{"stale_incarnation", 1}, {"replica_diverged", 1}});
 }
 
+// Daemon 1 makes three calls. Daemon 0 answers them with its counters 2, 3 and 5, and all five are confirmed.
+class AbandonedCallTest : public HistoryFixture {
+ protected:
+  AbandonedCallTest() {
+    const std::vector<Message> calls = send_messages(1, caller, 3);
+    for (const auto& [call_index, reply_index] : {std::pair(0, 1), {1, 2}, {2, 4}}) {
+      deliver_message(calls[call_index], 1, 0);
+      recorders[0]->record_reply(callee, get_stamp(calls[call_index]), get_stamp(replies[reply_index]));
+    }
+    recorders[0]->record_confirmed(callee, {5}, get_time(1));
+  }
+
+  HandleState* caller = recorders[1]->open_handle(0);
+  HandleState* callee = recorders[0]->open_handle(1);
+  std::vector<Message> replies = send_messages(0, callee, 5);
+};
+
+TEST_F(AbandonedCallTest, AcceptsThatItsReplyIsDropped) {
+  for (const std::uint64_t counter : {2, 3}) recorders[1]->record_abandonment(caller, 0, counter);
+  deliver_counters(replies, {1, 2, 4});
+  finish_run();
+  ASSERT_TRUE(pack_history(directory));
+  expect_violations({});
+}
+
+TEST_F(AbandonedCallTest, DetectsTheLossOfAnyOtherMessage) {
+  recorders[1]->record_abandonment(caller, 0, 2);
+  deliver_counters(replies, {1, 5});
+  expect_violations({{"lost", 2}, {"replica_diverged", 1}});
+}
+
+TEST_F(AbandonedCallTest, DetectsThatAnotherReplyWasDroppedInstead) {
+  recorders[1]->record_abandonment(caller, 0, 2);
+  deliver_counters(replies, {1, 3, 4, 5});
+  expect_violations({{"lost", 1}, {"duplicated", 1}, {"replica_diverged", 1}});
+}
+
 }  // namespace
 }  // namespace seqlink::check

@@ -179,7 +179,7 @@ void OperationTracker::handle_message(std::uint32_t peer_index, const Message& m
       }
       break;
     case LoadHeader::Kind::replica_request:
-      if (is_answerable) answer_primary(peer_index, header, *delivery);
+      if (is_answerable) answer_primary(peer_index, header, *stamp, *delivery);
       break;
     case LoadHeader::Kind::one_way:
       finish_one_way_operation(peer_index, header, OperationOutcome::completed);

@@ -165,7 +165,8 @@ class OperationTracker {
   // operation_tracker_client_write.cc
   void replicate_write(std::uint32_t client_index, const LoadHeader& header, std::uint32_t payload_checksum,
                        Delivery& delivery);
-  void answer_primary(std::uint32_t primary_index, LoadHeader header, const Delivery& delivery);
+  void answer_primary(std::uint32_t primary_index, LoadHeader header, const check::Stamp& call_stamp,
+                      const Delivery& delivery);
   [[nodiscard]] std::optional<std::uint32_t> claim_replica(PendingWrite& write,
                                                            bool should_avoid_peers) const;
   // Calls the replica or, if its session has ended, a replacement.

@@ -1,8 +1,6 @@
 // The primary's and the replicas' part of a client_write, on four consecutive channels: the client's request,
 // its replication, the replicas' replies and the client's reply. Handlers wait for queue space by deferring
 // their delivery, and the primary confirms a request only when its replicas have answered.
-//
-// A call that fails over is not cancelled: the messenger would drop its reply, which the checker must see.
 #include <algorithm>
 #include <set>
 
@@ -109,8 +107,13 @@ Expected<void, ErrorCode> OperationTracker::call_replica(std::uint32_t replica_i
                                 channel = message.channel, counter = stamp.counter](CallResult& result) {
       if (result) handle_message(replica_index, result->message, false);
       // After a reset, the notice has returned the call.
-      if (result.is_never_sent() && result.error() != ErrorCode::session_reset)
-        context_.recorder->record_withdrawal(handle, channel, counter);
+      if (result.is_never_sent()) {
+        if (result.error() != ErrorCode::session_reset)
+          context_.recorder->record_withdrawal(handle, channel, counter);
+      } else if (!result &&
+                 (result.error() == ErrorCode::cancelled || result.error() == ErrorCode::outcome_unknown)) {
+        context_.recorder->record_abandonment(handle, channel, counter);
+      }
       handle_replica_result(replica_index, request_id, result);
     };
     call = write->confirmation.call_or_defer(sessions_->get_session(replica_index), message, Duration::max(),
@@ -134,13 +137,16 @@ void OperationTracker::handle_replica_result(std::uint32_t replica_index, std::u
   lock.unlock();
   if (call.is_replaced) return;
   update_write_health(*call.write, replica_index);
-  if (result) return count_replica_result(*call.write, true);
+  // A rejection signals overload, which a retry would increase.
+  if (result || result.is_rejected()) return count_replica_result(*call.write, result.has_value());
   if (const auto index = handle_replica_error(*call.write, result.error())) forward_write(*index, call.write);
 }
 
-// Other errors than a reset signal overload, which a retry would increase.
 std::optional<std::uint32_t> OperationTracker::handle_replica_error(PendingWrite& write, ErrorCode error) {
-  const auto index = error == ErrorCode::session_reset ? claim_replacement_replica(write) : std::nullopt;
+  // While memory is short, the messenger ends the calls to a stuck replica with one of the last two.
+  const bool has_replica_failed = error == ErrorCode::session_reset || error == ErrorCode::unavailable ||
+                                  error == ErrorCode::outcome_unknown;
+  const auto index = has_replica_failed ? claim_replacement_replica(write) : std::nullopt;
   if (!index) count_replica_result(write, false);
   return index;
 }
@@ -154,6 +160,7 @@ void OperationTracker::fail_over_replica_calls(std::uint32_t replica_index) {
       const auto index = call.is_replaced ? std::nullopt : claim_replacement_replica(*call.write);
       if (!index) continue;
       call.is_replaced = true;
+      call.handle.cancel();  // A deferred call would keep holding the client's request.
       replacements.emplace_back(*index, call.write);
     }
   }
@@ -175,15 +182,10 @@ void OperationTracker::record_replica_waits(TimePoint now) {
   for (std::uint32_t replica_index = 0; replica_index < links_.size(); ++replica_index) {
     Link& link = links_[replica_index];
     const std::lock_guard lock(link.mutex);
-    if (link.replica_calls.empty() || link.handle == nullptr) continue;
-    // A replaced call holds the client's request only while the messenger defers it.
-    const bool has_deferred_calls = sessions_->get_session(replica_index).get_status().deferred_messages > 0;
     std::set<std::uint32_t> client_indexes;
     for (const auto& [request_id, call] : link.replica_calls) {
       if (now - call.start_time < kMinRecordedWait) break;
-      if ((call.is_replaced && !has_deferred_calls) ||
-          !client_indexes.insert(call.write->client_index).second)
-        continue;
+      if (call.is_replaced || !client_indexes.insert(call.write->client_index).second) continue;
       context_.recorder->record_replica_wait(context_.get_peer_daemon_index(call.write->client_index),
                                              context_.get_peer_daemon_index(replica_index), call.start_time,
                                              now);
@@ -197,11 +199,19 @@ void OperationTracker::cancel_replica_calls(std::uint32_t replica_index) {
 }
 
 void OperationTracker::answer_primary(std::uint32_t primary_index, LoadHeader header,
-                                      const Delivery& delivery) {
+                                      const check::Stamp& call_stamp, const Delivery& delivery) {
   header.kind = LoadHeader::Kind::replica_reply;
-  const std::lock_guard lock(links_[primary_index].mutex);
+  Link& link = links_[primary_index];
+  const auto send_answer = [&](const Message& message) {
+    if (!delivery.reply(message)) return false;
+    check::Stamp reply_stamp;
+    std::ignore = message.header.copy_to(reply_stamp);
+    context_.recorder->record_reply(link.handle, call_stamp, reply_stamp);
+    return true;
+  };
+  const std::lock_guard lock(link.mutex);
   if (!send_stamped(primary_index, header, draw_reply_payload(header), delivery.message.channel + 1,
-                    [&](const Message& message) { return delivery.reply(message).has_value(); }))
+                    send_answer))
     delivery.reject(ErrorCode::unavailable);
 }
 
