@@ -5,6 +5,7 @@
 #   make test       all tests, linters, sanitizers and fuzzers; STAGES="release lint" selects some
 #   make lint       formatter checks and linters
 #   make audit      the independent check of the guarantees; needs root
+#   make power-loss power losses of a QEMU guest on ext4, XFS and btrfs; x86-64 only
 #   make benchmark  the benchmarks behind the documented figures
 #   make package    build/release/seqlink_VERSION_ARCHITECTURE.deb
 #   make clean      removes build/
@@ -14,7 +15,7 @@ export JOBS
 BUILD := cmake --build --preset release --parallel $(JOBS)
 RUFF := build/tools/bin/ruff
 
-.PHONY: build demo test lint audit benchmark package clean build-all test-packages
+.PHONY: build demo test lint audit power-loss benchmark package clean build-all test-packages
 .NOTPARALLEL:
 
 build:
@@ -39,6 +40,10 @@ lint: build-all $(RUFF)
 
 audit: build-all
 	scripts/audit.sh
+
+power-loss: build
+	@scripts/install-packages.sh power-loss
+	python3 -B tests/power_loss/run_power_loss.py --jobs $(JOBS)
 
 benchmark: build-all
 	@scripts/install-packages.sh benchmark
