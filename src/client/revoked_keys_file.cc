@@ -1,6 +1,7 @@
 #include "client/revoked_keys_file.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <ranges>
@@ -61,7 +62,11 @@ Result<void> add_revoked_keys(const std::filesystem::path& directory, const std:
   all_keys->insert(keys.begin(), keys.end());
   std::string contents;
   for (const std::string& key : *all_keys) contents += key + '\n';
-  return write_file_atomically(directory / kFileName, contents);
+  const std::filesystem::path path = directory / kFileName;
+  SEQLINK_RETURN_IF_ERROR(write_file_atomically(path, contents));
+  // Whatever the umask, because a monitor that runs as another user does not start without reading it.
+  if (::chmod(path.c_str(), 0644) != 0) return make_system_error("chmod " + path.string());
+  return {};
 }
 
 }  // namespace seqlink::client
