@@ -30,4 +30,5 @@ writer ID 0, and a record without an ID is only a lower bound. So their backup n
 `DiskRecoveryTest.BackupDistrustsTheLastBatchOfAnEarlierRelease`.
 
 **What no fix can cover.** Release 0.3.0 can apply an entry before its own log holds it, and a replay then lowers the only record of that. The disk has the bytes of a follower that never received the entry.
-`DiskRecoveryKnownIssueTest` has the expected failure.
+
+**Release 0.5.0** replaced these rules and their tests. A complete backup is taken online, and the offline command exports the whole log. `online-backup.md` has the proof that no export can do more.

@@ -28,3 +28,5 @@ lacked 20 of 40 applied writes. With the flag set, the file now stays uncertain 
 
 **Cost.** A follower's store lags by up to two of its own log writes. After a power loss, the leader's disk needs `--uncommitted` until that monitor has rejoined, even if it was idle.
 A leader's clean stop takes one more log write. A disk that an earlier release used last has no flag, so its backup can still lack such entries.
+
+**Release 0.5.0** no longer refuses a leader's disk. See `online-backup.md`.
