@@ -27,3 +27,22 @@ The tests are `EarlierSegmentsTest` and `test_used_released_disk_copied_over_ano
 
 **What no fix can cover.** Format 2 has no write IDs, so only a write number that does not ascend shows a mix. A disk from the `init` of 0.2.0 does not record that it is unused, and
 its only segment is the one that the older disk began with, so their mix has the log of one disk that has run.
+
+## Since release 0.5.0
+
+A disk lives in a directory that no copy has ([volume directories](volume-directories.md)). From its first start under this release, a disk of any format can no longer be mixed with another.
+The test is `test_released_disk_copied_over_another_is_ignored_or_refused`. What remains is a mix of format 2 disks that was made before that start.
+
+**Claim.** No program both opens every disk that release 0.1.0 can write, and refuses every directory in which one such disk was copied over another.
+
+**Proof.** It suffices to give one mix that is byte for byte a legal disk. In format 2, only the superblock names the cluster and the monitor, and the log and the store hold no random ID of either.
+Consider two clusters of one monitor, A and B.
+
+1. A is initialized, runs, confirms `put(k, v)`, and is killed before it flushes its store. Its directory holds A's superblock, segment 1 from `init`, segment 2 from the run, and an empty store.
+2. B is initialized, and its directory is copied over A's. The copy is interrupted after the superblock. Call the result X.
+3. In another execution, B itself runs as A did, with the same requests, clock readings and random numbers. No byte of its log or store depends on the cluster ID, so its directory is X.
+
+A program reads the same files and the same configuration, that of B, in both executions. Release 0.1.0 has no write marker, and there is no peer. It must open X in the second execution, so it opens it in
+the first, and serves A's key as B's. If the copy completes, it also replaces segment 1, by equal bytes, so the log is still that of the legal disk.
+
+Some other mixes do leave evidence, such as a write number that does not ascend or a store that contradicts its digest, and those are refused or repaired as damage.

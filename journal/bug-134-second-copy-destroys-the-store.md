@@ -27,3 +27,5 @@ first replaces `test_unused_disk_copied_over_its_used_state_deletes_no_store_fil
 file. `test_store_survives_a_second_deployment_of_the_unused_directory` was the expected failure, and `OverwrittenDiskTest.*` covers the marks, a sync and a wrong digest.
 
 **Cost.** One more atomic file write for each change of the superblock, not measured. A repair reads the whole store. After a trim, `dump` and `backup` refuse such a disk until a start has repaired it.
+
+**Since release 0.5.0,** a copy lands beside the live files ([volume directories](volume-directories.md)), and this repair is gone.

@@ -17,3 +17,6 @@ A refusal of each unused superblock beside a `SUPERBLOCK_COPY`: a crash between 
 **Test.** `OverwrittenDiskTest.WipedDiskThatHasNotRestartedIsRefused` failed before the fix.
 
 **Cost.** One more segment file after an empty start.
+
+**Since release 0.5.0,** an unused directory holds only a seed file, which is ignored beside any volume ([volume directories](volume-directories.md)). The test is
+`test_unused_disks_copied_over_replaced_ones_lose_no_key`.

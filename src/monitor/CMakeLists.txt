@@ -1,6 +1,7 @@
 pkg_check_modules(ROCKSDB REQUIRED IMPORTED_TARGET rocksdb)
 
 seqlink_add_proto_library(monitor_proto monitor.proto)
+seqlink_add_proto_library(seed_proto storage/seed.proto)
 
 # Sans-I/O, so that the simulator runs it unchanged.
 seqlink_add_library(monitor_core
@@ -61,6 +62,8 @@ seqlink_add_library(monitor
     server/server_config.cc
     server/successor_check.cc
     server/verification_thread.cc
+    storage/data_directory.cc
+    storage/flat_layout.cc
     storage/garbage_collector.cc
     storage/last_batch_file.cc
     storage/log_record.cc
@@ -69,10 +72,11 @@ seqlink_add_library(monitor
     storage/rocksdb_file_checks.cc
     storage/segment_log.cc
     storage/uncached_file.cc
+    storage/volume_directory.cc
     storage/write_cache.cc
     storage/write_marker_file.cc
   PUBLIC seqlink::monitor_core seqlink::metrics
-  PRIVATE PkgConfig::ROCKSDB)
+  PRIVATE seqlink::seed_proto PkgConfig::ROCKSDB)
 # Compiled into each program, because nothing would make the linker take them from an archive.
 target_sources(seqlink_monitor INTERFACE ${CMAKE_CURRENT_SOURCE_DIR}/storage/rocksdb_crc32c.cc
                                          ${CMAKE_CURRENT_SOURCE_DIR}/storage/rocksdb_probes.cc)

@@ -20,7 +20,7 @@
 #include "monitor/offline/offline.h"
 #include "monitor/server/peer_groups.h"
 #include "monitor/server/server.h"
-#include "monitor/storage/rocksdb_disk.h"
+#include "monitor/storage/data_directory.h"
 #include "seqlink/secure_memory.h"
 #include "seqlink/version.h"
 #include "transport/socket_limits.h"
@@ -115,34 +115,11 @@ Result<consensus::Membership> parse_membership(const Arguments& arguments) {
   return consensus::make_initial_membership(addresses);
 }
 
-// Calls `write_disk` with the locked disk in `data_directory`, after it deletes what an interrupted call has
-// left there. The marker file distinguishes that from a monitor's disk that has lost its superblock.
-Result<void> create_disk(const std::filesystem::path& data_directory,
-                         const std::function<Result<void>(Disk&)>& write_disk) {
-  const auto disk = open_rocksdb_disk(data_directory, OpenMode::create);
-  SEQLINK_RETURN_IF_ERROR(disk);
-  const auto superblock = (*disk)->read_superblock();
-  SEQLINK_RETURN_IF_ERROR(superblock);
-  const auto ids = (*disk)->list_databases();
-  SEQLINK_RETURN_IF_ERROR(ids);
-  const std::filesystem::path marker_path = data_directory / "unfinished";
-  std::error_code error;
-  // A monitor that has run here since the interruption has created the file `incarnation`.
-  const bool is_unfinished =
-      exists(marker_path, error) && !exists(data_directory / "incarnation", error) && !error;
-  if (*superblock || (!ids->empty() && !is_unfinished)) return write_disk(**disk);  // It refuses the disk.
-  for (const DatabaseId id : *ids) SEQLINK_RETURN_IF_ERROR((*disk)->remove_database(id));
-  SEQLINK_RETURN_IF_ERROR(write_file_atomically(marker_path, "", 0600));
-  Result<void> result = write_disk(**disk);
-  std::filesystem::remove(marker_path, error);  // Beside a superblock, the marker has no effect.
-  return result;
-}
-
 Result<void> run_init(const Arguments& arguments) {
   const Result<consensus::Membership> membership = parse_membership(arguments);
   SEQLINK_RETURN_IF_ERROR(membership);
-  return create_disk(arguments.data_directory,
-                     [&](Disk& disk) { return initialize_disk(disk, arguments.owner, *membership); });
+  return create_seed_file(arguments.data_directory,
+                          [&](Disk& disk) { return initialize_disk(disk, arguments.owner, *membership); });
 }
 
 Result<void> run_dump(const Arguments& arguments) {
@@ -150,7 +127,7 @@ Result<void> run_dump(const Arguments& arguments) {
                             : arguments.should_hash_values ? DumpDetail::hashed_values
                                                            : DumpDetail::values;
   std::ios::sync_with_stdio(false);
-  return open_rocksdb_disk(arguments.data_directory, OpenMode::read_only).and_then([&](const auto& disk) {
+  return open_data_directory(arguments.data_directory, OpenMode::read_only).and_then([&](const auto& disk) {
     return dump_store(*disk, detail, std::cout).map([](const LogSuffix& suffix) {
       std::cerr << describe_log_suffix(suffix, "They are not in the dump.");
     });
@@ -161,7 +138,7 @@ Result<void> run_trust_disk(const Arguments& arguments) {
   const Result<ServerConfig> config = load_server_config(arguments.config_path);
   SEQLINK_RETURN_IF_ERROR(config);
   SEQLINK_RETURN_IF_ERROR(assume_directory_owner(config->process.messenger.data_directory));
-  const auto disk = open_rocksdb_disk(config->process.messenger.data_directory, OpenMode::read_write);
+  const auto disk = open_data_directory(config->process.messenger.data_directory, OpenMode::read_write);
   SEQLINK_RETURN_IF_ERROR(disk);
   const DiskOwner owner{config->node.cluster_id, config->node.name};
   const Result<std::string> risk = describe_trust_risk(**disk, owner);
@@ -181,13 +158,13 @@ Result<void> print_store_state(const StoreState& state) {
 }
 
 Result<void> run_reinstate(const Arguments& arguments) {
-  return open_rocksdb_disk(arguments.data_directory, OpenMode::read_write).and_then([&](const auto& disk) {
+  return open_data_directory(arguments.data_directory, OpenMode::read_write).and_then([&](const auto& disk) {
     return reinstate_disk(*disk).and_then(print_store_state);
   });
 }
 
 Result<void> run_backup(const Arguments& arguments) {
-  return open_rocksdb_disk(arguments.data_directory, OpenMode::read_only)
+  return open_data_directory(arguments.data_directory, OpenMode::read_only)
       .and_then([&](const auto& disk) -> Result<void> {
         SEQLINK_RETURN_IF_ERROR(resume_real_user());
         std::error_code ignored;  // write_backup reports a path that does not resolve.
@@ -225,7 +202,7 @@ Result<void> run_backup(const Arguments& arguments) {
 Result<void> run_restore(const Arguments& arguments) {
   const Result<consensus::Membership> membership = parse_membership(arguments);
   SEQLINK_RETURN_IF_ERROR(membership);
-  return create_disk(arguments.data_directory, [&](Disk& disk) {
+  return create_volume_directory(arguments.data_directory, [&](Disk& disk) {
     return restore_backup(disk, arguments.owner, arguments.backup_path,
                           {consensus::WallTime(std::chrono::microseconds(arguments.restore_time_us)),
                            arguments.min_version, *membership})

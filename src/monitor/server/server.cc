@@ -18,7 +18,7 @@
 #include "monitor/server/priority_mutex.h"
 #include "monitor/server/successor_check.h"
 #include "monitor/server/verification_thread.h"
-#include "monitor/storage/rocksdb_disk.h"
+#include "monitor/storage/data_directory.h"
 #include "monitor/storage/write_marker_file.h"
 #include "transport/socket_limits.h"
 
@@ -72,7 +72,8 @@ class MessengerServer final : public Server, Environment {
   ~MessengerServer() override { stop_threads(); }
 
   Result<void> start_server() {
-    auto disk = open_rocksdb_disk(config_.process.messenger.data_directory, OpenMode::create);
+    const DiskOwner owner{config_.node.cluster_id, config_.node.name};
+    auto disk = open_data_directory(config_.process.messenger.data_directory, OpenMode::create, owner);
     SEQLINK_RETURN_IF_ERROR(disk);
     disk_ = std::move(*disk);
     if (auto file = WriteMarkerFile::open(config_.process.messenger.data_directory)) {

@@ -1,9 +1,7 @@
 #include "monitor/storage/rocksdb_disk.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <rocksdb/cache.h>
-#include <sys/file.h>
 
 #include <charconv>
 #include <map>
@@ -20,9 +18,7 @@ namespace seqlink::monitor {
 namespace {
 
 constexpr std::size_t kBlockCacheBytes = std::size_t{64} << 20;
-constexpr std::string_view kDatabasePrefix = "db-";
 constexpr std::string_view kManifestPrefix = "MANIFEST-";
-constexpr std::string_view kSuperblockCopyName = "SUPERBLOCK_COPY";
 
 Result<std::optional<std::string>> read_optional_file(const std::filesystem::path& path) {
   Result<std::string> contents = read_file(path);
@@ -52,8 +48,8 @@ Result<void> restore_file(const std::filesystem::path& path, const std::optional
 
 class RocksDisk final : public Disk {
  public:
-  RocksDisk(std::filesystem::path directory, FileDescriptor lock)
-      : directory_(std::move(directory)), lock_(std::move(lock)) {}
+  RocksDisk(std::filesystem::path directory, std::shared_ptr<void> lease)
+      : directory_(std::move(directory)), lease_(std::move(lease)) {}
 
   Result<std::optional<std::string>> read_superblock() override {
     return read_optional_file(directory_ / "superblock");
@@ -164,7 +160,7 @@ class RocksDisk final : public Disk {
   }
 
   std::filesystem::path directory_;
-  FileDescriptor lock_;
+  std::shared_ptr<void> lease_;
   std::shared_ptr<rocksdb::Cache> block_cache_ = rocksdb::NewLRUCache(kBlockCacheBytes);
   std::mutex mutex_;
   std::map<DatabaseId, std::weak_ptr<RocksDatabase>> open_databases_;  // Guarded by mutex_.
@@ -172,28 +168,13 @@ class RocksDisk final : public Disk {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_rocksdb_disk(const std::filesystem::path& data_directory, OpenMode mode) {
-  if (mode == OpenMode::create) {
-    std::error_code error;
-    std::filesystem::create_directories(data_directory, error);
-    if (!error) std::filesystem::permissions(data_directory, std::filesystem::perms::owner_all, error);
-    // EPERM: the directory belongs to another user, who has chosen its mode.
-    if (error && error != std::errc::operation_not_permitted)
-      return make_system_error("create " + data_directory.string(), error.value());
-    SEQLINK_RETURN_IF_ERROR(sync_directory(data_directory / ".."));
-  }
-  const std::filesystem::path lock_path = data_directory / "disk.lock";
-  FileDescriptor lock(::open(lock_path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
-  if (!lock) return make_system_error("open data directory " + data_directory.string());
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return make_system_error("lock " + lock_path.string());
-    return make_error(ErrorCode::unavailable,
-                      fmt::format("data directory {} is in use by another process; stop the monitor first",
-                                  data_directory.string()));
-  }
-  // The previous process may have ended between the rename of the superblock and its fsync.
-  if (mode != OpenMode::read_only) SEQLINK_RETURN_IF_ERROR(sync_directory(data_directory));
-  return std::make_unique<RocksDisk>(data_directory, std::move(lock));
+std::unique_ptr<Disk> make_rocksdb_disk(const std::filesystem::path& directory, std::shared_ptr<void> lease) {
+  return std::make_unique<RocksDisk>(directory, std::move(lease));
+}
+
+Result<std::unique_ptr<Disk>> open_rocksdb_disk(const std::filesystem::path& directory, OpenMode mode) {
+  if (mode == OpenMode::create) SEQLINK_RETURN_IF_ERROR(create_directories_durably(directory));
+  return make_rocksdb_disk(directory);
 }
 
 }  // namespace seqlink::monitor

@@ -8,9 +8,16 @@
 
 namespace seqlink::monitor {
 
-// Creates `data_directory` if `mode` is create, and locks it for as long as the result exists.
-// Errors: unavailable if another process holds the lock, not_found.
-[[nodiscard]] Result<std::unique_ptr<Disk>> open_rocksdb_disk(const std::filesystem::path& data_directory,
+inline constexpr std::string_view kDatabasePrefix = "db-";
+inline constexpr std::string_view kSuperblockCopyName = "SUPERBLOCK_COPY";
+
+// The result keeps `lease` for as long as it exists. Programs use open_data_directory, which selects and
+// locks `directory`.
+[[nodiscard]] std::unique_ptr<Disk> make_rocksdb_disk(const std::filesystem::path& directory,
+                                                      std::shared_ptr<void> lease = nullptr);
+
+// The same without a lease. Creates `directory` if `mode` is create.
+[[nodiscard]] Result<std::unique_ptr<Disk>> open_rocksdb_disk(const std::filesystem::path& directory,
                                                               OpenMode mode);
 
 }  // namespace seqlink::monitor

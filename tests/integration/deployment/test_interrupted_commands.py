@@ -6,6 +6,7 @@ import tomllib
 
 import pytest
 from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
+from volumes import find_volume
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
 
@@ -38,9 +39,9 @@ def interrupt_restore(process_group, data_directory, backup_path):
     with fifo_path.open("r+b", buffering=0) as fifo:
         fifo.write(backup_path.read_bytes()[:-1])
         restore = process_group.start_program(*make_restore_command(data_directory, fifo_path))
-        wait_until(lambda: list(data_directory.glob("db-*/CURRENT")))
+        wait_until(lambda: list(data_directory.glob("unfinished/db-*/CURRENT")))
         restore.kill_process()
-    assert not (data_directory / "superblock").exists()
+    assert not list(data_directory.glob("volume-*"))
 
 
 def test_killed_restore_can_be_repeated(process_group, backup_path, tmp_path):
@@ -48,9 +49,9 @@ def test_killed_restore_can_be_repeated(process_group, backup_path, tmp_path):
     interrupt_restore(process_group, data_directory, backup_path)
     run_program(*make_restore_command(data_directory, backup_path))
     run_program(SEQLINK_MONITOR, "dump", "--data-directory", data_directory)
-    assert len(list(data_directory.glob("db-*"))) == 2
+    assert len(list(data_directory.rglob("db-*"))) == 2
     assert "already holds" in read_error(*make_restore_command(data_directory, backup_path))
-    (data_directory / "superblock").unlink()
+    (find_volume(data_directory) / "superblock").unlink()
     assert "already holds" in read_error(*make_restore_command(data_directory, backup_path))
 
 
@@ -63,7 +64,7 @@ def test_restore_refuses_a_disk_that_has_run_since_the_interruption(process_grou
     )
     wait_until(lambda: all((data_directory / name).exists() for name in ("incarnation", "superblock")))
     monitor.kill_process()
-    (data_directory / "superblock").unlink()
+    (find_volume(data_directory) / "superblock").unlink()
     expected_paths = set(data_directory.rglob("*"))
     assert "already holds" in read_error(*make_restore_command(data_directory, backup_path))
     assert set(data_directory.rglob("*")) == expected_paths

@@ -251,28 +251,6 @@ def test_earlier_copy_of_the_only_monitor_is_quarantined(cluster, tmp_path, subd
     cluster.assert_quarantines(expected_reason)
 
 
-@pytest.mark.parametrize("has_run", [False, True])
-@pytest.mark.parametrize("old_release", ["current", "0.3.0"])
-def test_disk_copied_over_that_of_another_cluster_is_refused(cluster, tmp_path, old_release, has_run):
-    if old_release == "current":
-        old_cluster = Cluster(cluster.process_group, tmp_path / "old")
-        for key in ("first", "second"):
-            old_cluster.write_in_one_run(key)
-        old_directory = old_cluster.data_directory
-    else:
-        old_directory = extract_released_disks(tmp_path / "old") / "killed/monitor.0"
-    if has_run:
-        cluster.write_in_one_run("new")
-    shutil.copytree(cluster.data_directory, old_directory, dirs_exist_ok=True)
-    shutil.rmtree(cluster.data_directory)
-    old_directory.rename(cluster.data_directory)
-    expected_files = read_files(cluster.data_directory)
-    assert "copied over another" in cluster.start_monitor()
-    cluster.monitor.assert_exit_status(1)
-    assert "copied over another" in cluster.run_offline("dump").stderr
-    assert read_files(cluster.data_directory) == expected_files
-
-
 @pytest.mark.parametrize("missing_names", [["db-2"], ["db-1", "db-2"], ["db-2", "superblock"]])
 def test_missing_database_can_be_copied_back_and_reinstated(cluster, tmp_path, missing_names):
     cluster.write_in_one_run("key")
@@ -366,13 +344,14 @@ def test_copy_of_the_only_monitor_from_before_its_first_start_is_quarantined(clu
 
 
 def test_only_monitor_confirms_no_write_before_the_end_record_is_durable(cluster):
+    cluster.write_in_one_run("key")
     # This file accepts each write, and fails each fdatasync.
     last_write_path = find_volume(cluster.data_directory) / "db-1/LAST_WRITE"
     last_write_path.unlink(missing_ok=True)
     last_write_path.symlink_to("/dev/null")
     cluster.start_monitor()
     cluster.monitor.assert_exit_status(1)
-    assert f"sync {last_write_path}" in cluster.monitor.read_errors()
+    assert re.search(r"sync \S+/db-1/LAST_WRITE", cluster.monitor.read_errors())
 
 
 def test_used_released_disk_copied_over_another_is_refused(cluster, tmp_path):
@@ -384,37 +363,9 @@ def test_used_released_disk_copied_over_another_is_refused(cluster, tmp_path):
     assert "copied over another" in cluster.run_offline("dump").stderr
 
 
-# The log of format 2 has no write IDs.
-@known_issue
-def test_disk_of_release_0_1_copied_over_another_is_refused(cluster, tmp_path):
-    fixtures = extract_released_disks(tmp_path / "fixtures", "0.1.0")
-    shutil.rmtree(cluster.data_directory)
-    shutil.copytree(fixtures / "killed/monitor.0", cluster.data_directory)
-    assert cluster.run_offline("dump").returncode == 0
-    shutil.copytree(fixtures / "clean/monitor.1", cluster.data_directory, dirs_exist_ok=True)
-    check_promise(cluster.run_offline("dump").returncode != 0, "dump accepts the files of two disks")
-
-
-def test_released_disk_copied_over_an_upgraded_one_is_refused(cluster, tmp_path):
-    fixtures = extract_released_disks(tmp_path / "fixtures")
-    cluster_id = (fixtures / "cluster_id").read_text().strip()
-    config_path = cluster.directory / "monitor.0/seqlink.toml"
-    config_path.write_text(
-        re.sub(r'cluster_id = ".*"', f'cluster_id = "{cluster_id}"', config_path.read_text())
-    )
-    shutil.rmtree(cluster.data_directory)
-    shutil.copytree(fixtures / "clean/monitor.0", cluster.data_directory)
-    cluster.start_monitor()
-    wait_until(lambda: len(cluster.list_segments()) == 3 and cluster.list_segments()[2].stat().st_size > 0)
-    cluster.stop_monitor()
-    assert cluster.run_offline("dump").returncode == 0
-    shutil.copytree(fixtures / "clean/monitor.1", cluster.data_directory, dirs_exist_ok=True)
-    assert "copied over another" in cluster.run_offline("dump").stderr
-
-
 def test_backup_distrusts_a_last_batch_that_a_lost_page_cache_has_outdated(cluster, tmp_path):
-    last_batch_path = find_volume(cluster.data_directory) / "db-2/LAST_BATCH"
     cluster.start_monitor()
+    last_batch_path = find_volume(cluster.data_directory) / "db-2/LAST_BATCH"
     cluster.put_value("first")
     outdated_record = last_batch_path.read_bytes()
     cluster.put_value("second")
@@ -545,6 +496,9 @@ def kill_monitor_in_first_log_write(cluster):
     """Leaves that write in the log, and no marker of it."""
     if subprocess.run(["strace", "--output=/dev/null", "true"]).returncode != 0:
         pytest.skip("needs ptrace")
+    # strace needs a path that the start does not rename.
+    link = find_volume(cluster.data_directory) / "db-1"
+    link.symlink_to(link.rename(cluster.directory / "log"))
     last_segment = cluster.list_segments()[-1].resolve()
     next_segment = last_segment.with_stem(f"{int(last_segment.stem) + 1:012}")
     tracer = ["strace", "-f", "-P", next_segment, "--trace=fdatasync", "--inject=fdatasync:signal=KILL"]
@@ -552,6 +506,9 @@ def kill_monitor_in_first_log_write(cluster):
     command = ["setpriv", "--pdeathsig=KILL", SEQLINK_MONITOR, "run", "--config", config_path]
     cluster.process_group.start_program(*tracer, *command).assert_exit_status(-signal.SIGKILL)
     assert next_segment.stat().st_size > 0
+    link = find_volume(cluster.data_directory) / "db-1"
+    link.unlink()
+    next_segment.parent.rename(link)
 
 
 @pytest.mark.parametrize("killed_directory", ["original", "copy"])

@@ -5,8 +5,6 @@ import operator
 import re
 import shutil
 import subprocess
-import tarfile
-from pathlib import Path
 
 import pytest
 from known_issues import check_promise, known_issue
@@ -18,13 +16,6 @@ SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
 @pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def release(request):
     return request.param
-
-
-@pytest.fixture
-def fixture_directory(tmp_path, release):
-    with tarfile.open(Path(__file__).parent / f"fixtures/{release}.tar.xz") as archive:
-        archive.extractall(tmp_path / "fixtures")
-    return tmp_path / "fixtures"
 
 
 def run_json(cluster_directory, *arguments):

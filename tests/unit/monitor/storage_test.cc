@@ -312,10 +312,6 @@ TEST_F(RocksDiskTest, SnapshotsSeeTheirOwnVersionOfARecentlyWrittenRecord) {
   }
 }
 
-TEST_F(RocksDiskTest, SecondUserOfDirectoryIsRefused) {
-  EXPECT_EQ(get_error_code(open_rocksdb_disk(directory, OpenMode::read_only)), ErrorCode::unavailable);
-}
-
 TEST(MemoryDiskTest, CrashDropsOnlyUnsyncedBatches) {
   MemoryDisk disk;
   auto database = require_value(disk.open_database({1}, OpenMode::create));
