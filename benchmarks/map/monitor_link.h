@@ -32,7 +32,7 @@ class MonitorLink final : private session::PeerHost {
   void cancel_dial() override;
   [[nodiscard]] TimePoint get_time() const override { return Clock::now(); }
   void send_frames(session::ConnectionId id, wire::Bytes frames) override;
-  void close_connection(session::ConnectionId /*id*/) override { is_closed_ = true; }
+  void close_connection(session::ConnectionId id) override { is_closed_ |= id == connection_id_; }
   void handle_connection_activated() override {}
   void schedule_wakeup() override {}  // transmit_frames polls for it.
   void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/) override {}

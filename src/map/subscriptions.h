@@ -1,7 +1,7 @@
 // Sends the map to the daemons and clients that follow it through one monitor.
 //
 // A subscriber gets one update from its last epoch to the current one, however many epochs lie between, and
-// subscribers at the same epoch share one encoded payload.
+// subscribers that lack about as many entries share one encoded payload.
 //
 // A daemon gets a change at once only if a message may wait for it: a change of its own entry, the end or
 // start of a peer's process, and any change of a peer while it reports an impaired path. Any other change
@@ -11,6 +11,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "map/map_host.h"
 #include "map/map_store.h"
@@ -36,7 +37,7 @@ class Subscriptions {
   // Takes constant time unless the map's epoch has changed since the last call.
   void publish_epoch(TimePoint now);
   // Call when the map has been replaced.
-  void clear_cache() { updates_by_base_epoch_.clear(); }
+  void clear_cache() { cached_epoch_ = {}; }
 
   [[nodiscard]] std::size_t get_subscriber_count() const { return subscribers_.size(); }
 
@@ -47,6 +48,8 @@ class Subscriptions {
     Interest interest;
   };
 
+  // Returns an update from `known_epoch`, or from an earlier epoch, to the current one.
+  [[nodiscard]] const Message& get_update(MapEpoch known_epoch);
   void send_update(const std::string& peer_name, Subscriber& subscriber);
 
   const MapStore& store_;
@@ -56,6 +59,7 @@ class Subscriptions {
   std::map<std::string, Subscriber> subscribers_;
   MapEpoch published_epoch_;
   MapEpoch cached_epoch_;
+  std::vector<MapEpoch> changed_epochs_;               // Of each entry at cached_epoch_, in descending order.
   std::map<MapEpoch, Message> updates_by_base_epoch_;  // Each ends at cached_epoch_.
 };
 

@@ -164,6 +164,29 @@ TEST_F(MapServiceTest, BatchesBootsIntoOneEpochThatIsEncodedOnce) {
   EXPECT_EQ(updates["daemon.0#1"][0].data(), updates["daemon.99#1"].at(0).data());
 }
 
+TEST_F(MapServiceTest, SubscribersAtManyEpochsShareTheEncodingOfTheMap) {
+  constexpr int kEpochCount = 100;
+  for (int index = 0; index < kEpochCount; ++index) boot_daemon("daemon." + std::to_string(index));
+  ASSERT_EQ(service.get_epoch().value, kEpochCount);
+
+  std::map<const std::byte*, std::size_t> buffer_sizes;
+  for (int epoch = kEpochCount - 1; epoch >= 0; --epoch) {
+    const std::string peer_name = "client.0#" + std::to_string(epoch);
+    proto::MapMessage body;
+    body.mutable_subscription()->set_map_epoch(epoch);
+    service.handle_client_message(peer_name, encode_map_message(body), now);
+    const Payload& update = updates[peer_name].at(0);
+    buffer_sizes[update.data()] = update.size();
+    const proto::MapUpdate decoded = decode_map_message(update.get_text()).value().update();
+    EXPECT_LE(decoded.base_epoch(), epoch);
+    EXPECT_EQ(decoded.records_size(), kEpochCount - decoded.base_epoch());
+    EXPECT_LE(decoded.records_size(), (kEpochCount - epoch) * 5 / 4);
+  }
+  std::size_t encoded_bytes = 0;
+  for (const auto& [address, size] : buffer_sizes) encoded_bytes += size;
+  EXPECT_LE(encoded_bytes, 8 * updates["client.0#0"].at(0).size());
+}
+
 TEST_F(MapServiceTest, RefusesAStatusForAnotherNameOrWithInvalidFields) {
   send_status(make_boot("daemon.1"), "daemon.2#1");
   send_status(make_boot("admin.0"));
