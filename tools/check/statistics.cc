@@ -157,11 +157,12 @@ std::vector<std::size_t> list_fault_seconds(const History& history, const Livene
                                             std::size_t fault_index) {
   const Fault& fault = history.faults[fault_index];
   const FaultRecovery& recovery = liveness.recoveries[fault_index];
-  // A killed daemon has no recovery, but peers send to it until they have the verdict.
+  // A killed daemon has no recovery, but peers send to it until they have the verdict. The seconds of an
+  // external fault excuse slow operations, so a late verdict must not extend them.
+  const std::int64_t verdict_us = fault.is_external ? 0 : recovery.detection.unresponsive_us.value_or(0);
   const double end_s =
-      std::max(
-          fault.end_unix_s + static_cast<double>(std::min(recovery.duration_us, kMaxRecoveryUs)) / 1e6,
-          fault.start_unix_s + static_cast<double>(recovery.detection.unresponsive_us.value_or(0)) / 1e6) -
+      std::max(fault.end_unix_s + static_cast<double>(std::min(recovery.duration_us, kMaxRecoveryUs)) / 1e6,
+               fault.start_unix_s + static_cast<double>(verdict_us) / 1e6) -
       history.run.start_unix_s;
   std::vector<std::size_t> seconds;
   for (std::size_t second = 0; second < count_seconds(history); ++second) {
