@@ -1,5 +1,7 @@
 """The Debian package, unpacked outside the checkout."""
 
+import os
+import re
 import shlex
 import shutil
 import sys
@@ -62,6 +64,19 @@ def test_pkg_config_flags_link_every_object(prefix: Path, tmp_path: Path, module
 def test_installed_programs_run_the_installed_smoke_workload(prefix: Path) -> None:
     report = run_program(prefix / "bin/seqlink", "bench", prefix / "share/seqlink/workloads/smoke.toml")
     assert "P5 was not tested" not in report
+
+
+def test_readme_program_runs_with_the_readme_commands(prefix: Path, tmp_path: Path) -> None:
+    section = (prefix / "share/doc/seqlink/README.md").read_text().split("## A first program")[1]
+    program, commands = re.findall(r"```\w+\n(.*?)```", section, flags=re.DOTALL)
+    (tmp_path / "greet.cc").write_text(program)
+    environment = {
+        "PATH": f"{prefix / 'bin'}:{os.environ['PATH']}",
+        "PKG_CONFIG_PATH": str(next(prefix.glob("lib/**/pkgconfig"))),
+    }
+    script = f"cd {tmp_path}\ntrap 'seqlink cluster down' ERR\n{commands}"
+    output = run_program("bash", "-e", "-c", script, environment=environment)
+    assert sorted(re.findall("hello from .*", output)) == ["hello from daemon.a", "hello from daemon.b"]
 
 
 def test_python_module_imports_from_the_package(prefix: Path) -> None:
