@@ -33,3 +33,13 @@ The other three are undecidable: a cluster of two monitors writes the same recor
 
 Test: `test_released_disk_refuses_a_list_that_omits_its_vote`. Two existing tests needed the shortened list to be accepted, and now use the fixture `clean`.
 Expected failure: `test_released_disks_refuse_a_list_that_omits_a_stopped_monitor`.
+
+## The proof for a shortened list
+
+Assume that the disks of a cluster of 0.1.0 must open, with the list that their operator configures and confirms.
+
+- Run 1: monitors 0 and 1 form a cluster, elect monitor 0 in term 1, commit a write, and stop.
+- Run 2: monitors 0 to 4 form a cluster with the same ID, and do the same. After 0 and 1 have stopped, the others commit a second write, and stop.
+
+A disk of 0.1.0 holds the cluster ID, its own name, the term, the vote as an index, the entries and the store. None depends on the number of monitors, so disks 0 and 1 hold the same records in both runs. They now start with a
+list of those two, which the operator confirms, and no other process runs. They must serve in run 1, so they serve in run 2, without the second write. No later release can add to what 0.1.0 wrote. The omitted disks are not changed.

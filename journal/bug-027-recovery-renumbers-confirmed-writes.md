@@ -48,3 +48,7 @@ its log can have the version of a lost one. `HistoryKnownIssueTest.NoVersionIsRe
 
 No recovery can repair that. The survivor's disk is the same whether the others confirmed its last writes, which must then keep their versions, or a downgraded leader replaced them, when they must not.
 Only the others could prevent it, by refusing a member of an earlier release until every member has dropped its proof. That would forbid going back while any monitor is down, which is when it is needed, so it was not built.
+
+## In 0.5.0
+
+A monitor of 0.3.0 or earlier can no longer take part, so none can lead after the padded term. That ends the reuse of a version after a missed downgrade, and its expected failure is deleted.

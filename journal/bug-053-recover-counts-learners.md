@@ -35,3 +35,17 @@ and that has lost two of its three disks. That is the case for which the command
 stored it. That would forbid adding a monitor while one is down, and would not cover a survivor whose disk was rolled back. `MissedAdditionsKnownIssueTest` is the expected failure.
 
 The count also assumes that the monitors that answer are still voters. If they were removed while they were down, fewer missing monitors are a quorum, and their disks are again the same.
+
+## The proof, for 0.5.0
+
+Assume two requirements. (1) The member list can change while a minority is down, or no dead monitor could be replaced. (2) `monitor recover` succeeds with one surviving disk, if empty monitors
+complete a majority of its list.
+
+- Run 1: the members are A, B and C. A stops at time t. The disks of B and C are destroyed.
+- Run 2: the same until t. By (1), B and C then add D and E, on the command of another machine. The disk of B is destroyed, and C, D and E are cut off.
+
+In both, A starts at t' with its disk and file of time t, B starts empty with its file of time t, and the command runs with its files of time t. These three have the same bytes and clocks in both runs, and
+hear only each other. By (2) they recover in run 1, so they do in run 2, where C, D and E are a majority of five. Those three hear nothing that differs from a run in which A and B are merely down,
+so they must commit. Neither side can be stopped by any protocol.
+
+What 0.5.0 guarantees there: the two histories share no version or entry, a client that has seen the later one refuses the earlier, and each of C, D and E stops with its disk at the first message of the later one.

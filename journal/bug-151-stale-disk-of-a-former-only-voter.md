@@ -45,3 +45,23 @@ The same tester let a forced recovery of 0.2.0 give up an addition. After the up
 lower. Only a version that came with a log ID now refuses a monitor, and the file stores it in a new field. `OnlyASavedListOfAMonitorWithALogIdRefusesAnEarlierOne` failed before.
 
 **Cost.** A list that a client has only from an earlier release does not protect it from a stale only voter.
+
+## In 0.5.0
+
+**An unproven only voter waits** for a reply from each learner and each configured monitor. If one has a more recent log, it catches up like any stale disk, and never leads from the copy.
+The objection above, that an outdated file would block the start for ever, is answered by `seqlink status`, which names the monitors, and by `seqlink monitor recover`. So both expected failures
+became `FormerOnlyMonitorTest.WaitsForTheConfiguredMonitorsAndCatchesUp` and `StaleOnlyVoterImageTest.NeverLeadsItsFormerLearnerAndCatchesUp`.
+
+The rule first covered one voter only. In 3 of about 7,000 `core` seeds, the copy then met a lagging monitor whose list had the two of them as voters, and they recovered without a committed entry. It now covers every list with F = 0.
+
+**The first addition starts a history.** A copy from before it is an ancestor. If it adds a member again, that history is unrelated to the real one, and no entry passes between them.
+
+**What remains cannot be fixed.** Assume that a cluster of one monitor must serve after a reboot without an operator.
+
+- Run 1: monitor A is the only member, and its file lists only A. At time t its machine loses power. It boots at t'. A client with no saved state reads a key.
+- Run 2: the same until t, when the machine is copied. The cluster grows, and overwrites the key. The machine is reverted to the copy, and boots at t'. The other members are
+  down or cut off. The same client reads the key.
+
+In both runs, A has the same disk, file and clock, no write marker, and only the client's messages. The client has the same file, and only A's messages. So each behaves alike in both. It must return the old value
+in run 1, and therefore does in run 2. Anything that A stores between t and t' is lost by the revert, so no change of the protocol separates the runs. If the client's file lists the other members,
+run 1 has them as monitors that were removed earlier.

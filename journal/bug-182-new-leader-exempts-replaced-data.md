@@ -21,3 +21,10 @@ The command's monitors still elect that candidate. Their stop can leave no major
 
 Refusing the vote was argued, not built. A voter cannot tell from a last position whether the candidate has its entries. A monitor that probes again after its sync also copies the returned
 log, so neither log might get a majority, and no status would say why. If it ignored that log, the recovery would give up confirmed writes that it keeps today.
+
+## Fixed in 0.5.0
+
+The source now writes the fork before any election, and no monitor of the old history gets a vote ([the design](one-source-per-history.md)).
+
+Tests: `ForcedRecoveryTest.MonitorThatReturnsWithALaterTermNeitherLeadsNorBecomesTheSource`, and
+`HistoryScenarioTest.KeptWriteIsServedWheneverAMissingMonitorBoots`, which boots that monitor after each message of the recovery.

@@ -39,8 +39,8 @@ class MonitorAdmin {
   // Does nothing if `name` is not a member. Fails with invalid_argument if the rest would have no quorum.
   [[nodiscard]] Result<MonitorMemberList> remove_member(const std::string& name);
   // Lets these monitors recover from the most recent log among them. A write that none of them holds is lost.
-  // Succeeds once each of them has started to. After outcome_unknown some may have, and no other will, unless
-  // it runs release 0.3.0 or earlier. Any other error had no effect.
+  // Succeeds once each of them has started to. After outcome_unknown, some may be fenced, and if all are,
+  // they continue. Any other error had no effect.
   [[nodiscard]] Result<void> force_recovery(const std::vector<std::string>& reachable_names);
 
  private:

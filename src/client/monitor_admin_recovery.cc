@@ -1,9 +1,11 @@
 // The client's side of `seqlink monitor recover`.
 //
-// A request can wait for a paused monitor without limit, and one monitor that obeys it is enough to give up
-// writes. So each request has a deadline on its monitor's own clock, which passes before the call returns.
+// The first round changes nothing. The second fences each monitor, and the monitors do the rest. A request
+// can wait for a paused monitor without limit, so each has a deadline on that monitor's clock, which passes
+// before the call returns.
 #include <fmt/format.h>
 
+#include <random>
 #include <thread>
 
 #include "client/membership.pb.h"
@@ -36,29 +38,47 @@ Result<client::proto::MonitorStatus> query_status(client::RequestRouter& router,
   });
 }
 
+Result<std::string> call_membership(client::RequestRouter& router, const std::string& name,
+                                    const MembershipRequest& request, TimePoint deadline) {
+  Request envelope;
+  envelope.set_membership(request.SerializeAsString());
+  return call_monitor(router, name, std::move(envelope), deadline).map([](const Response& response) {
+    return response.membership();
+  });
+}
+
 // Changes nothing on the monitors.
 Result<std::map<std::string, MembershipRequest>> prepare_requests(client::RequestRouter& router,
                                                                   const std::vector<std::string>& names,
                                                                   TimePoint deadline) {
+  MembershipRequest query;
+  query.set_operation(MembershipRequest::PREPARE_RECOVERY);
+  query.mutable_reachable_names()->Add(names.begin(), names.end());
+  std::random_device random_device;
+  client::proto::RecoveryScope shared_scope;
+  shared_scope.set_history_id(std::uniform_int_distribution<std::uint64_t>(1)(random_device));
+  MembershipRequest::Operation operation = MembershipRequest::RECOVER;
   std::map<std::string, MembershipRequest> requests;
-  std::uint64_t highest_term = 0;
-  std::int64_t wall_time_us = 0;
   for (const std::string& name : names) {
-    const Result<client::proto::MonitorStatus> status = query_status(router, name, deadline);
-    SEQLINK_RETURN_IF_ERROR(status);
-    highest_term = std::max(highest_term, status->term());
-    wall_time_us = std::max(wall_time_us, status->wall_time_us());
-    MembershipRequest& request = requests[name];
-    request.set_operation(MembershipRequest::RECOVER);
-    request.mutable_reachable_names()->Add(names.begin(), names.end());
-    request.mutable_recovery_scope()->set_incarnation(status->incarnation());
+    const Result<std::string> reply = call_membership(router, name, query, deadline);
+    SEQLINK_RETURN_IF_ERROR(reply);
+    client::proto::RecoveryOutlook outlook;
+    if (!outlook.ParseFromString(*reply))
+      return make_error(ErrorCode::protocol_error,
+                        fmt::format("the recovery outlook of {} is malformed", name));
+    shared_scope.set_highest_term(std::max(shared_scope.highest_term(), outlook.highest_term()));
+    shared_scope.set_wall_time_us(std::max(shared_scope.wall_time_us(), outlook.wall_time_us()));
+    if (outlook.needs_only_list_confirmation()) operation = MembershipRequest::CONFIRM_LIST;
+    client::proto::RecoveryScope& scope =
+        *requests.emplace(name, query).first->second.mutable_recovery_scope();
+    scope.set_incarnation(outlook.incarnation());
     // The monitor read its clock earlier than this process does, so its deadline is the earlier one.
-    request.mutable_recovery_scope()->set_deadline_us(
-        status->clock_us() + std::chrono::floor<microseconds>(deadline - Clock::now()).count());
+    scope.set_deadline_us(outlook.clock_us() +
+                          std::chrono::floor<microseconds>(deadline - Clock::now()).count());
   }
   for (auto& [name, request] : requests) {
-    request.mutable_recovery_scope()->set_highest_term(highest_term);
-    request.mutable_recovery_scope()->set_wall_time_us(wall_time_us);
+    request.set_operation(operation);
+    request.mutable_recovery_scope()->MergeFrom(shared_scope);
   }
   return requests;
 }
@@ -85,13 +105,12 @@ Result<void> MonitorAdmin::force_recovery(const std::vector<std::string>& reacha
   SEQLINK_RETURN_IF_ERROR(requests);
   const auto report_unknown_outcome = [deadline](const Error& error) {
     std::this_thread::sleep_until(deadline);
-    return make_error(ErrorCode::outcome_unknown,
-                      "the recovery may have started, and the request has now expired: " + error.message);
+    return make_error(
+        ErrorCode::outcome_unknown,
+        "the recovery may have started; repeat the command if `seqlink status` advises it: " + error.message);
   };
   for (const auto& [name, request] : *requests) {
-    Request envelope;
-    envelope.set_membership(request.SerializeAsString());
-    const Result<Response> response = call_monitor(router, name, std::move(envelope), deadline);
+    const Result<std::string> response = call_membership(router, name, request, deadline);
     if (response) continue;
     // Every other error can follow an attempt that the monitor has accepted.
     const ErrorCode code = response.error().code;

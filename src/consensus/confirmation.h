@@ -29,8 +29,9 @@ struct Reply {
   std::shared_ptr<const MemberLists> lists;
   LogIdentity log_identity;
   LogIndex settled_index;
-  Registrations registrations;
   Term padded_term;
+  HistoryId recovery_id;
+  std::optional<MonitorId> first_candidate;
 
   [[nodiscard]] bool has_log() const { return is_initialized || is_abstaining; }
 };

@@ -1,14 +1,21 @@
 #include "consensus/history.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace seqlink::consensus {
 namespace {
 
-// The monitors of one recovery each take a history, so IDs can run some seconds ahead of a correct clock.
+// Each attempt of a recovery takes a range, so the ranges can run some seconds ahead of a correct clock.
 constexpr std::uint64_t kMaxClockLagSeconds = 60;
 // Replaces the age of the current history, if the clock is behind its start.
 constexpr std::uint64_t kAssumedAgeSeconds = std::uint64_t{7} * 24 * 3600;
+
+// A default Fork if there is none.
+Fork find_last_recovery(const Forks& forks) {
+  const auto found = std::find_if_not(forks.rbegin(), forks.rend(), std::mem_fn(&Fork::is_growth));
+  return found != forks.rend() ? *found : Fork{};
+}
 
 }  // namespace
 
@@ -23,10 +30,28 @@ Term get_next_history_term(Term term, WallTime now) {
   return {id * kTermsPerHistory + clock_us % kTermsPerHistory / 2};
 }
 
+bool contains_fork(const Forks& forks, const Fork& fork) {
+  return std::ranges::any_of(forks,
+                             [&](const Fork& each) { return each.id == fork.id && each.term == fork.term; });
+}
+
+HistoryOrder compare_histories(const Forks& forks, const Forks& other_forks) {
+  const bool is_prefix = forks.empty() || contains_fork(other_forks, forks.back());
+  const bool is_other_prefix = other_forks.empty() || contains_fork(forks, other_forks.back());
+  if (is_prefix) return is_other_prefix ? HistoryOrder::same : HistoryOrder::earlier;
+  if (is_other_prefix) return HistoryOrder::later;
+  const Fork last = find_last_recovery(forks);
+  const Fork other_last = find_last_recovery(other_forks);
+  if (last.term == other_last.term) return HistoryOrder::unrelated;
+  // In a log of release 0.4.0, each of a history's first leaders may have appended a fork of its own.
+  if (last.id == other_last.id && get_history_id(last.term) == get_history_id(other_last.term))
+    return HistoryOrder::same;
+  return last.term < other_last.term ? HistoryOrder::earlier : HistoryOrder::later;
+}
+
 const Fork* find_excluding_fork(const Forks& forks, Position position) {
   const auto fork = std::ranges::upper_bound(forks, position.term, {}, &Fork::term);
-  if (fork == forks.end()) return nullptr;
-  return position.term > fork->parent.term || position.index > fork->parent.index ? &*fork : nullptr;
+  return fork != forks.end() && fork->excludes_position(position) ? &*fork : nullptr;
 }
 
 bool has_unique_indexes(const Forks& forks, Position last, Term padded_term) {

@@ -1,8 +1,10 @@
 // The histories of one cluster. Stateless.
 //
-// A forced recovery may give up committed entries, so it starts a new history: it skips to the first term of
-// a range that no monitor has used. The first entry of a leader in that range records a Fork in the member
-// list. Every log, store and message then shows which committed positions were given up.
+// A history is the log of one line of leaders. Whatever may give up committed entries starts a new one: a
+// single monitor, the source, appends a member list with a Fork, which has a random ID. Every log, store and
+// message lists its forks, and so names its history and that history's ancestors.
+//
+// Such a fork also skips to an unused range of terms, which orders two histories with a common ancestor.
 #pragma once
 
 #include <chrono>
@@ -43,9 +45,25 @@ struct Fork {
 
   [[nodiscard]] LogIndex get_commit_index() const { return {settled_index.value - undecided_count}; }
 
+  // The only member has added another. That gives up no entry, and keeps the term and every version. It
+  // separates the cluster from earlier copies of that member's disk, each of which is a quorum by itself.
+  [[nodiscard]] bool is_growth() const { return term == parent.term; }
+  // Precondition: `position` is in a log without this fork.
+  [[nodiscard]] bool excludes_position(Position position) const {
+    return position.term > parent.term || position.index > parent.index;
+  }
+
   friend bool operator==(const Fork&, const Fork&) = default;
 };
 using Forks = std::vector<Fork>;  // Oldest first.
+
+[[nodiscard]] bool contains_fork(const Forks& forks, const Fork& fork);
+
+// `earlier` is an ancestor, or a history that an earlier recovery started. Two histories are unrelated if two
+// copies of one disk have grown separately.
+enum class HistoryOrder : std::uint8_t { same, earlier, later, unrelated };
+// The order of the history with `forks`, relative to that with `other_forks`.
+[[nodiscard]] HistoryOrder compare_histories(const Forks& forks, const Forks& other_forks);
 
 // Returns the fork that gave up the entry at `position`, or nullptr if `forks` do not show that one did.
 [[nodiscard]] const Fork* find_excluding_fork(const Forks& forks, Position position);

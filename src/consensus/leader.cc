@@ -35,6 +35,7 @@ Leader::Leader(State& state)
       put_entry({state_.get_term(), get_next_index(), {}});
     return;
   }
+  // Only an unfinished recovery of release 0.4.0 leaves a term in a range without a fork.
   state_.append_fork({});
 }
 
@@ -59,6 +60,13 @@ bool Leader::can_change_membership() const {
 
 Position Leader::append_membership(Membership membership) {
   membership.index = membership_index_ = get_next_index();
+  if (state_.get_membership().members.size() == 1 && membership.members.size() > 1) {
+    const Position parent{state_.get_term(), {membership.index.value - 1}};
+    membership.add_fork({.parent = parent,
+                         .term = parent.term,
+                         .settled_index = parent.index,
+                         .id = state_.draw_history_id()});
+  }
   return append_entry(Payload::adopt_string(encode_membership(membership)));
 }
 

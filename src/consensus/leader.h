@@ -20,8 +20,7 @@ namespace seqlink::consensus {
 
 class Leader {
  public:
-  // Appends the term's first entries: a Fork if the log ends in an earlier history, the ID of an empty log,
-  // or else the padding.
+  // Appends the term's first entries: the ID of an empty log, or else the padding.
   explicit Leader(State& state);
 
   // The entry waits in a queue until its index is within the window.

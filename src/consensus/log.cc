@@ -88,6 +88,11 @@ std::uint64_t Log::get_bytes_after(LogIndex index) const {
   return index >= get_last_index() ? 0 : get_end_offset(get_last_index()) - get_end_offset(index);
 }
 
+bool Log::has_data_between(LogIndex after_index, LogIndex last_index) const {
+  return after_index < last_index && get_bytes_after(after_index) - get_bytes_after(last_index) >
+                                         (last_index.value - after_index.value) * kEntryOverheadBytes;
+}
+
 LogIndex Log::find_index_retaining(std::uint64_t byte_count) const {
   if (get_bytes_after(base_.index) <= byte_count) return base_.index;
   const auto first_retained = std::ranges::upper_bound(end_offsets_, end_offsets_.back() - byte_count);

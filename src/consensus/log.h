@@ -41,6 +41,9 @@ class Log {
 
   // Charged bytes of the entries above `index`.
   [[nodiscard]] std::uint64_t get_bytes_after(LogIndex index) const;
+  // Whether an entry in (after_index, last_index] is not empty. Precondition: after_index is not below the
+  // base.
+  [[nodiscard]] bool has_data_between(LogIndex after_index, LogIndex last_index) const;
   // The highest index with at least `byte_count` bytes after it, or else the base.
   [[nodiscard]] LogIndex find_index_retaining(std::uint64_t byte_count) const;
 

@@ -16,7 +16,7 @@ Result<LogWrite> plan_loss_acceptance(MonitorId id, const LogMetadata& metadata,
   if (const Membership& membership = state.get_membership();
       membership.members.size() == 1 && membership.has_voter(id)) {
     state.raise_term(get_next_history_term(state.get_term(), now));
-    state.append_fork({random | 1});
+    state.append_fork(state.draw_history_id());
   } else {
     state.set_abstaining();
   }

@@ -30,6 +30,11 @@ MonitorId get_monitor_id(std::string_view name) {
   return kFirstHashedId + static_cast<MonitorId>(hash_text(name) % (kAbstained - kFirstHashedId));
 }
 
+void Membership::add_fork(const Fork& fork) {
+  if (forks.size() == kMaxForkCount) forks.erase(forks.begin());
+  forks.push_back(fork);
+}
+
 bool Membership::has_voter(MonitorId id) const {
   const auto found = members.find(id);
   return found != members.end() && found->second.is_voter;

@@ -28,8 +28,9 @@ struct Member {
 struct Membership {
   LogIndex index;  // Of its entry. 0 for the list with which the cluster was formed.
   std::map<MonitorId, Member> members;
-  Forks forks;  // The forced recoveries up to its entry.
+  Forks forks;  // Those up to its entry.
 
+  void add_fork(const Fork& fork);
   [[nodiscard]] bool has_voter(MonitorId id) const;
   [[nodiscard]] std::size_t count_voters() const;
   [[nodiscard]] std::size_t get_majority() const { return count_voters() / 2 + 1; }

@@ -126,6 +126,8 @@ Result<void> decode_extension(std::string_view initial_list, PeerMessage& messag
     return make_decode_error("unknown log state");
   message.padded_term = {extension.padded_term()};
   message.is_abstaining = extension.is_abstaining();
+  message.recovery_id = {extension.recovery_id()};
+  if (extension.has_first_candidate()) message.first_candidate = extension.first_candidate();
   if (extension.has_only_voter_list_index())
     message.only_voter_list_index = LogIndex{extension.only_voter_list_index()};
   for (int number = 0; number < extension.undecided_counts_size(); ++number) {
@@ -141,6 +143,8 @@ Result<void> decode_extension(std::string_view initial_list, PeerMessage& messag
 std::string encode_extension(const PeerMessage& message) {
   proto::MessageExtension extension;
   extension.set_is_abstaining(message.is_abstaining);
+  extension.set_recovery_id(message.recovery_id.value);
+  if (message.first_candidate) extension.set_first_candidate(*message.first_candidate);
   if (message.only_voter_list_index)
     extension.set_only_voter_list_index(message.only_voter_list_index->value);
   extension.set_padded_term(message.padded_term.value);

@@ -58,11 +58,14 @@ struct PeerMessage {
   Generation generation;        // The sender's.
   std::uint64_t origin = 0;     // The fingerprint of the sender's stored initial member list, or 0.
   Registrations registrations;  // In every message that is not Raft's.
-  Forks forks;                  // The committed ones. In an append, all in the sender's log.
+  Forks forks;                  // All in the sender's log.
   std::shared_ptr<const MemberLists> lists;  // Set in exactly the probe replies.
   std::vector<Entry> entries;                // They follow `position`.
   LogIdentity log_identity;                  // The sender's.
   Term padded_term;                          // The sender's.
+  // In a probe reply: the ID of the RecoveryCommand that holds the sender's log unchanged, or 0.
+  HistoryId recovery_id;
+  std::optional<MonitorId> first_candidate;  // In a probe reply. See LogMetadata.
   // In an append of a leader that is the only voter: the index of its last member list.
   std::optional<LogIndex> only_voter_list_index;
 };

@@ -9,43 +9,33 @@
 namespace seqlink::consensus {
 namespace {
 
-// How long a monitor whose data a copy would replace waits for the first leader of a new history.
-constexpr Duration kPendingForkTimeout = std::chrono::seconds(10);
-
 // Whether clients have written to a disk that stores no member list. The log of a restore starts at its time.
 bool is_used_without_list(const Reply& reply) {
   return reply.position != Position{} &&
          std::cmp_less(reply.position.index.value, kEarliestWallTime.time_since_epoch().count());
 }
 
-bool has_data_after(const Log& log, LogIndex index) {
-  return index < log.get_last_index() &&
-         log.get_bytes_after(index) > (log.get_last_index().value - index.value) * kEntryOverheadBytes;
-}
-
-// An abandoned history is no evidence.
-bool is_history_current(const State& state, const Forks& forks) {
-  return !forks.empty() && get_history_id(forks.back().term) >= get_history_id(state.get_term());
-}
-
 Reply describe_monitor(const State& state) {
   const LogMetadata& metadata = state.get_metadata();
   // An uninitialized disk may hold part of a copy, but it provides none, so it must not become a target.
-  return {.run_id = state.get_run_id(),
-          .generation = metadata.generation,
-          .term = metadata.term,
-          .position = metadata.is_initialized ? state.log.get_last_position() : Position{},
-          .is_initialized = metadata.is_initialized && !metadata.is_abstaining,
-          .is_abstaining = metadata.is_initialized && metadata.is_abstaining,
-          .is_disk_current = state.is_disk_current(),
-          .recorded_generation = metadata.generation,
-          .origin = state.get_origin(),
-          .lists = std::make_shared<MemberLists>(
-              MemberLists{state.get_initial_membership(), state.get_membership()}),
-          .log_identity = state.get_log_identity(),
-          .settled_index = state.get_settled_index(),
-          .registrations = metadata.registrations,
-          .padded_term = metadata.padded_term};
+  return {
+      .run_id = state.get_run_id(),
+      .generation = metadata.generation,
+      .term = metadata.term,
+      .position = metadata.is_initialized ? state.log.get_last_position() : Position{},
+      .is_initialized = metadata.is_initialized && !metadata.is_abstaining,
+      .is_abstaining = metadata.is_initialized && metadata.is_abstaining,
+      .is_disk_current = state.is_disk_current(),
+      .recorded_generation = metadata.generation,
+      .origin = state.get_origin(),
+      .lists =
+          std::make_shared<MemberLists>(MemberLists{state.get_initial_membership(), state.get_membership()}),
+      .log_identity = state.get_log_identity(),
+      .settled_index = state.get_settled_index(),
+      .padded_term = metadata.padded_term,
+      // A sync can still change the log.
+      .recovery_id = state.recovery_command && !state.is_syncing() ? state.recovery_command->id : HistoryId{},
+      .first_candidate = metadata.first_candidate};
 }
 
 // A learner can be the only holder of an entry that removes this monitor. It cannot win an election to commit
@@ -71,7 +61,9 @@ void answer_probe(State& state, MonitorId sender, const PeerMessage& request) {
                                    .round = request.round,
                                    .position = reply.position,
                                    .index = reply.settled_index,
-                                   .lists = reply.lists});
+                                   .lists = reply.lists,
+                                   .recovery_id = reply.recovery_id,
+                                   .first_candidate = reply.first_candidate});
 }
 
 void answer_copy(State& state, MonitorId sender, const PeerMessage& request, bool can_provide_copy) {
@@ -90,51 +82,8 @@ void answer_copy(State& state, MonitorId sender, const PeerMessage& request, boo
   state.send_when_durable(sender, std::move(reply));
 }
 
-const Fork* find_discarding_fork(const State& state, const Forks& forks) {
-  if (!is_history_current(state, forks)) return nullptr;
-  const Log& log = state.log;
-  const Position last = log.get_last_position();
-  const Fork* fork = find_excluding_fork(forks, last);
-  // See find_replacing_fork for a less recent log. The fork of a deposed leader of the same history is
-  // replaced as in any election.
-  if (fork == nullptr || last < fork->parent || get_history_id(last.term) == get_history_id(fork->term))
-    return nullptr;
-  const LogIndex shared_index =
-      log.contains_position(fork->parent) ? fork->parent.index : state.get_commit_index();
-  return has_data_after(log, shared_index) ? fork : nullptr;
-}
-
-const Fork* find_replacing_fork(const State& state, const PeerMessage& message, const Forks& forks) {
-  const bool has_log_part = message.type == MessageType::append || message.type == MessageType::copy_reply;
-  if (!has_log_part || !is_history_current(state, forks)) return nullptr;
-  const Log& log = state.log;
-  const Term last_term = log.get_last_position().term;
-  const auto fork = std::ranges::upper_bound(forks, last_term, {}, &Fork::term);
-  if (fork == forks.end() || last_term >= fork->parent.term ||
-      get_history_id(last_term) != get_history_id(fork->parent.term))
-    return nullptr;
-  const LogIndex decided_index = std::max(fork->get_commit_index(), state.get_commit_index());
-  if (!log.contains_position(message.position)) {
-    // A sync would replace the whole log, and show no more of the kept one.
-    const bool needs_sync = message.is_trimmed && message.position.index > decided_index;
-    return needs_sync && has_data_after(log, decided_index) ? &*fork : nullptr;
-  }
-  const auto replacement = std::ranges::find_if(
-      message.entries, [&log](const Entry& entry) { return !log.contains_position(entry.get_position()); });
-  return replacement != message.entries.end() && replacement->index > decided_index &&
-                 has_data_after(log, {replacement->index.value - 1})
-             ? &*fork
-             : nullptr;
-}
-
 Recovery::Recovery(State& state, Duration delay)
     : state_(state), broadcast_time_(state.now + delay), confirmation_(state) {}
-
-void Recovery::force_recovery(RecoveryCommand command) {
-  command_ = std::move(command);
-  // A copy that is under way may have to probe again, long after the deadline.
-  if (has_forced_copy_) command_.deadline = TimePoint::max();
-}
 
 std::optional<MonitorId> Recovery::get_copy_provider() const {
   return copy_ ? std::optional(copy_->provider) : std::nullopt;
@@ -147,15 +96,23 @@ std::vector<MonitorId> Recovery::get_awaited_monitors() const {
   const MemberLists* lists = replies_.contains(id) ? select_member_lists(replies_, id) : nullptr;
   for (const auto& [peer, member] : (lists != nullptr ? lists->latest : state_.get_membership()).members) {
     if (peer == id || !member.is_voter) continue;
-    if (!replies_.contains(peer) || !replies_.at(peer).is_initialized ||
-        std::ranges::count(reinitialized_voters_, peer) > 0)
-      awaited.push_back(peer);
+    if (!replies_.contains(peer) || !replies_.at(peer).is_initialized) awaited.push_back(peer);
   }
-  return awaited;
+  return awaited.empty() && lists != nullptr ? list_possible_voters(replies_) : awaited;
+}
+
+RecoveryOutlook Recovery::get_outlook(const std::set<MonitorId>& monitors) const {
+  if (!replies_.contains(state_.config.id)) return {};
+  const auto most_recent = std::ranges::max_element(replies_, {}, [&monitors](const auto& item) {
+    return std::pair(item.second.position, monitors.contains(item.first));
+  });
+  return {.needs_only_list_confirmation = needs_list_confirmation() && is_safe(replies_),
+          .omitted_source =
+              monitors.contains(most_recent->first) ? std::nullopt : std::optional(most_recent->first)};
 }
 
 std::vector<MonitorId> Recovery::list_peers() const {
-  std::set<MonitorId> ids(command_.monitors.begin(), command_.monitors.end());
+  std::set<MonitorId> ids = state_.recovery_command.value_or(RecoveryCommand{}).monitors;
   const auto add_members = [&ids](const Membership& membership) {
     for (const auto& [id, member] : membership.members) ids.insert(id);
   };
@@ -169,9 +126,7 @@ std::vector<MonitorId> Recovery::list_peers() const {
 
 bool Recovery::is_adoption_blocked(const Replies& replies) const {
   if (std::ranges::any_of(replies, [](const auto& item) { return item.second.origin != 0; })) return false;
-  const bool is_confirmed =
-      !command_.monitors.empty() &&
-      std::ranges::all_of(command_.monitors, [&](MonitorId id) { return replies.contains(id); });
+  const bool is_confirmed = is_list_confirmed_ || state_.recovery_command;
   return has_omitted_monitor_ ||
          (!is_confirmed && std::ranges::any_of(replies | std::views::values, is_used_without_list));
 }
@@ -197,8 +152,9 @@ void Recovery::handle_probe_reply(MonitorId sender, const PeerMessage& reply) {
                      .lists = reply.lists,
                      .log_identity = reply.log_identity,
                      .settled_index = reply.index,
-                     .registrations = reply.registrations,
-                     .padded_term = reply.padded_term});
+                     .padded_term = reply.padded_term,
+                     .recovery_id = reply.recovery_id,
+                     .first_candidate = reply.first_candidate});
   has_new_reply_ |=
       previous.run_id != reply.run_id || previous.recorded_generation != replies_[sender].recorded_generation;
   reply_times_[sender] = state_.now;
@@ -217,10 +173,26 @@ void Recovery::handle_confirm_reply(MonitorId sender, const PeerMessage& answer)
 }
 
 void Recovery::evaluate_round(const Round& round) {
-  const RecoveryQuorum quorum = evaluate_recovery_quorum(round.counted, state_.config, command_.monitors);
-  if (quorum == RecoveryQuorum::none || is_adoption_blocked(round.counted)) return;
+  // A forced claim voids the own reply of an earlier round.
+  if (!round.counted.contains(state_.config.id) || !is_sufficient(round.counted)) return;
+  const std::optional<RecoveryCommand>& command = state_.recovery_command;
+  if (!command || has_started_history(round.counted, *command)) return start_copy(round.counted);
+  if (is_forced(round.counted) && select_source(round.counted, *command) == state_.config.id) start_history();
+}
+
+void Recovery::start_history() {
+  confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
+  state_.set_initial_membership(state_.get_initial_membership());
+  state_.confirm_generation();
+  adopt_settled_indexes();
+  state_.raise_term(state_.recovery_command->term);
+  state_.append_fork(state_.recovery_command->id);
+  install_copy(state_.get_term());
+}
+
+void Recovery::start_copy(const Replies& counted) {
   Copy copy{.provider = state_.config.id, .target = state_.log.get_last_position()};
-  for (const auto& [id, reply] : round.counted) {
+  for (const auto& [id, reply] : counted) {
     copy.term = std::max(copy.term, reply.term);
     if (reply.position > copy.target) {
       copy.provider = id;
@@ -228,56 +200,26 @@ void Recovery::evaluate_round(const Round& round) {
       copy.log_id = reply.log_identity.id;
     }
   }
-  if (quorum == RecoveryQuorum::forced) {
-    // The most recent reachable log wins, even if the operator could not reach it.
-    const auto is_more_recent = [&](const auto& item) { return item.second.position > copy.target; };
-    if (std::ranges::any_of(replies_, is_more_recent)) return;
-    copy.term = select_forced_term(round.counted);
-    has_forced_copy_ = true;
-    forced_history_id_ = get_history_id(copy.term);
-    command_.deadline = TimePoint::max();
-  }
-  // Only an append would show a fork that has yet to commit, and the copy would come first.
-  const Reply& provider = round.counted.at(copy.provider);
-  copy.forks = provider.lists->latest.forks;
-  if (const Fork* fork = find_discarding_fork(state_, copy.forks)) {
-    excluding_fork_ = *fork;
-    return;
-  }
-  copy.is_fork_pending = get_history_id(copy.term) > get_history_id(copy.target.term);
-  if (copy.is_fork_pending) copy.forks.push_back({copy.target, copy.term, provider.settled_index});
-  for (const auto& [id, reply] : round.counted) {
+  const Reply& provider = counted.at(copy.provider);
+  const auto has_later_history = [&provider](const Reply& reply) {
+    return reply.has_log() &&
+           compare_histories(reply.lists->latest.forks, provider.lists->latest.forks) == HistoryOrder::later;
+  };
+  if (std::ranges::any_of(replies_ | std::views::values, has_later_history)) return;
+  for (const auto& [id, reply] : counted) {
     if (id != copy.provider && id != state_.config.id && reply.position.term == copy.target.term &&
         reply.log_identity.id == copy.log_id) {
       copy.untried_providers.push_back(id);
     }
+    if (!copy.first_candidate && reply.term == copy.term) copy.first_candidate = reply.first_candidate;
   }
-  state_.set_initial_membership(select_member_lists(round.counted, state_.config.id)->initial);
+  state_.set_initial_membership(select_member_lists(counted, state_.config.id)->initial);
   state_.confirm_generation();
   // This monitor may lead before it hears a leader. The most recent log has the most recent value.
   state_.set_padded_term(provider.padded_term);
   confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
-  if (copy.provider == state_.config.id) return install_copy(copy.term);
+  if (copy.provider == state_.config.id) return install_copy(copy.term, copy.first_candidate);
   copy_ = std::move(copy);
-}
-
-Term Recovery::select_forced_term(const Replies& replies) const {
-  Term term;
-  Term log_term;
-  for (const auto& [id, reply] : replies) {
-    term = std::max(term, reply.term);
-    log_term = std::max(log_term, reply.position.term);
-  }
-  // If each monitor started a history, a late one would cause a second fork, which stops the deposed leader.
-  const Term shared_term = get_next_history_term(command_.highest_term.value_or(term), command_.time);
-  const bool is_history_unused = get_history_id(log_term) < get_history_id(shared_term) &&
-                                 get_history_id(term) <= get_history_id(shared_term);
-  // That history was unused at an earlier copy, and this monitor has acknowledged nothing since. So it joins
-  // like a follower that installed that copy and then lagged.
-  const bool is_history_selected =
-      forced_history_id_ == get_history_id(shared_term) && forced_history_id_ == get_history_id(term);
-  if (is_history_selected) return term;
-  return is_history_unused ? std::max(term, shared_term) : get_next_history_term(term, command_.time);
 }
 
 void Recovery::restart_probing() {
@@ -312,25 +254,10 @@ bool Recovery::merge_staged_entries(LogIndex index) {
   return true;
 }
 
-void Recovery::handle_replacing_fork(const Fork& fork) {
-  // The first leader may keep another log, and the command may still reach this monitor. The wait is bounded,
-  // because the election may need this monitor.
-  if (copy_->is_fork_pending && fork == copy_->forks.back()) {
-    if (!pending_fork_deadline_) pending_fork_deadline_ = state_.now + kPendingForkTimeout;
-    if (state_.now < *pending_fork_deadline_) return restart_probing();
-  }
-  excluding_fork_ = fork;
-}
-
 void Recovery::handle_copy_reply(MonitorId sender, const PeerMessage& reply) {
   if (!copy_ || sender != copy_->provider || copy_->request != reply.round) return;
   copy_->request.reset();
   if (!reply.is_accepted) return handle_failed_copy();
-  // The monitors of the command adopt the most recent log, because the majority needs them.
-  if (command_.monitors.empty()) {
-    if (const Fork* fork = find_replacing_fork(state_, reply, copy_->forks))
-      return handle_replacing_fork(*fork);
-  }
   state_.raise_term(reply.term);
   if (reply.is_trimmed) {
     copy_->staged_entries.clear();
@@ -347,16 +274,22 @@ void Recovery::handle_copy_reply(MonitorId sender, const PeerMessage& reply) {
   const LogIndex commit_index = std::min(reply.index, end.index);
   if (!merge_staged_entries(has_reached_target ? end.index : commit_index)) return restart_probing();
   state_.raise_commit_index(commit_index);
-  if (has_reached_target) install_copy(copy_->term);
+  if (has_reached_target) install_copy(copy_->term, copy_->first_candidate);
 }
 
-void Recovery::install_copy(Term term) {
-  // Neither a store nor copied entries say what is settled, and this monitor may lead the next history.
+// Neither a store nor copied entries say what is settled, and this monitor may start the next history.
+void Recovery::adopt_settled_indexes() {
   for (const auto& [id, reply] : replies_) {
     if (!reply.log_identity.differs_from(state_.log.get_id()) && state_.log.contains_position(reply.position))
       state_.raise_settled_index(std::min(reply.settled_index, reply.position.index));
   }
+}
+
+void Recovery::install_copy(Term term, std::optional<MonitorId> first_candidate) {
+  adopt_settled_indexes();
+  state_.recovery_command.reset();
   state_.raise_term(term);
+  state_.set_first_candidate(state_.get_term() == term ? first_candidate : std::nullopt);
   state_.set_vote(kAbstained);
   state_.set_initialized();
   // The new run ID voids the replies given while damaged, before the write can end the damage.
@@ -397,9 +330,34 @@ void Recovery::broadcast_request() {
   }
 }
 
+std::vector<MonitorId> Recovery::list_possible_voters(const Replies& replies) const {
+  const MemberLists* lists = select_member_lists(replies, state_.config.id);
+  const Position last =
+      std::ranges::max(replies | std::views::values | std::views::transform(&Reply::position));
+  if (state_.is_disk_current() || last == Position{} || state_.get_metadata().first_candidate ||
+      lists == nullptr || lists->latest.count_voters() > lists->latest.get_majority() ||
+      !lists->latest.has_voter(state_.config.id))
+    return {};
+  std::map<MonitorId, Member> candidates = state_.config.configured_membership.members;
+  candidates.insert(lists->latest.members.begin(), lists->latest.members.end());
+  std::vector<MonitorId> ids;
+  for (const auto& [id, member] : candidates) {
+    if (!replies.contains(id) && (!replies_.contains(id) || replies_.at(id).position > last))
+      ids.push_back(id);
+  }
+  return ids;
+}
+
+bool Recovery::is_safe(const Replies& replies) const {
+  return has_recovery_quorum(replies, state_.config) && list_possible_voters(replies).empty();
+}
+
+bool Recovery::is_forced(const Replies& replies) const {
+  return state_.recovery_command && has_forced_quorum(replies, state_.config.id, *state_.recovery_command);
+}
+
 bool Recovery::is_sufficient(const Replies& replies) const {
-  return evaluate_recovery_quorum(replies, state_.config, command_.monitors) != RecoveryQuorum::none &&
-         !is_adoption_blocked(replies);
+  return (is_safe(replies) || is_forced(replies)) && !is_adoption_blocked(replies);
 }
 
 std::optional<LogId> Recovery::select_log_id() const {
@@ -443,10 +401,6 @@ bool Recovery::adopt_cluster() {
   if (!is_sufficient(replies_)) return false;
   if (is_list_new) state_.set_initial_membership(select_member_lists(replies_, state_.config.id)->initial);
   if (is_log_id_new) state_.adopt_log_id(*log_id);
-  // Once this disk records generations, it looks like a stale one, and the others recover without the
-  // command.
-  if (std::ranges::count(reinitialized_voters_, state_.config.id) > 0)
-    state_.raise_term(select_forced_term(replies_));
   // The generations in these replies were not recorded, so they must be requested again.
   replies_.clear();
   confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
@@ -461,16 +415,23 @@ void Recovery::evaluate_replies() {
   });
   replies_[config.id] = describe_monitor(state_);
   discard_removal_by_learners(replies_, config.id);
-  reinitialized_voters_ = list_reinitialized_voters(replies_, config.id);
   if (!adopt_cluster()) return;
-  const bool is_forced =
-      evaluate_recovery_quorum(replies_, config, command_.monitors) == RecoveryQuorum::forced;
+  if (state_.recovery_command && state_.now >= withdrawal_time_ &&
+      !has_started_history(replies_, *state_.recovery_command) && is_safe(replies_)) {
+    // Enough monitors are not fenced. The new run ID voids the replies that reported the fence. If the source
+    // has confirmed one already, a majority is fenced, so no later round finds a quorum of the old history.
+    state_.recovery_command.reset();
+    state_.draw_run_id();
+    confirmation_.discard_rounds_through(std::numeric_limits<std::uint64_t>::max());
+    return restart_probing();
+  }
+  const bool is_claim_forced = is_forced(replies_);
   if (state_.get_metadata().generation == Generation{} ||
-      (is_forced && !has_forced_claim_ && !state_.is_disk_current())) {
+      (is_claim_forced && !has_forced_claim_ && !state_.is_disk_current())) {
     // A claim displaces any other process of this name, so it waits until this one can take its place.
     if (!is_sufficient(replies_)) return;
-    has_forced_claim_ = is_forced;
-    state_.claim_generation(is_forced);
+    has_forced_claim_ = is_claim_forced;
+    state_.claim_generation(is_claim_forced);
     replies_[config.id] = describe_monitor(state_);
     broadcast_request();
   }

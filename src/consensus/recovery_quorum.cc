@@ -4,6 +4,32 @@
 #include <utility>
 
 namespace seqlink::consensus {
+namespace {
+
+// If no disk stores a list, a reply counts only if its sender is configured with `membership`.
+std::map<MonitorId, const Reply*> select_voter_replies(const Replies& replies, const Membership& membership) {
+  const bool is_stored =
+      std::ranges::any_of(replies, [](const auto& item) { return item.second.origin != 0; });
+  std::map<MonitorId, const Reply*> selected;
+  for (const auto& [id, reply] : replies) {
+    if (membership.has_voter(id) &&
+        (is_stored || reply.lists->latest.list_names() == membership.list_names()))
+      selected[id] = &reply;
+  }
+  return selected;
+}
+
+// Whether the first candidate has not stood for election, and no monitor is ahead of it.
+bool is_first_start(const Replies& replies) {
+  return std::ranges::any_of(replies, [&replies](const auto& source) {
+    return source.second.first_candidate == source.first &&
+           std::ranges::none_of(replies, [&source](const auto& item) {
+             return item.second.term > source.second.term || item.second.position > source.second.position;
+           });
+  });
+}
+
+}  // namespace
 
 const MemberLists* select_member_lists(const Replies& replies, MonitorId own_id) {
   const Reply* selected = nullptr;
@@ -19,62 +45,54 @@ const MemberLists* select_member_lists(const Replies& replies, MonitorId own_id)
   return (selected != nullptr ? *selected : replies.at(own_id)).lists.get();
 }
 
-std::vector<MonitorId> list_reinitialized_voters(const Replies& replies, MonitorId own_id) {
-  const MemberLists* lists = select_member_lists(replies, own_id);
-  if (lists == nullptr) return {};
-  std::vector<MonitorId> ids;
-  std::size_t empty_count = 0;
-  for (const auto& [id, reply] : replies) {
-    if (!lists->latest.has_voter(id)) continue;
-    const auto knows_earlier_recovery = [voter_id = id](const auto& item) {
-      const auto found = item.second.registrations.find(voter_id);
-      return item.second.log_identity.is_committed() && found != item.second.registrations.end() &&
-             found->second.is_confirmed;
-    };
-    // A disk stores its generation before it recovers.
-    const bool is_unused = reply.position == Position{} && !reply.registrations.contains(id);
-    if (!reply.is_initialized) {
-      ++empty_count;
-    } else if (is_unused && std::ranges::any_of(replies, knows_earlier_recovery)) {
-      ids.push_back(id);
-    }
-  }
-  if (ids.size() + empty_count <= lists->latest.count_voters() - lists->latest.get_majority()) return {};
-  return ids;
-}
-
-RecoveryQuorum evaluate_recovery_quorum(const Replies& replies, const Config& config,
-                                        const std::vector<MonitorId>& forced_monitors) {
+bool has_recovery_quorum(const Replies& replies, const Config& config) {
   const MemberLists* lists = select_member_lists(replies, config.id);
-  if (lists == nullptr || !lists->latest.members.contains(config.id)) return RecoveryQuorum::none;
-  const Membership& membership = lists->latest;
-  const bool is_stored =
-      std::ranges::any_of(replies, [](const auto& item) { return item.second.origin != 0; });
-  bool has_log = false;
-  std::size_t reply_count = 0;
+  if (lists == nullptr || !lists->latest.members.contains(config.id)) return false;
+  const auto voter_replies = select_voter_replies(replies, lists->latest);
   std::size_t initialized_count = 0;
   std::size_t unproven_count = 0;
-  for (const auto& [id, reply] : replies) {
-    if (!membership.has_voter(id)) continue;
-    if (!is_stored && reply.lists->latest.list_names() != membership.list_names()) continue;
-    ++reply_count;
-    has_log |= reply.has_log();
-    if (!reply.is_initialized) continue;
+  for (const auto& [id, reply] : voter_replies) {
+    if (!reply->is_initialized) continue;
     ++initialized_count;
-    if (!reply.is_disk_current) ++unproven_count;
+    if (!reply->is_disk_current) ++unproven_count;
   }
-  const std::size_t voter_count = membership.count_voters();
-  const std::size_t majority = membership.get_majority();
+  const std::size_t voter_count = lists->latest.count_voters();
+  const std::size_t majority = lists->latest.get_majority();
   const std::size_t stale_limit = std::min<std::size_t>(voter_count - majority, config.max_stale_disks);
-  if (list_reinitialized_voters(replies, config.id).empty()) {
-    if (initialized_count - std::min(unproven_count, stale_limit) >= majority) return RecoveryQuorum::safe;
-    if (reply_count == voter_count && initialized_count >= majority) return RecoveryQuorum::safe;
-  }
+  if (initialized_count - std::min(unproven_count, stale_limit) >= majority) return true;
+  return voter_replies.size() == voter_count && (initialized_count >= majority || is_first_start(replies));
+}
 
-  const bool is_forced = !forced_monitors.empty() && std::ranges::all_of(forced_monitors, [&](MonitorId id) {
-    return replies.contains(id);
+bool has_started_history(const Replies& replies, const RecoveryCommand& command) {
+  return std::ranges::any_of(replies, [&command](const auto& item) {
+    return item.second.has_log() &&
+           contains_fork(item.second.lists->latest.forks, {.term = command.term, .id = command.id});
   });
-  return is_forced && reply_count >= majority && has_log ? RecoveryQuorum::forced : RecoveryQuorum::none;
+}
+
+bool has_forced_quorum(const Replies& replies, MonitorId own_id, const RecoveryCommand& command) {
+  const MemberLists* lists = select_member_lists(replies, own_id);
+  if (lists == nullptr) return false;
+  Replies counted = replies;
+  if (!has_started_history(replies, command)) {
+    const std::optional<MonitorId> source = select_source(replies, command);
+    if (!source) return false;
+    lists = replies.at(*source).lists.get();
+    std::erase_if(counted, [&command](const auto& item) { return item.second.recovery_id != command.id; });
+  }
+  return lists->latest.members.contains(own_id) &&
+         select_voter_replies(counted, lists->latest).size() >= lists->latest.get_majority();
+}
+
+std::optional<MonitorId> select_source(const Replies& replies, const RecoveryCommand& command) {
+  std::optional<MonitorId> source;
+  for (const MonitorId id : command.monitors) {
+    const auto reply = replies.find(id);
+    if (reply == replies.end() || reply->second.recovery_id != command.id) return std::nullopt;
+    if (reply->second.has_log() && (!source || reply->second.position > replies.at(*source).position))
+      source = id;
+  }
+  return source;
 }
 
 }  // namespace seqlink::consensus

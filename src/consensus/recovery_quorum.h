@@ -9,22 +9,24 @@
 
 namespace seqlink::consensus {
 
-enum class RecoveryQuorum {
-  none,
-  safe,
-  forced,  // Only the operator's command makes the replies sufficient.
-};
-
 // The member lists that `replies` are judged by. Returns nullptr if they come from two separately formed
 // clusters. Precondition: `replies` includes that of `own_id`.
 [[nodiscard]] const MemberLists* select_member_lists(const Replies& replies, MonitorId own_id);
 
-// The voters whose disks `init` has replaced since they voted for the log of another reply, if those and the
-// empty disks exceed the fault budget. Only the operator knows whether that log is to be kept or discarded.
-[[nodiscard]] std::vector<MonitorId> list_reinitialized_voters(const Replies& replies, MonitorId own_id);
+// Also true at the first start of a cluster, which has no committed entry.
+[[nodiscard]] bool has_recovery_quorum(const Replies& replies, const Config& config);
 
-// `forced_monitors` is empty, or holds the monitors that the operator could reach.
-[[nodiscard]] RecoveryQuorum evaluate_recovery_quorum(const Replies& replies, const Config& config,
-                                                      const std::vector<MonitorId>& forced_monitors);
+// Whether the log of a reply has the fork that `command` starts.
+[[nodiscard]] bool has_started_history(const Replies& replies, const RecoveryCommand& command);
+
+// Whether `command` makes the replies sufficient: it has fenced all its monitors, or has started its history.
+// Either needs a majority of the voters.
+[[nodiscard]] bool has_forced_quorum(const Replies& replies, MonitorId own_id,
+                                     const RecoveryCommand& command);
+
+// The monitor of `command` with the most recent log, and the lowest ID among those. A fenced log does not
+// change, so every monitor selects the same. Returns nothing unless `replies` show all of them as fenced, and
+// one has a log.
+[[nodiscard]] std::optional<MonitorId> select_source(const Replies& replies, const RecoveryCommand& command);
 
 }  // namespace seqlink::consensus

@@ -7,6 +7,7 @@
 #include "common/assert.h"
 #include "common/result.h"
 #include "consensus/election.h"
+#include "consensus/history_conflict.h"
 #include "consensus/leader.h"
 #include "consensus/log_retention.h"
 #include "consensus/recovery.h"
@@ -50,8 +51,12 @@ class RaftReplica final : public Replica {
     if (sender == state_.config.id || is_halted()) return;
     if (message.origin != 0 && state_.get_origin() != 0 && message.origin != state_.get_origin()) return;
     if (message.echoed_run_id != RunId{} && message.echoed_run_id != state_.get_run_id()) return;
+    const HistoryOrder order = compare_histories(message.forks, state_.get_membership().forks);
     // Without a leader, this monitor's list may be outdated, so the sender may be a member that it needs.
-    if (leader_ && sender != leader_ && !state_.get_membership().members.contains(sender)) {
+    // An only member may be an earlier copy of its disk.
+    const auto& members = state_.get_membership().members;
+    if (leader_ && sender != leader_ && !members.contains(sender) &&
+        !(members.size() == 1 && order == HistoryOrder::later)) {
       if (message.type == MessageType::probe) answer_probe(state_, sender, message);
       return;
     }
@@ -62,7 +67,12 @@ class RaftReplica final : public Replica {
       return;
     }
     if (affinity == Affinity::undecided && get_role() != Role::recovering) start_recovery({});
-    if (const Fork* fork = find_conflict(message)) return handle_conflict(*fork);
+    if (is_unused_disk_stale(message)) state_.set_abstaining();
+    if (order == HistoryOrder::unrelated) return;
+    if (order == HistoryOrder::later) {
+      if (const Fork* fork = find_conflicting_fork(state_, message)) return handle_conflict(*fork);
+      if (get_role() != Role::recovering) start_recovery({});
+    }
     // The sender's generations may be those of a separate cluster, until this monitor has adopted its list
     // and log ID.
     if (affinity == Affinity::undecided || (message.origin != 0 && state_.get_origin() == 0)) {
@@ -86,6 +96,8 @@ class RaftReplica final : public Replica {
       return;
     }
     if (message.type < MessageType::pre_vote) return handle_restart_message(sender, message);
+    // From the answer, the sender learns that its history has ended.
+    if (order == HistoryOrder::earlier) return answer_confirm(sender, {.run_id = message.run_id});
     if (get_role() == Role::recovering || is_from_stale_only_voter(message)) return;
     if (message.term > state_.get_term()) {
       state_.raise_term(message.term);
@@ -113,7 +125,9 @@ class RaftReplica final : public Replica {
       election_timeout_ = std::min(2 * election_timeout_, state_.config.election_timeout);
       reset_election_timer();
       // A monitor that lacks committed entries cannot win.
-      if (state_.is_syncing() || !state_.get_membership().has_voter(state_.config.id)) return;
+      if (state_.is_syncing() || !state_.get_membership().has_voter(state_.config.id) ||
+          !may_stand_for_election(state_.config.id))
+        return;
       if (auto* election = std::get_if<Election>(&role_)) return election->start_pre_vote();
       role_.emplace<Election>(state_);
     }
@@ -177,8 +191,25 @@ class RaftReplica final : public Replica {
     if (index > state_.log.get_base().index) state_.log.trim_through(index);
   }
 
-  void force_recovery(RecoveryCommand command) override {
-    if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->force_recovery(std::move(command));
+  Result<void> force_recovery(const RecoveryCommand& command) override {
+    if ((state_.recovery_command && state_.recovery_command->id == command.id) ||
+        contains_fork(state_.get_membership().forks, {.term = command.term, .id = command.id}))
+      return {};
+    if (leader_ && !get_status().is_isolated)
+      return make_error(ErrorCode::unavailable, "the monitor has a leader");
+    if (get_history_id(command.term) <= get_history_id(get_highest_term()))
+      return make_error(ErrorCode::unavailable, "another recovery has reached the monitor");
+    state_.recovery_command = command;
+    state_.set_abstaining();
+    state_.set_promised_term(command.term);
+    // This voids its votes and acknowledgements that no round has confirmed.
+    state_.draw_run_id();
+    start_recovery({});
+    return {};
+  }
+
+  void confirm_member_list() override {
+    if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->confirm_member_list();
   }
 
   void resign_leadership(MonitorId successor) override {
@@ -270,8 +301,6 @@ class RaftReplica final : public Replica {
             .is_fenced = is_fenced_,
             .excluding_fork = excluding_fork_,
             .needs_list_confirmation = recovery != nullptr && recovery->needs_list_confirmation(),
-            .reinitialized_voters =
-                recovery != nullptr ? recovery->get_reinitialized_voters() : std::vector<MonitorId>(),
             .is_syncing = state_.is_syncing(),
             .is_isolated = leader != nullptr && leader->is_isolated(),
             .has_committed_in_term = leader != nullptr && leader->has_committed_entry(),
@@ -290,6 +319,13 @@ class RaftReplica final : public Replica {
     return state_.get_membership_at(state_.get_commit_index());
   }
 
+  [[nodiscard]] RecoveryOutlook get_recovery_outlook(const std::set<MonitorId>& monitors) const override {
+    const auto* recovery = std::get_if<Recovery>(&role_);
+    RecoveryOutlook outlook = recovery != nullptr ? recovery->get_outlook(monitors) : RecoveryOutlook{};
+    outlook.highest_term = get_highest_term();
+    return outlook;
+  }
+
   [[nodiscard]] std::vector<FollowerStatus> get_followers(TimePoint /*now*/) const override {
     const auto* leader = std::get_if<Leader>(&role_);
     return leader != nullptr ? leader->get_followers() : std::vector<FollowerStatus>();
@@ -305,13 +341,30 @@ class RaftReplica final : public Replica {
   // queued messages before it judges a peer silent.
   void advance_time(TimePoint now) {
     state_.now += std::clamp(now - host_time_, Duration::zero(), state_.config.heartbeat_interval);
-    if (now - host_time_ >= state_.config.election_timeout)
-      pause_expiry_time_ = now + 2 * state_.config.get_silence_timeout();
     host_time_ = now;
-    if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->expire_command(now);
   }
 
   [[nodiscard]] bool is_halted() const { return is_fenced_ || excluding_fork_; }
+
+  [[nodiscard]] Term get_highest_term() const {
+    return std::max(state_.get_term(), state_.get_metadata().promised_term);
+  }
+
+  [[nodiscard]] bool may_stand_for_election(MonitorId id) const {
+    return state_.get_metadata().first_candidate.value_or(id) == id;
+  }
+
+  // `init` of release 0.4.0 wrote disks that count before their first recovery. A disk stores its generation
+  // before it recovers, so this one has replaced the disk that the sender knows.
+  [[nodiscard]] bool is_unused_disk_stale(const PeerMessage& message) const {
+    const LogMetadata& metadata = state_.get_metadata();
+    if (state_.log.get_last_index() != LogIndex{} || !metadata.is_initialized || metadata.is_abstaining ||
+        metadata.registrations.contains(state_.config.id))
+      return false;
+    const auto known = message.registrations.find(state_.config.id);
+    return message.log_identity.is_committed() && known != message.registrations.end() &&
+           known->second.is_confirmed;
+  }
 
   [[nodiscard]] bool is_leader_silent() const {
     return state_.now - leader_contact_time_ >= state_.config.election_timeout &&
@@ -410,25 +463,8 @@ class RaftReplica final : public Replica {
 
   void start_recovery(Duration delay) {
     role_.emplace<Recovery>(state_, delay);
-    is_suffix_unconfirmed_ = false;
+    state_.may_apply_ahead = false;
     leader_.reset();
-  }
-
-  // Whether this process leads or has just heard its leader. After a pause, both may be long past.
-  [[nodiscard]] bool is_leader_in_office() const {
-    if (host_time_ < pause_expiry_time_) return false;
-    if (const auto* leader = std::get_if<Leader>(&role_)) return leader->has_committed_entry();
-    return state_.now < log_leader_expiry_time_;
-  }
-
-  [[nodiscard]] const Fork* find_conflict(const PeerMessage& message) {
-    if (const Fork* fork = state_.find_conflict(message)) return fork;
-    if (message.type == MessageType::append && message.term < state_.get_term()) return nullptr;
-    const Fork* fork = find_discarding_fork(state_, message.forks);
-    if (fork == nullptr) fork = find_replacing_fork(state_, message, message.forks);
-    // A leader that is still in office has the same entries, and stops if it has confirmed one.
-    if (fork != nullptr && is_leader_in_office()) is_suffix_unconfirmed_ = true;
-    return is_suffix_unconfirmed_ ? nullptr : fork;
   }
 
   void handle_conflict(const Fork& fork) {
@@ -449,8 +485,6 @@ class RaftReplica final : public Replica {
   void advance_role() {
     if (auto* recovery = std::get_if<Recovery>(&role_)) {
       recovery->advance_recovery();
-      if (const std::optional<Fork> excluding = recovery->get_excluding_fork())
-        return handle_conflict(*excluding);
       if (!recovery->is_complete()) return;
       state_.set_disk_current(true);
       become_follower();
@@ -463,7 +497,6 @@ class RaftReplica final : public Replica {
       vote_write_ = election->get_vote_write().value_or(vote_write_);
       if (!election->has_won()) return;
       role_.emplace<Leader>(state_);
-      is_suffix_unconfirmed_ = false;
       leader_ = state_.config.id;
     }
     if (auto* leader = std::get_if<Leader>(&role_)) leader->advance_replication();
@@ -494,9 +527,6 @@ class RaftReplica final : public Replica {
           leader_contact_time_ =
               message.is_reply_requested ? std::min(leader_contact_time_, isolation_time) : state_.now;
           leader_round_expiry_time_ = state_.now + state_.config.election_timeout;
-          // The leader of a later history cannot know which entries of this log were confirmed.
-          if (get_history_id(state_.get_term()) == get_history_id(state_.log.get_last_position().term))
-            log_leader_expiry_time_ = leader_round_expiry_time_;
         }
         return answer_confirm(sender, message);
       case MessageType::confirm_reply:
@@ -545,7 +575,8 @@ class RaftReplica final : public Replica {
   void handle_pre_vote(MonitorId sender, const PeerMessage& request) {
     const bool has_leader = get_role() == Role::leader || (leader_ && !is_leader_silent());
     // The reply would leave together with the vote, and end the term that this vote may decide.
-    const bool is_granted = !has_leader && !is_writing_vote() && is_eligible_candidate(request);
+    const bool is_granted =
+        !has_leader && !is_writing_vote() && is_eligible_candidate(request) && may_stand_for_election(sender);
     // In a failover, leave time for the sender's vote request instead of competing with it.
     if (is_granted && election_timeout_ < state_.config.election_timeout) reset_election_timer(2);
     send_reply(sender, request, {.type = MessageType::pre_vote_reply, .is_accepted = is_granted});
@@ -577,7 +608,6 @@ class RaftReplica final : public Replica {
       return reject_append(sender, request);
     }
     if (!state_.merge_entries(request.entries)) return;
-    if (!request.entries.empty()) is_suffix_unconfirmed_ = false;
     // Entries beyond this index have not passed the log matching check.
     const LogIndex match_index{previous.index.value + request.entries.size()};
     state_.raise_commit_index(std::min(request.index, match_index));
@@ -634,10 +664,7 @@ class RaftReplica final : public Replica {
   std::optional<Term>
       silent_term_;  // Its leader is suspected only for silence, so its next round restores it.
   TimePoint leader_round_expiry_time_;
-  TimePoint log_leader_expiry_time_;  // The same, for a leader in the history of the log's last entry.
-  TimePoint pause_expiry_time_;  // On the host's clock. A leader without a quorum has stepped down by then.
-  bool is_suffix_unconfirmed_ = false;  // The entries above the commit index may be discarded for a fork.
-  Duration election_timeout_{};         // Below config.election_timeout only in a failover.
+  Duration election_timeout_{};  // Below config.election_timeout only in a failover.
   TimePoint election_deadline_;
   std::uint64_t vote_write_ = 0;  // The write that holds the last vote.
 

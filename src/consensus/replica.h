@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -78,16 +79,21 @@ struct Ready {
   std::optional<SyncRequest> sync_request;
 };
 
-// The operator's command: lets the current recovery finish from the most recent log among the replies, once
-// all of `monitors` and a majority have answered. A write that only other monitors hold is lost, so a new
-// history starts at `time`. The command also confirms the configured list for disks that store none.
+// The operator's command: starts a history from the most recent log among `monitors`, once it has fenced all
+// of them. A write that only other monitors hold is lost. It also confirms the configured list for disks that
+// store none.
 struct RecoveryCommand {
-  std::vector<MonitorId> monitors;
-  WallTime time;
-  // Among `monitors`, before the command. Those that get the same term and time start the same history.
-  std::optional<Term> highest_term;
-  // The command is dropped unless it has selected a log by then.
-  TimePoint deadline = TimePoint::max();
+  std::set<MonitorId> monitors;
+  Term term;  // Of the fork. From get_next_history_term, after every RecoveryOutlook::highest_term of
+              // `monitors`.
+  HistoryId id;
+};
+
+// What a monitor knows before a RecoveryCommand.
+struct RecoveryOutlook {
+  Term highest_term;
+  bool needs_only_list_confirmation = false;  // confirm_member_list suffices, and gives up nothing.
+  std::optional<MonitorId> omitted_source;    // It has the most recent log, and the command would omit it.
 };
 
 struct ReplicaStatus {
@@ -102,8 +108,7 @@ struct ReplicaStatus {
   // This fork gave up an entry of this log that may have been confirmed. It stays recovering and sends
   // nothing.
   std::optional<Fork> excluding_fork;
-  bool needs_list_confirmation = false;  // Recovery waits for force_recovery, because no disk stores a list.
-  std::vector<MonitorId> reinitialized_voters;  // If there are any, recovery waits for force_recovery.
+  bool needs_list_confirmation = false;  // Recovery waits for the operator, because no disk stores a list.
   bool is_syncing = false;
   bool is_isolated = false;            // It leads, but no majority has answered within the isolation timeout.
   bool has_committed_in_term = false;  // It leads, and has committed an entry of its term.
@@ -159,8 +164,12 @@ class Replica {
   virtual void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) = 0;
   // Trims through `index` despite any retention, as far as the durable store and log allow.
   virtual void trim_log_through(LogIndex index) = 0;
-  // Does nothing unless this monitor is recovering.
-  virtual void force_recovery(RecoveryCommand command) = 0;
+  // Fences this monitor: it leaves Raft, and its disk abstains, also after a restart. Does nothing for a
+  // repeated command. Returns unavailable, and changes nothing, if it has a leader or knows a term in the
+  // range of command.term.
+  [[nodiscard]] virtual Result<void> force_recovery(const RecoveryCommand& command) = 0;
+  // See ReplicaStatus::needs_list_confirmation.
+  virtual void confirm_member_list() = 0;
   // If this is the leader, it steps down and the voters start an election at once, `successor` first.
   virtual void resign_leadership(MonitorId successor) = 0;
 
@@ -194,6 +203,7 @@ class Replica {
   [[nodiscard]] virtual const LogMetadata& get_metadata() const = 0;
   [[nodiscard]] virtual const Membership& get_membership() const = 0;
   [[nodiscard]] virtual const Membership& get_committed_membership() const = 0;
+  [[nodiscard]] virtual RecoveryOutlook get_recovery_outlook(const std::set<MonitorId>& monitors) const = 0;
   // Empty unless this is the leader.
   [[nodiscard]] virtual std::vector<FollowerStatus> get_followers(TimePoint now) const = 0;
   // While recovery lacks a quorum of probe replies: the peers that are silent, or that have an empty disk.

@@ -40,6 +40,7 @@ void State::raise_term(Term term) {
   if (term <= metadata_.term) return;
   update_metadata(metadata_.term, term);
   set_vote(kNoVote);
+  set_first_candidate({});
   // The entries that a held acknowledgement reports may now be replaced before they reach the disk.
   std::erase_if(held_messages_,
                 [](const HeldMessage& held) { return held.outgoing.message.type >= MessageType::pre_vote; });
@@ -48,6 +49,11 @@ void State::raise_term(Term term) {
 void State::set_initialized() {
   update_metadata(metadata_.is_initialized, true);
   update_metadata(metadata_.is_abstaining, false);
+}
+
+void State::set_abstaining() {
+  update_metadata(metadata_.is_abstaining, true);
+  set_first_candidate({});
 }
 
 void State::set_padded_term(Term term) {
@@ -97,32 +103,9 @@ void State::append_fork(HistoryId id) {
   const Position parent = log.get_last_position();
   const LogIndex settled_index = has_unique_indexes() ? parent.index : settled_index_;
   Membership membership = get_membership();
-  if (membership.forks.size() == kMaxForkCount) membership.forks.erase(membership.forks.begin());
-  membership.forks.push_back(
-      {parent, get_term(), settled_index, settled_index.value - settled_index_.value, id});
+  membership.add_fork({parent, get_term(), settled_index, settled_index.value - settled_index_.value, id});
   membership.index = parent.index.get_next();
   log.put_entry({get_term(), membership.index, Payload::adopt_string(encode_membership(membership))});
-}
-
-const Fork* State::find_conflict(const PeerMessage& message) const {
-  // Neither an abandoned history nor the uncommitted fork of a deposed leader is evidence.
-  if (message.forks.empty() || get_history_id(message.forks.back().term) < get_history_id(get_term()))
-    return nullptr;
-  if (message.type == MessageType::append && message.term < get_term()) return nullptr;
-  const Position committed = log.get_position(commit_index_);
-  if (const Fork* fork = find_excluding_fork(message.forks, committed)) return fork;
-  // A kept entry that was not committed before the fork can differ from a committed one with a lower term.
-  if (message.type != MessageType::append && message.type != MessageType::copy_reply) return nullptr;
-  const auto contradicts_log = [this](Position position) {
-    return position.index >= log.get_base().index && position.index <= commit_index_ &&
-           !log.contains_position(position);
-  };
-  const auto fork = std::ranges::upper_bound(message.forks, committed.term, {}, &Fork::term);
-  if (fork == message.forks.end()) return nullptr;
-  return contradicts_log(message.position) ||
-                 std::ranges::any_of(message.entries, contradicts_log, &Entry::get_position)
-             ? &*fork
-             : nullptr;
 }
 
 void State::merge_registration(MonitorId id, Registration registration) {
@@ -244,9 +227,8 @@ void State::describe_sender(PeerMessage& message) const {
   message.generation = metadata_.generation;
   message.origin = origin_;
   message.log_identity = get_log_identity();
-  if (config.window_entries > 0) message.padded_term = metadata_.padded_term;
-  message.forks =
-      get_membership_at(message.type == MessageType::append ? log.get_last_index() : commit_index_).forks;
+  message.padded_term = metadata_.padded_term;
+  message.forks = get_membership().forks;
   if (message.type == MessageType::append && get_membership().count_voters() == 1)
     message.only_voter_list_index = get_membership().index;
   if (message.type < MessageType::pre_vote) message.registrations = metadata_.registrations;

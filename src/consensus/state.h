@@ -28,6 +28,8 @@ class State {
   Ready ready;
   // See LogMetadata. The next write stores it, and no message waits for that.
   bool may_apply_ahead;
+  // From its fence until the install. It is not stored: an earlier copy of the disk must not obey it again.
+  std::optional<RecoveryCommand> recovery_command;
 
   [[nodiscard]] const LogMetadata& get_metadata() const { return metadata_; }
   [[nodiscard]] Term get_term() const { return metadata_.term; }
@@ -36,7 +38,9 @@ class State {
   void set_vote(MonitorId candidate) { update_metadata(metadata_.voted_for, candidate); }
   // Also ends an abstention.
   void set_initialized();
-  void set_abstaining() { update_metadata(metadata_.is_abstaining, true); }
+  void set_abstaining();
+  void set_promised_term(Term term) { update_metadata(metadata_.promised_term, term); }
+  void set_first_candidate(std::optional<MonitorId> id) { update_metadata(metadata_.first_candidate, id); }
   void set_padded_term(Term term);
   // See Ready::apply_limit.
   [[nodiscard]] LogIndex get_apply_limit() const;
@@ -65,9 +69,6 @@ class State {
   // entry of that term.
   void append_fork(HistoryId id);
 
-  // The fork in `message` that gave up an entry which this monitor has committed, or nullptr.
-  [[nodiscard]] const Fork* find_conflict(const PeerMessage& message) const;
-
   // Records the generations that a message from `sender` reports.
   void merge_registrations(MonitorId sender, const PeerMessage& message);
   [[nodiscard]] Registration get_registration(MonitorId id) const;
@@ -90,6 +91,7 @@ class State {
 
   [[nodiscard]] const RunId& get_run_id() const { return run_id_; }
   void draw_run_id();
+  [[nodiscard]] HistoryId draw_history_id() { return {draw_random_() | 1}; }
   // Uniform in [0, limit].
   [[nodiscard]] Duration draw_duration(Duration limit);
   // Never returns the same number twice.

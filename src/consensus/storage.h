@@ -13,7 +13,7 @@
 
 namespace seqlink::consensus {
 
-// An empty disk has the default values. A disk from `cluster init` differs only in is_initialized.
+// An empty disk has the default values.
 struct LogMetadata {
   bool is_initialized = false;
   Term term;
@@ -36,6 +36,11 @@ struct LogMetadata {
   // The disk may lack votes or entries that this monitor has acknowledged. Until its next install, it counts
   // as empty in restart rule 4, but it keeps and provides its log.
   bool is_abstaining = false;
+  // RecoveryCommand::term of the last command that has fenced this disk.
+  Term promised_term;
+  // The monitor whose disk `init` or `restore` wrote, until the term rises. Only it can win the first
+  // election, so while its own disk names it, the cluster has committed nothing.
+  std::optional<MonitorId> first_candidate;
   // The host sets it in each write. The core does not interpret it.
   std::string committed_state;
 

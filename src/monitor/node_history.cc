@@ -18,11 +18,17 @@ void Node::stop_for_conflict(std::string reason) {
 void Node::stop_if_given_up(const consensus::ReplicaStatus& status) {
   if (!status.excluding_fork) return;
   const consensus::Fork& fork = *status.excluding_fork;
+  if (fork.is_growth()) {
+    return stop_for_conflict(
+        fmt::format("this disk is an earlier copy, on which {} is the only member: the cluster grew after "
+                    "term {} index {}",
+                    config_.name, fork.parent.term.value, fork.parent.index.value));
+  }
   stop_for_conflict(fmt::format(
       "this disk holds writes that `seqlink monitor recover` gave up: its log ends at index {} and is "
-      "known to be committed through {}, and the cluster started history {} after term {} index {}",
-      status.last_position.index.value, status.commit_index.value, consensus::get_history_id(fork.term),
-      fork.parent.term.value, fork.parent.index.value));
+      "known to be committed through {}, and the cluster started history {:016x} after term {} index {}",
+      status.last_position.index.value, status.commit_index.value, fork.id.value, fork.parent.term.value,
+      fork.parent.index.value));
 }
 
 // A new leader's map is current once an entry of its own term is applied, and the epoch is of this history.
@@ -45,8 +51,7 @@ void Node::start_map_history_if_due() {
   if (!replica_->propose_entry(encode_command(CommandKind::map, command))) return;
   map_history_term_ = term;
   environment_.write_log(LogLevel::warning,
-                         fmt::format("history {} starts at version {}", consensus::get_history_id(term),
-                                     store_state_.first_version));
+                         fmt::format("the new history starts at version {}", store_state_.first_version));
 }
 
 }  // namespace seqlink::monitor

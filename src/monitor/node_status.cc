@@ -120,12 +120,6 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
     return fmt::format("no disk stores a member list, so an operator must confirm [{}]{}",
                        fmt::join(replica_->get_membership().list_names(), ", "), names);
   }
-  if (!status.reinitialized_voters.empty()) {
-    return "`seqlink-monitor init` has replaced too many disks of an earlier log; to discard that log, "
-           "initialize "
-           "its remaining disks too" +
-           names;
-  }
   return fmt::format("recovery needs replies from enough monitors with initialized disks{}{}",
                      status.is_initialized ? "" : " (this monitor's disk is empty)", names);
 }
@@ -239,8 +233,7 @@ client::proto::MonitorStatus Node::get_status() const {
   status.set_member_list_mismatch(conflict.empty() ? directory_->describe_configuration_mismatch()
                                                    : conflict);
   status.set_needs_list_confirmation(replica.needs_list_confirmation);
-  status.set_is_disk_initialized(replica.is_initialized &&
-                                 std::ranges::count(replica.reinitialized_voters, config_.consensus.id) == 0);
+  status.set_is_disk_initialized(replica.is_initialized);
   status.set_is_rollback_reported(environment_.get_time() < rollback_expiry_time_);
   status.set_is_disk_unverified(disk_verifier_.is_unverified());
   if (const std::optional<Error>& damage = disk_verifier_.get_damage()) {

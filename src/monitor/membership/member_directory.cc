@@ -11,7 +11,6 @@ namespace {
 using consensus::Membership;
 
 constexpr auto kPeerListLifetime = std::chrono::seconds(5);
-constexpr auto kAddressCheckInterval = std::chrono::seconds(10);
 constexpr auto kAddressUpdateInterval = std::chrono::milliseconds(100);
 
 std::string format_names(const Membership& membership) {
@@ -48,12 +47,10 @@ bool MemberDirectory::update_reported_addresses() {
   Addresses reported;
   std::set<std::string> heard_names;
   for (const auto& [name, peer] : peer_lists_) {
-    if (!is_recent(peer) || !is_member(name)) continue;
-    if (!peer.address.empty() || verify_address(name)) heard_names.insert(name);
+    if (!is_recent(peer) || !is_member(name) || peer.address.empty()) continue;
+    heard_names.insert(name);
     // A learner's address is the one of `seqlink monitor add`, which the leader has yet to verify.
-    if (peer.address.empty() ||
-        !replica_.get_committed_membership().has_voter(consensus::get_monitor_id(name)))
-      continue;
+    if (!replica_.get_committed_membership().has_voter(consensus::get_monitor_id(name))) continue;
     reported[name] = peer.address;
     if (!addresses_.contains(name) || peer.address == addresses_.at(name) ||
         peer.address == get_address(name))
@@ -65,19 +62,6 @@ bool MemberDirectory::update_reported_addresses() {
   }
   const bool has_other_names = std::exchange(heard_names_, heard_names) != heard_names;
   return std::exchange(reported_addresses_, reported) != reported || has_other_names;
-}
-
-bool MemberDirectory::verify_address(const std::string& name) {
-  if (!addresses_.contains(name)) return false;
-  const std::string& address = addresses_.at(name);
-  AddressCheck& check = address_checks_[name];
-  if (environment_.get_time() >= check.next_time) {
-    check.next_time = TimePoint::max();
-    environment_.check_monitor_address(name, address, [this, name, address](const Result<void>& result) {
-      address_checks_[name] = {result ? address : "", environment_.get_time() + kAddressCheckInterval};
-    });
-  }
-  return check.reached_address == address;
 }
 
 bool MemberDirectory::is_member(const std::string& name) const {

@@ -6,7 +6,6 @@
 //
 // Both can be outdated: `seqlink cluster set-address` stores nothing, and a file may not have been copied. So
 // clients get the address that each voter reports for itself, and are told which members are silent.
-// A member of an earlier release reports none, so its address counts once a new connection has reached it.
 #pragma once
 
 #include <set>
@@ -66,12 +65,7 @@ class MemberDirectory {
     consensus::Membership committed;
     TimePoint time;
     consensus::LogIdentity log_identity;
-    std::string address;  // Empty before release 0.4.0.
-  };
-
-  struct AddressCheck {
-    std::string reached_address;  // Empty if the last check has failed.
-    TimePoint next_time;          // TimePoint::max() during a check.
+    std::string address;
   };
 
   [[nodiscard]] bool is_stored() const { return !replica_.get_metadata().initial_membership.members.empty(); }
@@ -79,8 +73,6 @@ class MemberDirectory {
   [[nodiscard]] bool has_entries() const;
   // Returns whether reported_addresses_ or heard_names_ has changed.
   [[nodiscard]] bool update_reported_addresses();
-  // Returns whether the last check has reached `name` at its address, and starts the next if it is due.
-  [[nodiscard]] bool verify_address(const std::string& name);
   [[nodiscard]] bool is_recent(const PeerLists& peer) const;
   [[nodiscard]] bool is_conflicting(const PeerLists& peer) const;
   [[nodiscard]] bool has_other_log(const std::string& name) const;
@@ -93,8 +85,7 @@ class MemberDirectory {
   std::map<consensus::MonitorId, std::string> names_;
   Addresses addresses_;                // Those that this monitor dials.
   Addresses reported_addresses_;       // Of the other voters that have sent a recent probe.
-  std::set<std::string> heard_names_;  // The other members with a recent probe and a confirmed address.
-  std::map<std::string, AddressCheck> address_checks_;  // Of the members that report no address.
+  std::set<std::string> heard_names_;  // The other members with a recent probe.
   TimePoint next_address_update_time_;
   std::map<std::string, PeerLists> peer_lists_;
   consensus::Membership known_latest_;  // At the last publish_changes.

@@ -23,6 +23,7 @@ Result<void> validate_monitor_name(const std::string& name) {
 Result<void> validate_request(const MembershipRequest& request) {
   switch (request.operation()) {
     case MembershipRequest::LIST:
+    case MembershipRequest::CONFIRM_LIST:
       return {};
     case MembershipRequest::ADD: {
       const Result<Address> address = parse_host_port(request.address());
@@ -35,6 +36,7 @@ Result<void> validate_request(const MembershipRequest& request) {
     }
     case MembershipRequest::REMOVE:
       return validate_monitor_name(request.name());
+    case MembershipRequest::PREPARE_RECOVERY:
     case MembershipRequest::RECOVER:
       if (request.reachable_names().empty() ||
           request.reachable_names_size() > int{consensus::kMaxMonitors}) {
@@ -51,31 +53,31 @@ Result<void> validate_request(const MembershipRequest& request) {
   }
 }
 
+std::int64_t read_clock_us(Environment& environment) {
+  return std::chrono::floor<std::chrono::microseconds>(environment.get_time().time_since_epoch()).count();
+}
+
 Result<consensus::RecoveryCommand> decode_recovery_scope(const MembershipRequest& request,
                                                          Environment& environment) {
-  using std::chrono::microseconds;
-  constexpr auto kDefaultLifetime = std::chrono::seconds(10);
-  constexpr auto kMaxLifetime = std::chrono::days(1);
   // Keeps the new history's terms below the limit of the consensus messages.
   constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 61;
-  const TimePoint now = environment.get_time();
-  if (!request.has_recovery_scope())
-    return consensus::RecoveryCommand{.time = environment.get_wall_time(),
-                                      .deadline = now + kDefaultLifetime};
   const client::proto::RecoveryScope& scope = request.recovery_scope();
   if (scope.highest_term() > kMaxCounter || std::cmp_greater(scope.wall_time_us(), kMaxCounter)) {
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("highest_term {} or wall_time_us {} exceeds {}", scope.highest_term(),
                                   scope.wall_time_us(), kMaxCounter));
   }
-  const auto clock = std::chrono::ceil<microseconds>(now.time_since_epoch());
-  if (scope.incarnation() != environment.get_incarnation().value || scope.deadline_us() <= clock.count())
+  if (scope.history_id() == 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the request has no history_id; upgrade the seqlink command to 0.5.0 or later");
+  }
+  if (scope.incarnation() != environment.get_incarnation().value ||
+      scope.deadline_us() <= read_clock_us(environment))
     return make_error(ErrorCode::unavailable,
                       "the recovery request has expired, or the monitor has restarted");
-  return consensus::RecoveryCommand{
-      .time = consensus::WallTime(microseconds(scope.wall_time_us())),
-      .highest_term = consensus::Term{scope.highest_term()},
-      .deadline = TimePoint(std::min<microseconds>(microseconds(scope.deadline_us()), clock + kMaxLifetime))};
+  const consensus::WallTime time{std::chrono::microseconds(scope.wall_time_us())};
+  return consensus::RecoveryCommand{.term = consensus::get_next_history_term({scope.highest_term()}, time),
+                                    .id = {scope.history_id()}};
 }
 
 }  // namespace
@@ -99,7 +101,13 @@ Result<void> MembershipService::start_request(PendingRequest pending) {
                       "changing or recovering the monitors needs an admin.* certificate");
   }
   SEQLINK_RETURN_IF_ERROR(validate_request(pending.request));
+  if (pending.request.operation() == MembershipRequest::PREPARE_RECOVERY) return prepare_recovery(pending);
   if (pending.request.operation() == MembershipRequest::RECOVER) return force_recovery(pending);
+  if (pending.request.operation() == MembershipRequest::CONFIRM_LIST) {
+    replica_.confirm_member_list();
+    pending.respond(std::string());
+    return {};
+  }
   if (is_change(pending) ? std::ranges::any_of(pending_, is_change) : pending_.size() >= kMaxPendingLists) {
     return make_error(ErrorCode::would_block, "earlier membership requests are pending");
   }
@@ -110,20 +118,45 @@ Result<void> MembershipService::start_request(PendingRequest pending) {
   return {};
 }
 
-Result<void> MembershipService::force_recovery(const PendingRequest& pending) {
+std::set<MonitorId> MembershipService::register_reachable_monitors(const MembershipRequest& request) {
+  std::set<MonitorId> ids{own_id_};
+  for (const std::string& name : request.reachable_names()) {
+    if (const std::optional<MonitorId> id = directory_.register_peer(name)) ids.insert(*id);
+  }
+  return ids;
+}
+
+Result<void> MembershipService::prepare_recovery(const PendingRequest& pending) {
   if (const std::string conflict = directory_.describe_log_conflict(); !conflict.empty())
     return make_error(ErrorCode::invalid_argument,
                       conflict + "; stop the monitors of one log before a recovery");
+  const consensus::RecoveryOutlook outlook =
+      replica_.get_recovery_outlook(register_reachable_monitors(pending.request));
+  if (outlook.omitted_source) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("{} has the most recent log, and answers {} but not this command; make it reachable, "
+                    "or stop it to give up its writes",
+                    directory_.get_name(*outlook.omitted_source), directory_.get_name(own_id_)));
+  }
+  client::proto::RecoveryOutlook reply;
+  reply.set_incarnation(environment_.get_incarnation().value);
+  reply.set_clock_us(read_clock_us(environment_));
+  reply.set_highest_term(outlook.highest_term.value);
+  reply.set_wall_time_us(environment_.get_wall_time().time_since_epoch().count());
+  reply.set_needs_only_list_confirmation(outlook.needs_only_list_confirmation);
+  pending.respond(reply.SerializeAsString());
+  return {};
+}
+
+Result<void> MembershipService::force_recovery(const PendingRequest& pending) {
   Result<consensus::RecoveryCommand> command = decode_recovery_scope(pending.request, environment_);
   SEQLINK_RETURN_IF_ERROR(command);
-  command->monitors = {own_id_};
-  for (const std::string& name : pending.request.reachable_names()) {
-    if (const std::optional<MonitorId> id = directory_.register_peer(name)) command->monitors.push_back(*id);
-  }
+  command->monitors = register_reachable_monitors(pending.request);
+  SEQLINK_RETURN_IF_ERROR(replica_.force_recovery(*command));
   environment_.write_log(LogLevel::warning, fmt::format("{} forces a recovery from the most recent log of {}",
                                                         pending.client_name,
                                                         fmt::join(pending.request.reachable_names(), ", ")));
-  replica_.force_recovery(std::move(*command));
   pending.respond(std::string());
   return {};
 }

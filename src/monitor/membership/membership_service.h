@@ -46,6 +46,9 @@ class MembershipService {
   };
 
   [[nodiscard]] Result<void> start_request(PendingRequest pending);
+  [[nodiscard]] std::set<consensus::MonitorId> register_reachable_monitors(
+      const client::proto::MembershipRequest& request);
+  [[nodiscard]] Result<void> prepare_recovery(const PendingRequest& pending);
   [[nodiscard]] Result<void> force_recovery(const PendingRequest& pending);
   // Returns whether the request has succeeded.
   [[nodiscard]] Result<bool> advance_request(PendingRequest& pending, consensus::LogIndex applied_index);

@@ -107,7 +107,7 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
   if (is_membership_entry(entry)) {
     const consensus::Forks forks =
         consensus::decode_membership(entry.data.get_text()).value_or(consensus::Membership{}).forks;
-    if (!forks.empty() && forks.back().parent == transaction.get_state().applied)
+    if (!forks.empty() && !forks.back().is_growth() && forks.back().parent == transaction.get_state().applied)
       transaction.start_history(forks.back().settled_index,
                                 compute_first_version(last_version, entry.term.value));
     SEQLINK_RETURN_IF_ERROR(

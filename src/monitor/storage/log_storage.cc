@@ -45,6 +45,8 @@ std::string encode_log_metadata(const consensus::LogMetadata& metadata) {
   record.set_padded_term(metadata.padded_term.value);
   record.set_may_apply_ahead(metadata.may_apply_ahead);
   record.set_is_abstaining(metadata.is_abstaining);
+  record.set_promised_term(metadata.promised_term.value);
+  if (metadata.first_candidate) record.set_first_candidate(*metadata.first_candidate);
   record.set_committed_state(metadata.committed_state);
   return record.SerializeAsString();
 }
@@ -79,6 +81,9 @@ Result<consensus::LogMetadata> decode_log_metadata(std::string_view encoded) {
       .padded_term = {record->padded_term()},
       .may_apply_ahead = record->may_apply_ahead(),
       .is_abstaining = record->is_abstaining(),
+      .promised_term = {record->promised_term()},
+      .first_candidate =
+          record->has_first_candidate() ? std::optional(record->first_candidate()) : std::nullopt,
       .committed_state = record->committed_state()};
 }
 

@@ -1,6 +1,7 @@
 seqlink_add_library(monitor_simulation
   SOURCES checker.cc cluster.cc core_workload.cc fault_injector.cc history.cc network.cc node_process.cc
-          node_workload.cc operator_faults.cc random_run.cc second_init_faults.cc slow_disk_faults.cc version_model.cc
+          node_workload.cc operator_faults.cc random_run.cc recovery_faults.cc second_init_faults.cc slow_disk_faults.cc
+          version_model.cc
           rolling_upgrade.cc
   PUBLIC seqlink::memory_disk)
 target_include_directories(seqlink_monitor_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -14,10 +14,9 @@ using consensus::Term;
 
 namespace {
 
-// Above the interval of the ticks, and below the election timeout of every run.
-constexpr Duration kMinPause = std::chrono::milliseconds(200);
-// Twice the silence timeout of the default settings, which no run exceeds.
-const Duration kPauseExpiry = 2 * consensus::Config().get_silence_timeout();
+consensus::HistoryId get_last_history(const MemberSets& members) {
+  return members.forks.empty() ? consensus::HistoryId{} : members.forks.back().id;
+}
 
 std::uint64_t get_uncommitted_data_bytes(const ReplicaStatus& status) {
   return status.uncommitted_bytes -
@@ -61,10 +60,12 @@ void Checker::forget_history() {
   forks_.clear();
   digests_.clear();
   command_terms_.clear();
+  applied_commands_.clear();
 }
 
 // A kept entry is applied only after its fork has committed.
 void Checker::observe_applied_command(Position position) {
+  applied_commands_.insert(position);
   const Term first_term =
       command_terms_.try_emplace({get_history_id(position.term), position.index}, position.term)
           .first->second;
@@ -92,8 +93,7 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
   claims_[id % name_count_] = std::max(claims_[id % name_count_], generation);
   const MemberSets previous_members = std::exchange(monitor.members, members);
   const std::optional<ReplicaStatus> previous = std::exchange(monitor.status, status);
-  if (const TimePoint now = scheduler_.get_time(); now - std::exchange(monitor.step_time, now) >= kMinPause)
-    monitor.resume_time = now;
+  if (status.is_abstaining) monitor.proven_generation.reset();
   if (is_proven(id) && !status.is_disk_current) {
     scheduler_.report_violation(fmt::format("lost_proof: monitor {} does not count its disk as current", id));
   }
@@ -106,12 +106,14 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
     scheduler_.trace(fmt::format("monitor {} is {} in term {} at {}", id, to_string(status.role),
                                  status.term.value, format_position(status.last_position)));
   }
+  check_history(id, *previous, previous_members);
   if (has_new_role && status.role == Role::leader) check_election(id, status.term, previous->last_position);
+  if (status.last_position != previous->last_position) check_kept_commands(id, previous->last_position);
   if (status.commit_index != previous->commit_index) check_commit(id, status, previous_members.voters);
   if (status.role == Role::leader) check_promotion(id, previous_members);
   if (status.role == Role::leader) record_appended_data(*previous, status);
   if (status.is_fenced && !previous->is_fenced) ++coverage.fenced_count;
-  if (status.excluding_fork && !previous->excluding_fork) check_conflict(id, *previous, status);
+  if (status.excluding_fork && !previous->excluding_fork) check_conflict(id, status);
   check_store(id, store);
   if (previous->role == Role::recovering && status.role != Role::recovering) check_recovery(id, generation);
   if (previous->is_syncing && !status.is_syncing && status.base > previous->base) ++coverage.sync_count;
@@ -122,10 +124,80 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
   }
 }
 
+void Checker::observe_fence(MonitorId id, Term term, const ReplicaStatus& status) {
+  fenced_logs_[term].try_emplace(id % name_count_, status.is_initialized ? status.last_position : Position{});
+}
+
+// A monitor enters a history only as its source, or by a recovery. It votes only inside its history.
+void Checker::check_history(MonitorId id, const ReplicaStatus& previous, const MemberSets& previous_members) {
+  const ReplicaStatus& status = *monitors_[id].status;
+  const consensus::HistoryId history = get_last_history(monitors_[id].members);
+  const bool has_grown = status.role == Role::leader && previous_members.all.count() == 1 &&
+                         monitors_[id].members.all.count() > 1;
+  if (history == get_last_history(previous_members)) {
+    if (has_grown)
+      scheduler_.report_violation(fmt::format("shared_history: monitor {} grows without a fork", id));
+  } else if (has_grown || (status.role == Role::recovering && !terms_.contains(status.last_position.term) &&
+                           status.last_position.term.value > 1)) {
+    if (!history_ids_.insert(history).second)
+      scheduler_.report_violation(
+          fmt::format("two_sources: monitor {} repeats history {}", id, history.value));
+    if (!has_grown) check_source(id, previous.last_position);
+  } else if (previous.role != Role::recovering) {
+    scheduler_.report_violation(
+        fmt::format("crossed_history: follower {} accepts an entry of another history", id));
+  }
+  if (status.voted_for >= consensus::kAbstained ||
+      (status.voted_for == previous.voted_for && status.term == previous.term))
+    return;
+  std::set<consensus::HistoryId>& histories = candidacies_[{status.term, status.voted_for}];
+  if (status.voted_for == id % name_count_) histories.insert(history);
+  if (!histories.contains(history))
+    scheduler_.report_violation(fmt::format("crossed_history: monitor {} votes in another history", id));
+}
+
+void Checker::check_source(MonitorId id, Position parent) {
+  const Term term = monitors_[id].status->last_position.term;
+  if (scheduler_.trace)
+    scheduler_.trace(fmt::format("monitor {} starts a history after {}", id, format_position(parent)));
+  MonitorSet fenced;
+  for (const auto& [peer, position] : fenced_logs_[term]) {
+    fenced.set(peer);
+    if (position > parent)
+      scheduler_.report_violation(
+          fmt::format("less_recent_source: monitor {} is behind monitor {}", id, peer));
+  }
+  const MonitorSet voters = monitors_[id].members.voters;
+  if (2 * (fenced & voters).count() <= voters.count())
+    scheduler_.report_violation(fmt::format("unfenced_majority: monitor {} starts a history", id));
+  is_loss_allowed_ = may_recoveries_lose_;
+  record_term(id, term, parent, {});
+}
+
+// Only an operator deletes a committed command that a history has given up.
+void Checker::check_kept_commands(MonitorId id, Position previous_last) {
+  const Position last = monitors_[id].status->last_position;
+  if (contains_position(last, previous_last)) return;
+  for (const Position command : applied_commands_) {
+    const auto gives_up_command = [&](const auto& item) {
+      return item.first > command.term && item.second.voters.none() &&
+             !contains_position(item.second.parent, command);
+    };
+    if (contains_position(previous_last, command) && !contains_position(last, command) &&
+        std::ranges::any_of(terms_, gives_up_command))
+      scheduler_.report_violation(
+          fmt::format("deleted_write: monitor {} replaces {}", id, format_position(command)));
+  }
+}
+
 void Checker::check_election(MonitorId id, Term term, Position parent) {
   ++coverage.election_count;
-  const auto [record, is_new] = terms_.try_emplace(
-      term, TermRecord{.leader = id % name_count_, .parent = parent, .voters = monitors_[id].members.voters});
+  record_term(id, term, parent, monitors_[id].members.voters);
+}
+
+void Checker::record_term(MonitorId id, Term term, Position parent, MonitorSet voters) {
+  const auto [record, is_new] =
+      terms_.try_emplace(term, TermRecord{.leader = id % name_count_, .parent = parent, .voters = voters});
   if (!is_new) {
     return scheduler_.report_violation(
         fmt::format("two_leaders: monitors {} and {} led term {}", record->second.leader, id, term.value));
@@ -155,12 +227,12 @@ void Checker::check_commit(MonitorId id, const ReplicaStatus& status, MonitorSet
   // Replies from before the loss can still let the old leader commit what only the lost majority held.
   if (status.role == Role::leader && monitors_[id].may_hold_given_up_entries &&
       get_history_id(status.term) < get_history_id(committed_.term)) {
-    given_up_ = position;
+    given_up_.push_back(position);
     return;
   }
   if (is_loss_allowed_ && get_history_id(position.term) > get_history_id(committed_.term)) {
-    is_loss_allowed_ = false;
-    if (!contains_position(position, committed_)) given_up_ = committed_;
+    is_loss_allowed_ = get_history_id(terms_.rbegin()->first) > get_history_id(position.term);
+    if (!contains_position(position, committed_)) given_up_.push_back(committed_);
     while (!contains_position(position, committed_)) {
       digests_.erase(committed_.index);
       committed_ = find_ancestor(committed_, {committed_.index.value - 1});
@@ -220,7 +292,8 @@ void Checker::record_forks(Position committed, const consensus::Forks& leader_fo
 }
 
 bool Checker::is_permitted_given_up_position(MonitorId id, Position position) const {
-  return given_up_ && monitors_[id].may_hold_given_up_entries && contains_position(*given_up_, position) &&
+  return monitors_[id].may_hold_given_up_entries &&
+         std::ranges::any_of(given_up_, [&](Position last) { return contains_position(last, position); }) &&
          !contains_position(committed_, position);
 }
 
@@ -244,7 +317,7 @@ bool Checker::has_data_after(Position last, LogIndex index) const {
   return false;
 }
 
-void Checker::check_conflict(MonitorId id, const ReplicaStatus& previous, const ReplicaStatus& status) {
+void Checker::check_conflict(MonitorId id, const ReplicaStatus& status) {
   ++coverage.conflict_count;
   const Position last = status.last_position;
   const Position committed = find_ancestor(last, status.commit_index);
@@ -252,13 +325,9 @@ void Checker::check_conflict(MonitorId id, const ReplicaStatus& previous, const 
     return item.first > committed.term && !contains_position(item.second.parent, committed);
   };
   if (std::ranges::any_of(terms_, lacks_committed_entry)) return;
-  // Beyond its commit index, a monitor cannot know which of its entries were confirmed, unless it leads them.
+  // Beyond its commit index, a monitor cannot know which of its entries were confirmed.
   const auto fork = terms_.find(status.excluding_fork->term);
-  const bool knows_commits = previous.role == Role::leader && committed.term == previous.term &&
-                             scheduler_.get_time() - monitors_[id].resume_time > kPauseExpiry;
-  const bool is_abandoned = get_history_id(terms_.rbegin()->first) < get_history_id(previous.term);
-  if (fork != terms_.end() && !knows_commits && !is_abandoned &&
-      get_history_id(fork->first) > get_history_id(last.term)) {
+  if (fork != terms_.end() && get_history_id(fork->first) > get_history_id(last.term)) {
     const Position parent = fork->second.parent;
     const LogIndex shared_index = contains_position(last, parent) ? parent.index : committed.index;
     if (last > parent && has_data_after(last, shared_index)) return;
@@ -334,7 +403,7 @@ void Checker::check_majorities() {
     scheduler_.report_violation(fmt::format("entry_on_minority: monitors {} lack committed entry {}",
                                             lacking_entry.to_string(), format_position(committed_)));
   }
-  if (!has_majority(record.voters, lacking_vote)) {
+  if (record.voters.any() && !has_majority(record.voters, lacking_vote)) {
     scheduler_.report_violation(
         fmt::format("vote_on_minority: monitors {} do not remember the election of term {}",
                     lacking_vote.to_string(), term.value));

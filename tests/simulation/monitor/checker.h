@@ -7,6 +7,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "simulation/monitor/process.h"
 
@@ -28,6 +29,9 @@ struct Coverage {
   std::uint64_t undecided_fork_count = 0;  // These kept the versions of entries not known to be committed.
   std::uint64_t conflict_count = 0;
   std::uint64_t second_init_count = 0;
+  std::uint64_t interrupted_recovery_count = 0;
+  std::uint64_t repeated_recovery_count = 0;
+  std::uint64_t reverted_only_voter_count = 0;
 
   Coverage& operator+=(const Coverage& other) {
     commit_count += other.commit_count;
@@ -43,6 +47,9 @@ struct Coverage {
     undecided_fork_count += other.undecided_fork_count;
     conflict_count += other.conflict_count;
     second_init_count += other.second_init_count;
+    interrupted_recovery_count += other.interrupted_recovery_count;
+    repeated_recovery_count += other.repeated_recovery_count;
+    reverted_only_voter_count += other.reverted_only_voter_count;
     return *this;
   }
 };
@@ -74,16 +81,18 @@ class Checker {
   // A new log replaces that of every disk.
   void forget_history();
 
-  // The operator accepts that the next history lacks committed entries. Until it commits, the properties that
+  // The operator accepts that later histories lack committed entries. Until one commits, the properties that
   // protect them are suspended.
-  void allow_loss() { is_loss_allowed_ = true; }
+  void allow_loss() { is_loss_allowed_ = may_recoveries_lose_ = true; }
+  // Monitor `id` has accepted a recovery command with this term.
+  void observe_fence(MonitorId id, consensus::Term term, const consensus::ReplicaStatus& status);
 
   // Every member has run this release since a commit that all of them hold. No later fork may renumber.
   void require_stable_versions() { are_versions_stable_ = true; }
 
   [[nodiscard]] std::uint64_t get_committed_history_id() const { return get_history_id(committed_.term); }
   [[nodiscard]] bool is_loss_allowed() const { return is_loss_allowed_; }
-  [[nodiscard]] bool has_given_up_entries() const { return given_up_.has_value(); }
+  [[nodiscard]] bool has_given_up_entries() const { return !given_up_.empty(); }
   [[nodiscard]] const consensus::Forks& get_committed_forks() const { return forks_; }
   [[nodiscard]] Damage get_damage(MonitorId id) const { return monitors_[id].damage; }
   // The damage that monitor `monitor_id` counts against the fault budget. A spare counts once it has
@@ -110,12 +119,11 @@ class Checker {
     std::optional<consensus::Position> applied;
     MemberSets members;
     std::optional<consensus::Generation> proven_generation;
-    TimePoint step_time;
-    TimePoint resume_time;  // The end of the last long gap between two steps.
     bool is_in_use = false;
     bool may_hold_given_up_entries = false;  // Its disk precedes the fork that gave them up.
   };
 
+  // The source of a history counts as the leader of its fork's term, without voters.
   struct TermRecord {
     MonitorId leader = 0;
     consensus::Position parent;                      // The leader's last position when it was elected.
@@ -128,14 +136,18 @@ class Checker {
   [[nodiscard]] consensus::Position find_ancestor(consensus::Position last, consensus::LogIndex index) const;
   [[nodiscard]] bool contains_position(consensus::Position last, consensus::Position position) const;
   void check_election(MonitorId id, consensus::Term term, consensus::Position parent);
+  void record_term(MonitorId id, consensus::Term term, consensus::Position parent, MonitorSet voters);
+  void check_history(MonitorId id, const consensus::ReplicaStatus& previous,
+                     const MemberSets& previous_members);
+  void check_source(MonitorId id, consensus::Position parent);
+  void check_kept_commands(MonitorId id, consensus::Position previous_last);
   void check_commit(MonitorId id, const consensus::ReplicaStatus& status, MonitorSet previous_voters);
   void record_forks(consensus::Position committed, const consensus::Forks& leader_forks);
   [[nodiscard]] bool is_permitted_given_up_position(MonitorId id, consensus::Position position) const;
   void record_appended_data(const consensus::ReplicaStatus& previous, const consensus::ReplicaStatus& status);
   // Whether the log that ends at `last` may have an entry with data above `index`.
   [[nodiscard]] bool has_data_after(consensus::Position last, consensus::LogIndex index) const;
-  void check_conflict(MonitorId id, const consensus::ReplicaStatus& previous,
-                      const consensus::ReplicaStatus& status);
+  void check_conflict(MonitorId id, const consensus::ReplicaStatus& status);
   void check_promotion(MonitorId id, const MemberSets& previous);
   void check_store(MonitorId id, StoreSummary store);
   void check_recovery(MonitorId id, consensus::Generation generation);
@@ -155,7 +167,13 @@ class Checker {
   consensus::Position committed_;
   consensus::Forks forks_;  // Those up to committed_.
   bool is_loss_allowed_ = false;
-  std::optional<consensus::Position> given_up_;  // The last committed entry of the history that was given up.
+  bool may_recoveries_lose_ = false;
+  std::vector<consensus::Position> given_up_;  // The last committed entry of each history that was given up.
+  std::map<consensus::Term, std::map<MonitorId, consensus::Position>> fenced_logs_;  // By the command's term.
+  std::set<consensus::HistoryId> history_ids_;
+  // The histories in which a monitor has stood for a term.
+  std::map<std::pair<consensus::Term, MonitorId>, std::set<consensus::HistoryId>> candidacies_;
+  std::set<consensus::Position> applied_commands_;
   std::map<consensus::LogIndex, std::uint64_t> digests_;
   bool are_versions_stable_ = false;
   // The term of the first applied command, by history ID and index.

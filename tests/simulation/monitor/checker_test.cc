@@ -80,6 +80,55 @@ TEST_F(MonitorCheckerTest, DetectsALaterLogWithoutTheCommittedEntry) {
   EXPECT_THAT(scheduler.get_violation(), StartsWith("replaceable_entry"));
 }
 
+class HistoryCheckerTest : public MonitorCheckerTest {
+ protected:
+  static constexpr consensus::Term kForkTerm{consensus::kTermsPerHistory};
+
+  HistoryCheckerTest() { checker.allow_loss(); }
+
+  void observe_fork(MonitorId id, Role role, consensus::Term term = kForkTerm) {
+    MemberSets members = checker.get_members();
+    members.forks = {{.term = term, .id = {7}}};
+    observe_step(id, {.role = role}, {});
+    checker.observe_step(id, {.role = role, .term = term, .last_position = {term, {1}}}, {}, members);
+  }
+};
+
+TEST_F(HistoryCheckerTest, DetectsAFollowerThatEntersAnotherHistory) {
+  observe_fork(2, Role::follower);
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("crossed_history"));
+}
+
+TEST_F(HistoryCheckerTest, DetectsASourceWithoutAFencedMajority) {
+  checker.observe_fence(2, kForkTerm, {});
+  observe_fork(2, Role::recovering);
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("unfenced_majority"));
+}
+
+TEST_F(HistoryCheckerTest, DetectsALessRecentSource) {
+  checker.observe_fence(1, kForkTerm, {.is_initialized = true, .last_position = kCommitted});
+  checker.observe_fence(2, kForkTerm, {});
+  observe_fork(2, Role::recovering);
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("less_recent_source"));
+}
+
+TEST_F(HistoryCheckerTest, DetectsTwoSources) {
+  for (const MonitorId source : {1, 2}) {
+    const consensus::Term term{source * consensus::kTermsPerHistory};
+    for (const MonitorId id : {1, 2}) checker.observe_fence(id, term, {});
+    observe_fork(source, Role::recovering, term);
+  }
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("two_sources"));
+}
+
+TEST_F(HistoryCheckerTest, DetectsADeletedWriteBeyondTheFaultBudget) {
+  checker.observe_applied_command(kCommitted);
+  for (const MonitorId id : {0, 2}) checker.observe_fence(id, kForkTerm, {});
+  observe_fork(2, Role::recovering);
+  observe_step(1, {}, {});
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("deleted_write"));
+}
+
 // A put at index 5, then a get that sees it.
 class MonitorHistoryTest : public testing::Test {
  protected:

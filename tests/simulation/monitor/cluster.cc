@@ -17,14 +17,6 @@ void run_first_task(std::deque<std::function<void()>>& tasks) {
   task();
 }
 
-void write_first_entry_without_id(Process& process) {
-  process.edit_log([](consensus::LogWrite& write) {
-    write.entries = {{{1}, {1}, {}}};
-    write.metadata.term = {1};
-    write.metadata.last_index = {1};
-  });
-}
-
 std::string describe_packet(const Packet& packet) {
   const std::string text = packet.kind < kSyncRequestKind
                                ? to_string(consensus::decode_message(packet.message.payload).value())
@@ -40,18 +32,34 @@ Cluster::Cluster(std::uint64_t seed, const ClusterSettings& initial_settings, Wo
       network(scheduler, [this](const Packet& packet) { deliver_packet(packet); }),
       checker(scheduler, settings.monitor_count, get_name_count()),
       machines_(get_machine_count()) {
+  const MonitorSet members = select_first(settings.is_list_initialized ? settings.monitor_count : 0);
+  std::vector<Damage> damages;
   for (MonitorId id = 0; id < get_machine_count(); ++id) {
     machines_[id].process = workload.create_process(*this, id);
-    if (get_monitor_id(id) < settings.monitor_count) {
-      get_process(id).initialize_disk(
-          make_membership(select_first(settings.is_list_initialized ? settings.monitor_count : 0)));
-      if (!settings.has_log_id) write_first_entry_without_id(get_process(id));
-    }
+    damages.push_back(get_monitor_id(id) < settings.monitor_count ? initialize_disk(id, members, 0)
+                                                                  : Damage::empty);
     save_disk_image(id);
     machines_[id].is_in_use = id < get_name_count();
   }
-  for (MonitorId id = 0; id < get_name_count(); ++id)
-    restart_monitor(id, id < settings.monitor_count ? Damage::none : Damage::empty);
+  for (MonitorId id = 0; id < get_name_count(); ++id) start_monitor(id, damages[id]);
+}
+
+Damage Cluster::initialize_disk(MonitorId id, MonitorSet members, MonitorId source_id) {
+  Process& process = get_process(id);
+  if (settings.has_one_source && get_monitor_id(id) != source_id) {
+    process.erase_disk();
+    return Damage::empty;
+  }
+  process.initialize_disk(make_membership(members));
+  process.edit_log([&](consensus::LogWrite& write) {
+    write.metadata.is_abstaining = settings.has_one_source;
+    write.metadata.first_candidate = settings.has_one_source ? std::optional(source_id) : std::nullopt;
+    if (settings.has_log_id || has_started(id)) return;
+    write.entries = {{{1}, {1}, {}}};
+    write.metadata.term = {1};
+    write.metadata.last_index = {1};
+  });
+  return Damage::none;
 }
 
 Cluster::~Cluster() {
@@ -105,13 +113,35 @@ bool Cluster::has_converged(consensus::LogIndex index) const {
   return true;
 }
 
-consensus::RecoveryCommand Cluster::plan_recovery(const std::vector<MonitorId>& reachable_ids) const {
-  consensus::Term highest_term;
+RecoveryRequest Cluster::plan_recovery(const std::vector<MonitorId>& reachable_ids) {
+  RecoveryRequest request{.monitors = reachable_ids,
+                          .time = get_wall_time(),
+                          .id = {scheduler.draw_random() | 1},
+                          .deadline = scheduler.get_time() + std::chrono::seconds(10)};
   for (MonitorId id = 0; id < get_machine_count(); ++id) {
-    if (is_running(id) && std::ranges::count(reachable_ids, get_monitor_id(id)) > 0)
-      highest_term = std::max(highest_term, get_status(id).term);
+    if (!is_running(id) || std::ranges::count(reachable_ids, get_monitor_id(id)) == 0) continue;
+    const consensus::RecoveryOutlook outlook =
+        get_process(id).get_replica().get_recovery_outlook(request.make_command().monitors);
+    request.highest_term = std::max(request.highest_term, outlook.highest_term);
+    request.run_numbers[id] = machines_[id].run_number;
   }
-  return {reachable_ids, get_wall_time(), highest_term, scheduler.get_time() + std::chrono::seconds(10)};
+  return request;
+}
+
+void Cluster::deliver_recovery(MonitorId id, const RecoveryRequest& request) {
+  if (!request.run_numbers.contains(id) || request.run_numbers.at(id) != machines_[id].run_number) return;
+  deliver_input(id, [this, id, request] {
+    get_process(id).force_recovery(request);
+    const consensus::Term term = request.make_command().term;
+    if (get_process(id).get_replica().get_metadata().promised_term != term) return;
+    if (scheduler.trace) scheduler.trace(fmt::format("monitor {} is fenced for term {}", id, term.value));
+    checker.observe_fence(id, term, get_status(id));
+  });
+}
+
+void Cluster::force_recovery(const std::vector<MonitorId>& reachable_ids) {
+  const RecoveryRequest request = plan_recovery(reachable_ids);
+  for (MonitorId id = 0; id < get_machine_count(); ++id) deliver_recovery(id, request);
 }
 
 void Cluster::send_to_monitor(Packet packet) {
@@ -254,11 +284,14 @@ void Cluster::initialize_again(MonitorSet skipped) {
     machines_[id].is_foreign = machines_[id].has_old_disk = skipped[id];
     if (!is_in_use(id) || skipped[id]) continue;
     kill_monitor(id);
-    get_process(id).initialize_disk(make_membership(checker.get_members().voters));
   }
   checker.forget_history();
+  MonitorId source_id = 0;
+  while (skipped[is_in_use(source_id) ? source_id : source_id + get_name_count()]) ++source_id;
   for (MonitorId id = 0; id < get_machine_count(); ++id) {
-    if (is_in_use(id) && !skipped[id]) start_monitor(id, Damage::none);
+    if (!is_in_use(id) || skipped[id]) continue;
+    reboot_machine(id);
+    start_monitor(id, initialize_disk(id, checker.get_members().voters, source_id));
   }
 }
 
@@ -326,6 +359,8 @@ void Cluster::fail_next_sync(MonitorId id, bool is_data_kept) {
 std::size_t Cluster::save_disk_image(MonitorId id) {
   if (is_foreign(id)) return machines_[id].image_count - 1;
   get_process(id).save_disk_image();
+  if (is_leading(id) && get_process(id).get_replica().get_committed_membership().count_voters() == 1)
+    machines_[id].only_voter_images.push_back(machines_[id].image_count);
   return machines_[id].image_count++;
 }
 

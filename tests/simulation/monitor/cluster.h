@@ -27,6 +27,7 @@ struct ClusterSettings {
   int sync_latency_divisor = 1;  // Shortens the disk tasks of a transfer.
   // A monitor that starts while it is set does not pad, and so writes a log of release 0.3.0.
   bool is_earlier_release = false;
+  bool has_one_source = true;      // Otherwise every disk is initialized, as by release 0.4.0.
   bool has_log_id = true;          // Otherwise the disks start with the first entry of release 0.2.0.
   bool extends_log_limit = false;  // See SyncConfig.
   consensus::WallTime wall_start_time = consensus::kEarliestWallTime;
@@ -75,7 +76,11 @@ class Cluster {
   [[nodiscard]] bool has_converged(consensus::LogIndex index) const;
 
   // What `seqlink monitor recover` would send now to the monitors `reachable_ids`.
-  [[nodiscard]] consensus::RecoveryCommand plan_recovery(const std::vector<MonitorId>& reachable_ids) const;
+  [[nodiscard]] RecoveryRequest plan_recovery(const std::vector<MonitorId>& reachable_ids);
+  // Does nothing if machine `id` has restarted since the plan.
+  void deliver_recovery(MonitorId id, const RecoveryRequest& request);
+  // Plans a recovery, and delivers it at once.
+  void force_recovery(const std::vector<MonitorId>& reachable_ids);
 
   // For processes and workloads. An input is dropped if the monitor is down, and waits while it is paused.
   void deliver_input(MonitorId id, const std::function<void()>& input);
@@ -122,6 +127,10 @@ class Cluster {
   // Returns the image's number. Image 0 is the disk from `cluster init`.
   std::size_t save_disk_image(MonitorId id);
   [[nodiscard]] std::size_t get_image_count(MonitorId id) const { return machines_[id].image_count; }
+  // The images that were saved while the monitor led as the only voter.
+  [[nodiscard]] const std::vector<std::size_t>& list_only_voter_images(MonitorId id) const {
+    return machines_[id].only_voter_images;
+  }
 
  private:
   struct Lane {
@@ -144,10 +153,14 @@ class Cluster {
     bool is_disk_full = false;
     std::uint32_t run_number = 0;  // Events of another run do nothing.
     std::size_t image_count = 0;
+    std::vector<std::size_t> only_voter_images;
     std::array<Lane, kLaneCount> lanes;
     std::deque<std::function<void()>> paused_inputs;
   };
 
+  // Gives machine `id` the disk that it has in a new cluster of `members`, and returns how the checker counts
+  // it.
+  Damage initialize_disk(MonitorId id, MonitorSet members, MonitorId source_id);
   void start_monitor(MonitorId id, Damage damage);
   void observe_step(MonitorId id);
   void deliver_packet(const Packet& packet);

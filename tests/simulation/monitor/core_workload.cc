@@ -104,8 +104,8 @@ class CoreProcess final : public Process {
     std::ignore = replica_->propose_membership(membership);
   }
 
-  void force_recovery(const consensus::RecoveryCommand& command) override {
-    replica_->force_recovery(command);
+  void force_recovery(const RecoveryRequest& command) override {
+    if (get_time() < command.deadline) std::ignore = replica_->force_recovery(command.make_command());
   }
 
   void flush_output() override {

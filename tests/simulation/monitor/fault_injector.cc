@@ -67,6 +67,7 @@ bool FaultInjector::end_faults() {
       return random_.draw_chance(300) ? cut_power_repeatedly() : give_up_history();
     }
   }
+  if (cluster_.settings.min_voter_count == 1 && stabilize_cluster()) revert_former_only_voter();
   if (loses_majority_) {
     const MonitorSet wiped = extend_group({}, tolerated_count_ + 1);
     for (MonitorId id = 0; id < machine_count_; ++id) {
@@ -106,6 +107,8 @@ void FaultInjector::repair_machines() {
 
 bool FaultInjector::is_progress_expected(MonitorSet down) const {
   if (!has_fixed_members_) return down.none();
+  // A first start needs every monitor.
+  if (cluster_.checker.coverage.election_count == 0 && down.any()) return false;
   std::size_t empty_count = 0;
   std::size_t unproven_count = 0;
   for (MonitorId id = 0; id < machine_count_; ++id) {

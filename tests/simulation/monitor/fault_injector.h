@@ -53,6 +53,13 @@ class FaultInjector {
   // The operator's actions (operator_faults.cc).
   void inject_operator_action();
   void change_membership();
+  void revert_former_only_voter();
+  void start_duplicate(MonitorId source, MonitorId target);
+  void resolve_duplicate(MonitorId second);
+  void replace_running_monitor();
+  void propose_competing_lists(MonitorId leader);
+
+  // Forced recoveries (recovery_faults.cc).
   // Returns false, and does nothing, if the command would lose a committed entry.
   bool force_recovery();
   // Destroys or cuts off a majority that alone holds the last writes, forces a recovery, and brings the
@@ -64,13 +71,14 @@ class FaultInjector {
   // The command reaches each machine at a different time.
   void force_recovery_of(MonitorSet reachable);
   [[nodiscard]] bool have_recovered(MonitorSet machines) const;
-  void wipe_if_conflicting(MonitorId id);
-  void schedule_conflict_wipes();
+  void run_until_random_step();
+  // Restarts one of the `fenced` machines, or runs a second command.
+  void interrupt_recovery(MonitorSet fenced);
+  // For 20 s, the operator wipes each monitor that stops, and repeats the command if too many disks do not
+  // count.
+  void supervise_recovery();
+  void repeat_recovery_if_stuck();
   void repair_conflicts();
-  void start_duplicate(MonitorId source, MonitorId target);
-  void resolve_duplicate(MonitorId second);
-  void replace_running_monitor();
-  void propose_competing_lists(MonitorId leader);
 
   // A second `init` (second_init_faults.cc). Precondition: the cluster is stable.
   bool initialize_again();
@@ -104,6 +112,7 @@ class FaultInjector {
   int operation_count_ = random_.draw_choice({2, 6, 20});
   std::optional<Packet> trigger_;  // The packet that ended the last phase.
   MonitorSet full_disks_;
+  TimePoint last_command_time_;
   bool loses_majority_ = false;  // At the end, too many disks are wiped for a recovery without the operator.
   bool gives_up_history_ = false;
   bool initializes_again_ = false;

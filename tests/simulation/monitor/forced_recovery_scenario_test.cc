@@ -27,9 +27,8 @@ class ForcedRecoveryScenarioTest : public ScenarioTest {
     return {ids[2], ids[3], ids[4]};
   }
 
-  void send_command(const consensus::RecoveryCommand& command) {
-    for (const MonitorId id : command.monitors)
-      cluster->deliver_input(id, [=, this] { workload->get_process(id).force_recovery(command); });
+  void send_command(const RecoveryRequest& command) {
+    for (const MonitorId id : command.monitors) cluster->deliver_recovery(id, command);
   }
 
   void expect_stop_with_unchanged_log(MonitorId id) {
@@ -50,7 +49,7 @@ class ForcedRecoveryScenarioTest : public ScenarioTest {
 TEST_F(ForcedRecoveryScenarioTest, CommandThatWaitsForAPausedMonitorExpires) {
   start_cluster();
   confirm_write_on_bare_majority();
-  const consensus::RecoveryCommand command = cluster->plan_recovery(start_remaining_majority());
+  const RecoveryRequest command = cluster->plan_recovery(start_remaining_majority());
   cluster->pause_monitor(ids[4]);
   send_command(command);
   cluster->scheduler.run_for(command.deadline - cluster->scheduler.get_time());
@@ -81,15 +80,47 @@ TEST_F(ForcedRecoveryScenarioTest, MonitorsOfOneCommandStartOneHistory) {
   confirm_write_on_bare_majority();
   cluster->checker.allow_loss();
   for (const MonitorId id : ids) cluster->reboot_machine(id);
-  const consensus::RecoveryCommand command = cluster->plan_recovery(start_remaining_majority());
-  std::set<std::uint64_t> history_ids;
+  const RecoveryRequest command = cluster->plan_recovery(start_remaining_majority());
   for (const MonitorId id : command.monitors) {
-    cluster->deliver_input(id, [&] { workload->get_process(id).force_recovery(command); });
-    wait_until([&] { return get_role(id) != Role::recovering; });
-    history_ids.insert(get_history_id(cluster->get_status(id).term));
+    for (const MonitorId each : command.monitors) ASSERT_EQ(get_role(each), Role::recovering);
+    cluster->deliver_recovery(id, command);
     cluster->scheduler.run_for(1500ms);
   }
-  EXPECT_EQ(history_ids.size(), 1);
+  for (const MonitorId id : command.monitors) {
+    EXPECT_THAT(get_node(id).get_replica().get_committed_membership().forks,
+                testing::ElementsAre(testing::Field(&consensus::Fork::id, command.id)));
+  }
+}
+
+TEST_F(ForcedRecoveryScenarioTest, FencedMinorityRejoinsOnceTheMissingMonitorsReturn) {
+  start_cluster();
+  confirm_write_on_bare_majority();
+  cluster->deliver_recovery(ids[3], cluster->plan_recovery(start_remaining_majority()));
+  cluster->scheduler.run_for(1s);
+  for (const MonitorId id : {ids[0], ids[1]}) cluster->restart_monitor(id);
+  verify_cluster();
+  EXPECT_THAT(cluster->checker.get_committed_forks(), testing::IsEmpty());
+}
+
+TEST_F(ForcedRecoveryScenarioTest, OneMoreCommandCompletesARecoveryAfterAPowerLossAtAnyStep) {
+  settings.consensus.window_entries = 4;
+  for (int step = 0, remaining_count = 0; remaining_count <= 0; ++step) {
+    SCOPED_TRACE(step);
+    start_cluster();
+    confirm_write_on_bare_majority();
+    cluster->checker.allow_loss();
+    const std::vector<MonitorId> reachable = start_remaining_majority();
+    cluster->force_recovery(reachable);
+    remaining_count = step / 3;
+    cluster->observe_delivery = [&](const Packet&) { --remaining_count; };
+    wait_until([&] { return remaining_count <= 0 || !cluster->checker.get_committed_forks().empty(); });
+    cluster->observe_delivery = nullptr;
+    cluster->reboot_machine(reachable[step % 3]);
+    cluster->restart_monitor(reachable[step % 3]);
+    cluster->scheduler.run_for(4s);  // A leader without a quorum steps down.
+    cluster->force_recovery(reachable);
+    wait_until([&] { return !cluster->checker.is_loss_allowed() && cluster->has_converged({3}); }, 5s);
+  }
 }
 
 TEST_F(ForcedRecoveryScenarioTest, MonitorWithAGivenUpWriteStopsWithoutKnowingThatItWasCommitted) {
@@ -162,6 +193,7 @@ TEST(ListVersionTest, ListOfAForkExceedsTheListsThatItGaveUp) {
 }
 
 TEST_F(ForcedRecoveryScenarioTest, OldDiskBesideAnInitializedMajorityWaitsForTheOperator) {
+  settings.has_one_source = false;
   start_cluster();
   put_keys(5);
   initialize_disks({ids[1], ids[2], ids[3]});
@@ -169,7 +201,7 @@ TEST_F(ForcedRecoveryScenarioTest, OldDiskBesideAnInitializedMajorityWaitsForThe
   cluster->scheduler.run_for(10s);
   for (const MonitorId id : ids) {
     ASSERT_EQ(get_role(id), Role::recovering);
-    EXPECT_THAT(get_node(id).get_status().wait_reason(), HasSubstr("`seqlink-monitor init` has replaced"));
+    EXPECT_THAT(get_node(id).get_status().wait_reason(), HasSubstr("waiting for"));
   }
   send_command(cluster->plan_recovery({ids.begin(), ids.end()}));
   wait_until([&] { return !cluster->checker.get_committed_forks().empty(); });
@@ -177,6 +209,7 @@ TEST_F(ForcedRecoveryScenarioTest, OldDiskBesideAnInitializedMajorityWaitsForThe
 }
 
 TEST_F(ForcedRecoveryScenarioTest, InitializedMinorityCatchesUpWithoutTheOperator) {
+  settings.has_one_source = false;
   start_cluster();
   put_keys(5);
   initialize_disks({ids[1], ids[2]});

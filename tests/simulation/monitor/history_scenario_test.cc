@@ -19,7 +19,7 @@ class HistoryScenarioTest : public ScenarioTest {
     for (const MonitorId id : erased) cluster->restart_monitor(id, Damage::empty);
     kept.insert(kept.end(), erased.begin(), erased.end());
     cluster->network.drop_held_packets();
-    for (const MonitorId id : kept) workload->get_process(id).force_recovery(kept);
+    cluster->force_recovery(kept);
     wait_until([&] { return cluster->checker.get_committed_forks().size() > fork_count; });
   }
 
@@ -108,7 +108,7 @@ class HistoryScenarioTest : public ScenarioTest {
     for (const MonitorId id : reachable)
       cluster->restart_monitor(id, id == ids[2] ? Damage::none : Damage::empty);
     cluster->network.drop_held_packets();
-    for (const MonitorId id : reachable) workload->get_process(id).force_recovery(reachable);
+    cluster->force_recovery(reachable);
   }
 
   void expect_stop_with_write() {
@@ -157,6 +157,7 @@ TEST_F(HistoryScenarioTest, MonitorWithOnlyKeptWritesRejoinsWithoutASync) {
   wait_until([&] { return cluster->has_converged(cluster->checker.get_commit_index()); });
   cluster->network.partition_monitors(make_group({ids[0], ids[1]}));
   force_recovery({ids[2], ids[3]}, {ids[4]});
+  wait_until([&] { return !cluster->is_leading(ids[0]); });
   put_keys(20);
   cluster->network.heal_partitions();
   verify_cluster();
@@ -288,6 +289,49 @@ TEST_F(HistoryScenarioTest, LessRecentLogThatReturnsBeforeTheElectionKeepsItsWri
   expect_stop_with_write();
 }
 
+// The missing log ends in a later term than the kept one, and lacks its last write.
+TEST_F(HistoryScenarioTest, KeptWriteIsServedWheneverAMissingMonitorBoots) {
+  settings.consensus.window_entries = 4;
+  for (int step = 0; step < 100; ++step) {
+    SCOPED_TRACE(step);
+    prepare_write_of_less_recent_log();
+    cluster->checker.allow_loss();
+    const std::vector<MonitorId> reachable{ids[1], ids[3], ids[4]};
+    for (const MonitorId id : reachable)
+      cluster->restart_monitor(id, id == ids[1] ? Damage::none : Damage::empty);
+    cluster->network.drop_held_packets();
+    cluster->force_recovery(reachable);
+    int remaining_count = step;
+    cluster->observe_delivery = [&](const Packet&) { --remaining_count; };
+    wait_until([&] { return remaining_count <= 0; });
+    cluster->observe_delivery = nullptr;
+    cluster->restart_monitor(ids[2]);
+    EXPECT_EQ(read_entry("key").value(), "value");
+  }
+}
+
+TEST_F(HistoryScenarioTest, RevertedOnlyMemberStopsAtTheFirstMessageOfTheGrownCluster) {
+  settings.monitor_count = 1;
+  settings.spare_count = 2;  // The file of monitor 0 omits them.
+  start_cluster();
+  const std::uint64_t old_version = call_leader('a', make_write("key", "old")).index();
+  const std::size_t image = cluster->save_disk_image(0);
+  for (const MonitorId id : {1, 2}) {
+    cluster->deliver_input(0, [&] { cluster->get_process(0).change_membership(id, true); });
+    wait_until([&] { return cluster->checker.get_members().voters[id]; });
+  }
+  EXPECT_LT(call_leader('b', make_write("key", "new")).index(), old_version + 100);
+  ASSERT_EQ(cluster->get_image_count(0), image + 1);
+  cluster->reboot_machine(0);
+  cluster->network.partition_monitors(make_group({0}));
+  cluster->scheduler.run_for(100ms);
+  cluster->restart_on_old_disk(0);
+  wait_until([&] { return cluster->get_status(0).has_committed_in_term; });
+  cluster->network.heal_partitions();
+  wait_for_conflict(0, "earlier copy");
+  EXPECT_EQ(read_entry("key").value(), "new");
+}
+
 TEST_F(HistoryScenarioTest, LeaderListsNoMapOfTheGivenUpHistory) {
   start_cluster();
   const std::uint64_t old_version = call_leader('a', make_write("key", "value")).index();
@@ -296,7 +340,7 @@ TEST_F(HistoryScenarioTest, LeaderListsNoMapOfTheGivenUpHistory) {
   const std::vector<MonitorId> kept{ids[0], ids[1], ids[2]};
   for (const MonitorId id : kept) cluster->restart_monitor(id);
   cluster->network.drop_held_packets();
-  for (const MonitorId id : kept) workload->get_process(id).force_recovery(kept);
+  cluster->force_recovery(kept);
   wait_until([&] { return cluster->find_leader().has_value(); });
   client::proto::Request list;
   list.mutable_admin();
@@ -399,8 +443,8 @@ TEST_F(HistoryScenarioTest, AnnouncedStateThatIsGivenUpFailsNoCrossCheck) {
   cluster->network.drop_held_packets();
   cluster->checker.allow_loss();
   for (const MonitorId id : {ids[1], ids[2], ids[3]}) cluster->restart_monitor(id, Damage::empty);
-  for (const MonitorId id : {ids[1], ids[2], ids[3]})
-    workload->get_process(id).force_recovery({ids[1], ids[2], ids[3], ids[4]});
+  wait_until([&] { return !cluster->get_status(ids[4]).leader; });
+  cluster->force_recovery({ids[1], ids[2], ids[3], ids[4]});
   cluster->retire_machine(ids[0]);
   put_keys(10);
   ASSERT_TRUE(cluster->checker.has_given_up_entries());

@@ -30,9 +30,11 @@ int main(int argc, char** argv) {
   });
   fmt::print(
       "commits={} elections={} damaged_recoveries={} syncs={} reads={} failed_writes={} "
-      "membership_changes={} fenced_processes={} forks={} undecided_forks={} conflicts={} second_inits={}\n",
+      "membership_changes={} fenced_processes={} forks={} undecided_forks={} conflicts={} second_inits={} "
+      "interrupted_recoveries={} repeated_recoveries={} reverted_only_voters={}\n",
       total.commit_count, total.election_count, total.damaged_recovery_count, total.sync_count,
       total.read_count, total.failed_write_count, total.membership_change_count, total.fenced_count,
-      total.fork_count, total.undecided_fork_count, total.conflict_count, total.second_init_count);
+      total.fork_count, total.undecided_fork_count, total.conflict_count, total.second_init_count,
+      total.interrupted_recovery_count, total.repeated_recovery_count, total.reverted_only_voter_count);
   return exit_status;
 }

@@ -61,17 +61,17 @@ void NodeProcess::edit_log(const std::function<void(consensus::LogWrite&)>& edit
   SEQLINK_ASSERT(volume->get_log().write_log(write).has_value());
 }
 
-void NodeProcess::submit_membership_request(const client::proto::MembershipRequest& request) {
+void NodeProcess::submit_membership_request(const client::proto::MembershipRequest& request,
+                                            const std::string& client_name) {
   client::proto::Request envelope;
   envelope.set_client_id(std::string(client::kClientIdBytes, 'm'));
   envelope.set_request_number(1);
   envelope.set_first_pending_number(1);
   envelope.set_membership(request.SerializeAsString());
-  node_->handle_client_message("admin.membership",
-                               client::encode_message(client::MessageType::request, envelope));
+  node_->handle_client_message(client_name, client::encode_message(client::MessageType::request, envelope));
 }
 
-void NodeProcess::force_recovery(const consensus::RecoveryCommand& command) {
+void NodeProcess::force_recovery(const RecoveryRequest& command) {
   client::proto::MembershipRequest request;
   request.set_operation(client::proto::MembershipRequest::RECOVER);
   for (const MonitorId id : command.monitors) request.add_reachable_names(names_[id]);
@@ -80,7 +80,8 @@ void NodeProcess::force_recovery(const consensus::RecoveryCommand& command) {
   scope.set_incarnation(incarnation_.value);
   scope.set_deadline_us(std::chrono::floor<microseconds>(command.deadline.time_since_epoch()).count());
   scope.set_wall_time_us(command.time.time_since_epoch().count());
-  scope.set_highest_term(command.highest_term.value_or(consensus::Term{}).value);
+  scope.set_highest_term(command.highest_term.value);
+  scope.set_history_id(command.id.value);
   submit_membership_request(request);
 }
 

@@ -41,10 +41,7 @@ class NodeProcess final : public Process, monitor::Environment {
   void handle_tick() override { node_->handle_tick(); }
   void handle_disconnect(MonitorId peer) override { node_->handle_monitor_disconnect(names_[peer]); }
   void change_membership(MonitorId id, bool is_added) override;
-  void force_recovery(const consensus::RecoveryCommand& command) override;
-  void force_recovery(const std::vector<MonitorId>& reachable_ids) {
-    force_recovery(cluster_.plan_recovery(reachable_ids));
-  }
+  void force_recovery(const RecoveryRequest& command) override;
   void flush_output() override;
   [[nodiscard]] const consensus::Replica& get_replica() const override { return node_->get_replica(); }
   [[nodiscard]] StoreSummary get_store_summary() const override;
@@ -56,7 +53,8 @@ class NodeProcess final : public Process, monitor::Environment {
   // Acts as if `requester` had asked for any store.
   void request_transfer(MonitorId requester);
   // Sends `request` as an administrator. The response goes to the ClientReceiver.
-  void submit_membership_request(const client::proto::MembershipRequest& request);
+  void submit_membership_request(const client::proto::MembershipRequest& request,
+                                 const std::string& client_name = "admin.membership");
   // Adds the live store to the history. Also done after each start and each sync.
   void sample_store();
 

@@ -114,7 +114,7 @@ TEST_F(OperatorScenarioTest, TwoRolledBackDisksWaitForTheOnlyCurrentOne) {
   verify_cluster();
 }
 
-TEST_F(OperatorScenarioTest, ForcedRecoveryUsesALogThatOnlyTheMonitorsReach) {
+TEST_F(OperatorScenarioTest, ForcedRecoveryRefusesToOmitALogThatOnlyTheMonitorsReach) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     start_cluster(seed);
     cluster->kill_monitor(0);
@@ -123,7 +123,19 @@ TEST_F(OperatorScenarioTest, ForcedRecoveryUsesALogThatOnlyTheMonitorsReach) {
     for (const MonitorId id : {1, 2, 3, 0})
       cluster->restart_monitor(id, id == 0 ? Damage::none : Damage::empty);
     expect_no_commit(MonitorSet().set());
-    for (const MonitorId id : {0, 1, 2, 3}) workload->get_process(id).force_recovery({0, 1, 2, 3});
+    client::proto::MembershipRequest request;
+    request.set_operation(client::proto::MembershipRequest::PREPARE_RECOVERY);
+    for (const MonitorId id : {0, 1, 2, 3}) request.add_reachable_names(Cluster::make_member(id).name);
+    std::string error_message;
+    workload->intercept_response = [&](const client::proto::Response& response) {
+      error_message = response.error_message();
+    };
+    cluster->deliver_input(
+        1, [&] { workload->get_process(1).submit_membership_request(request, "admin.client0"); });
+    cluster->scheduler.run_for(100ms);
+    workload->intercept_response = nullptr;
+    EXPECT_THAT(error_message, HasSubstr("monitor.4 has the most recent log"));
+    cluster->force_recovery({0, 1, 2, 3, 4});
     verify_cluster();
   }
 }

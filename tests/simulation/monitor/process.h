@@ -16,6 +16,20 @@ struct StoreSummary {
   consensus::LogId log_id;
 };
 
+// One run of `seqlink monitor recover`, after it has queried the monitors.
+struct RecoveryRequest {
+  std::vector<MonitorId> monitors;
+  consensus::Term highest_term;
+  consensus::WallTime time;
+  consensus::HistoryId id;
+  TimePoint deadline;
+  std::map<MonitorId, std::uint32_t> run_numbers;  // Of the machines that answered.
+
+  [[nodiscard]] consensus::RecoveryCommand make_command() const {
+    return {{monitors.begin(), monitors.end()}, get_next_history_term(highest_term, time), id};
+  }
+};
+
 // One monitor's disk and, while it runs, its process. The disk starts empty.
 class Process {
  public:
@@ -54,7 +68,7 @@ class Process {
   virtual void handle_disconnect(MonitorId peer) = 0;
   // The operator adds or removes monitor `id`. A refusal has no effect.
   virtual void change_membership(MonitorId id, bool is_added) = 0;
-  virtual void force_recovery(const consensus::RecoveryCommand& command) = 0;
+  virtual void force_recovery(const RecoveryRequest& command) = 0;
   // Ends a batch of inputs.
   virtual void flush_output() = 0;
 

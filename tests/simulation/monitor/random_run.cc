@@ -55,6 +55,7 @@ ClusterSettings draw_settings(Scheduler& random) {
   config.window_entries = random.draw_choice<std::uint64_t>({1, 2, 4, 4, 16});
   settings.is_earlier_release = random.draw_chance(250);
   settings.has_log_id = !settings.is_list_initialized || !random.draw_chance(250);
+  settings.has_one_source = settings.has_log_id && random.draw_chance(750);
   return settings;
 }
 
@@ -116,7 +117,7 @@ RunResult run_random_schedule(std::uint64_t seed, Workload& workload, bool is_tr
     };
   }
   FaultInjector injector(cluster, workload);
-  if (scheduler.draw_chance(900)) scheduler.run_for(400ms);
+  if (scheduler.draw_chance(900)) scheduler.run_for(cluster.settings.has_one_source ? 700ms : 400ms);
   for (int phase = 0; phase < kPhaseCount && scheduler.get_violation().empty(); ++phase) {
     if (scheduler.draw_chance(kSequencePerMille)) injector.run_lost_reply_sequence();
     injector.run_phase();

@@ -32,6 +32,7 @@ void run_shard(const std::string& subject, std::uint64_t shard, std::uint64_t se
   EXPECT_GT(total.fork_count, 0);
   if (subject == "core") {
     EXPECT_GT(total.undecided_fork_count, 0);
+    EXPECT_GT(total.interrupted_recovery_count, 0);
   }
   EXPECT_GT(total.second_init_count, 0);
 }

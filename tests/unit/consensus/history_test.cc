@@ -1,7 +1,5 @@
 #include "consensus/history.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/consensus/replica_fixture.h"
 
 namespace seqlink::consensus {
@@ -76,7 +74,48 @@ TEST(HistoryTest, RestoredLogWithoutEntriesMatchesOnlyLaterRestoresOfItsBackup) 
   EXPECT_TRUE(make_identity(kDigest, 2000, 1).conflicts_with(make_identity(kDigest, 3000, 1)));
 }
 
-using HistoryReplicaTest = ReplicaFixture;
+TEST(HistoryTest, DescendantsAndLaterRecoveriesAreLater) {
+  const Fork growth{.parent = make_position(3, 5), .term = {3}, .id = {1}};
+  const Fork other_growth{.parent = make_position(4, 5), .term = {4}, .id = {3}};
+  const Fork first{.parent = make_position(3, 9), .term = {kForkTerm}, .id = {5}};
+  const Fork second{.parent = make_position(3, 8), .term = {kForkTerm + kTermsPerHistory}, .id = {7}};
+  const std::vector<Forks> ascending = {{}, {growth}, {growth, first}, {growth, second}};
+  for (std::size_t index = 0; index < ascending.size(); ++index) {
+    EXPECT_EQ(compare_histories(ascending[index], ascending[index]), HistoryOrder::same);
+    for (std::size_t earlier = 0; earlier < index; ++earlier) {
+      EXPECT_EQ(compare_histories(ascending[index], ascending[earlier]), HistoryOrder::later);
+      EXPECT_EQ(compare_histories(ascending[earlier], ascending[index]), HistoryOrder::earlier);
+    }
+  }
+  EXPECT_EQ(compare_histories({growth}, {other_growth}), HistoryOrder::unrelated);
+}
+
+TEST(HistoryTest, MessageWithAHistoryIdHasVersion4) {
+  const PeerMessage message{.run_id = {1, 1},
+                            .forks = {{make_position(3, 9), {kForkTerm}, {9}, 2, {5}}},
+                            .recovery_id = {7},
+                            .first_candidate = 0};
+  EXPECT_EQ(encode_message(message).get_text().front(), 4);
+  const PeerMessage decoded = decode_message(encode_message(message)).value();
+  EXPECT_EQ(decoded.forks, message.forks);
+  EXPECT_EQ(decoded.recovery_id, message.recovery_id);
+  EXPECT_EQ(decoded.first_candidate, message.first_candidate);
+}
+
+class HistoryReplicaTest : public ReplicaFixture {
+ protected:
+  [[nodiscard]] LogWrite make_fork_write(const Fork& fork) const {
+    Membership membership = make_membership(5);
+    membership.index = fork.parent.index.get_next();
+    membership.forks = {fork};
+    LogWrite write{
+        .entries = {{fork.term, membership.index, Payload::adopt_string(encode_membership(membership))}},
+        .metadata = disk.metadata};
+    write.metadata.term = fork.term;
+    write.metadata.last_index = membership.index;
+    return write;
+  }
+};
 
 TEST_F(HistoryReplicaTest, MonitorWithAGivenUpEntryStops) {
   write_log(std::vector<std::uint64_t>(11, 3));
@@ -88,134 +127,64 @@ TEST_F(HistoryReplicaTest, MonitorWithAGivenUpEntryStops) {
   EXPECT_TRUE(sent.empty());
 }
 
-// The peers have a term of a new history and no fork yet. Their log would replace the data at index 2.
-class PendingForkTest : public ReplicaFixture {
- protected:
-  PendingForkTest() {
-    write_log({1, 1});
-    start_replica();
+TEST_F(HistoryReplicaTest, NoVoteOrEntryOfAnEarlierHistoryCounts) {
+  write_log({3});
+  disk.apply_write(make_fork_write({make_position(3, 1), {kForkTerm}, {1}, 0, {7}}));
+  start_follower();
+  for (const Forks& forks :
+       {Forks{}, Forks{{make_position(3, 1), {kForkTerm - kTermsPerHistory}, {1}, 0, {9}}}}) {
+    for (const MessageType type : {MessageType::pre_vote, MessageType::vote, MessageType::append}) {
+      receive_message(1, {.type = type,
+                          .term = {kForkTerm + 5},
+                          .position = make_position(kForkTerm + 4, 9),
+                          .forks = forks});
+      EXPECT_EQ(sent.back().message.type, MessageType::confirm_reply);
+    }
   }
+  EXPECT_EQ(get_status().term, Term{kForkTerm});
+  EXPECT_EQ(get_status().role, Role::follower);
+}
 
-  void offer_copy(std::uint64_t settled_index = 1) {
-    advance_time(2 * config.heartbeat_interval);
-    answer_probe_with({1, 2, 3}, {.is_initialized = true,
-                                  .is_disk_current = true,
-                                  .term = {kForkTerm},
-                                  .position = make_position(2, 2),
-                                  .index = {settled_index}});
-    advance_time(config.heartbeat_interval);
-    answer_confirm({1, 2, 3});
-    const Position previous = get_last_sent(1, MessageType::copy).position;
-    std::vector<Entry> entries = make_entries(0, {1, 2});
-    std::erase_if(entries, [&](const Entry& entry) { return entry.index <= previous.index; });
-    answer_request({1}, {.type = MessageType::copy_reply,
-                         .is_accepted = true,
-                         .term = {kForkTerm},
-                         .position = previous,
-                         .index = {settled_index},
-                         .entries = entries});
-  }
-};
-
-TEST_F(PendingForkTest, MonitorKeepsItsDataAndStopsIfNoForkFollows) {
-  offer_copy();
+TEST_F(HistoryReplicaTest, FollowerEntersALaterHistoryOnlyByARecovery) {
+  write_log({3});
+  start_follower();
+  receive_message(1, {.type = MessageType::append,
+                      .term = {kForkTerm},
+                      .position = make_position(3, 1),
+                      .forks = make_forks(),
+                      .entries = make_entries(1, {3})});
   EXPECT_EQ(get_status().role, Role::recovering);
+  EXPECT_EQ(get_status().last_position, make_position(3, 1));
   EXPECT_FALSE(get_status().excluding_fork);
-  advance_time(10s);
-  offer_copy();
-  EXPECT_TRUE(get_status().excluding_fork);
-  EXPECT_EQ(get_status().last_position, make_position(1, 2));
 }
 
-TEST_F(PendingForkTest, MonitorAdoptsTheLogOnceItGetsTheCommand) {
-  offer_copy();
-  EXPECT_EQ(get_status().last_position, make_position(1, 2));
-  replica->force_recovery({{0, 1, 2, 3}, kEarliestWallTime});
-  offer_copy();
-  EXPECT_EQ(get_status().role, Role::follower);
-  EXPECT_EQ(get_status().last_position, make_position(2, 2));
+TEST_F(HistoryReplicaTest, CopyReplacesDataOnlyByEntriesThatTheSourceHadCommitted) {
+  write_log({1, 1});
+  for (const std::uint64_t commit_index : {1, 2}) {
+    start_replica();
+    receive_message(1, {.type = MessageType::copy_reply,
+                        .forks = {{make_position(2, 2), {kForkTerm}, {commit_index}}},
+                        .entries = make_entries(0, {1, 2})});
+    EXPECT_EQ(get_status().excluding_fork.has_value(), commit_index == 1);
+  }
 }
 
-TEST_F(PendingForkTest, MonitorAdoptsACommittedReplacement) {
-  offer_copy(2);
-  EXPECT_EQ(get_status().role, Role::follower);
-  EXPECT_EQ(get_status().last_position, make_position(2, 2));
-}
-
-TEST_F(HistoryReplicaTest, ForkOfAnAbandonedHistoryOrOfADeposedLeaderStopsNoMonitor) {
-  write_log(std::vector<std::uint64_t>(11, 3));
-  start_follower(make_position(3, 11));
-  receive_append(1, kForkTerm + 1, make_position(3, 11));
-  receive_message(2, {.type = MessageType::append, .term = {kForkTerm}, .forks = make_forks()});
-  receive_append(1, kForkTerm + kTermsPerHistory, make_position(3, 11));
-  receive_message(2, {.type = MessageType::confirm, .forks = make_forks()});
-  EXPECT_EQ(get_status().role, Role::follower);
-}
-
-TEST_F(HistoryReplicaTest, ForcedRecoveryClaimsAGenerationFarAboveAllKnownOnes) {
-  write_log({1});
+TEST_F(HistoryReplicaTest, SourceOfAnInterruptedRecoveryMayJoinTheNextOne) {
+  write_log({3});
+  disk.apply_write(make_fork_write({make_position(3, 1), {kForkTerm - kTermsPerHistory}, {1}, 0, {7}}));
   start_replica();
-  replica->force_recovery({{0, 1, 2}, kEarliestWallTime});
-  answer_probe_with({1, 2}, {.registrations = {{4, {{std::uint64_t{7} << 32}}}}});
-  EXPECT_GT(disk.metadata.generation.value >> 32, 7 + 1000);
+  receive_message(1,
+                  {.type = MessageType::confirm, .forks = {{make_position(3, 1), {kForkTerm}, {1}, 0, {9}}}});
+  EXPECT_FALSE(get_status().excluding_fork);
+  receive_message(1, {.type = MessageType::confirm, .forks = {{{}, {kForkTerm}, {}, 0, {11}}}});
+  EXPECT_TRUE(get_status().excluding_fork);
 }
 
-TEST_F(HistoryReplicaTest, LeaderOfANewHistorySendsItsForkBeforeItCommits) {
+TEST_F(HistoryReplicaTest, LeaderCompletesAnUnfinishedRecoveryOfRelease04) {
   write_log({3});
   disk.metadata.term = {kForkTerm - 1};
   start_leader();
   EXPECT_EQ(get_last_sent(1, MessageType::append).forks, Forks({{make_position(3, 1), {kForkTerm}}}));
-  EXPECT_THAT(get_last_sent(1, MessageType::confirm).forks, testing::IsEmpty());
-}
-
-TEST_F(HistoryReplicaTest, RepeatedCopyStaysInTheHistoryOfItsCommand) {
-  disk.metadata.is_initialized = false;
-  start_replica();
-  RecoveryCommand command{{0, 1, 2}, kEarliestWallTime};
-  command.highest_term = Term{3};
-  replica->force_recovery(command);
-  const auto answer_round = [&](Position position) {
-    answer_probe_with({1}, {.is_initialized = true, .term = position.term, .position = position});
-    answer_probe_with({2}, {});
-    advance_time(config.heartbeat_interval);
-    answer_confirm({1, 2});
-  };
-  answer_round(make_position(3, 1));
-  answer_request({1}, {.type = MessageType::copy_reply});  // A refusal restarts the probing, as a sync does.
-  advance_time(config.heartbeat_interval);
-  const std::uint64_t leader_term = get_next_history_term({3}, command.time).value + 1;
-  answer_round(make_position(leader_term, 2));
-  answer_request({1}, {.type = MessageType::copy_reply,
-                       .is_accepted = true,
-                       .term = {leader_term},
-                       .entries = make_entries(0, {3, leader_term})});
-  EXPECT_TRUE(replica->get_metadata().is_initialized);
-  EXPECT_EQ(get_status().term.value, leader_term);
-}
-
-TEST_F(HistoryReplicaTest, LeaderOfTheNewHistoryExemptsNoReplacedData) {
-  write_log({1, 1});
-  start_follower();
-  const Forks forks = {{make_position(2, 2), {kForkTerm}, {1}}};
-  PeerMessage append{
-      .type = MessageType::append, .term = {kForkTerm}, .position = make_position(2, 2), .forks = forks};
-  receive_message(1, append);  // Fails log matching.
-  ASSERT_EQ(get_status().leader, 1);
-  receive_message(1, {.type = MessageType::confirm, .term = {kForkTerm}});
-  append.position = make_position(1, 1);
-  append.entries = make_entries(1, {2});
-  receive_message(1, append);
-  EXPECT_EQ(get_status().excluding_fork, forks.front());
-  EXPECT_EQ(get_status().last_position, make_position(1, 2));
-}
-
-using HistoryKnownIssueTest = ReplicaFixture;
-
-TEST_F(HistoryKnownIssueTest, CandidateWithoutTheKeptDataGetsNoVoteToStartAHistory) {
-  write_log({1, 1});
-  start_follower();
-  const bool is_granted = request_vote(1, kForkTerm, make_position(2, 2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_granted), "is_granted");
 }
 
 TEST_F(HistoryReplicaTest, OnlyACommitInTheCurrentTermSettlesEntries) {
@@ -269,7 +238,7 @@ TEST_F(HistoryReplicaTest, UsedDisksWithoutAListWaitForTheOperator) {
   answer_probe({1, 2, 3, 4});
   EXPECT_TRUE(get_status().needs_list_confirmation);
   EXPECT_EQ(disk.metadata.generation, Generation{});
-  replica->force_recovery({{0, 1, 2, 3, 4}, kEarliestWallTime});
+  replica->confirm_member_list();
   advance_time(config.heartbeat_interval);
   answer_probe({1, 2, 3, 4});
   answer_confirm({1, 2, 3, 4});

@@ -292,17 +292,6 @@ TEST_F(RecoveryTest, Rule7NeverInitializesWithoutAnInitializedMajority) {
   EXPECT_EQ(write_count, 0);
 }
 
-TEST_F(RecoveryTest, ForcedRecoveryWaitsForEveryNamedMonitorAndCopiesTheMostRecentLog) {
-  write_log({1});
-  start_replica();
-  replica->force_recovery({{0, 1, 2, 3}, kEarliestWallTime});
-  answer_probe_as_restarted({1, 2}, false);
-  EXPECT_FALSE(has_started_round());
-  answer_probe({3}, {1}, make_position(1, 2));
-  answer_confirm({1, 2, 3});
-  EXPECT_EQ(get_status().copy_provider, 3);
-}
-
 TEST_F(RecoveryTest, AbstainingDiskCountsAsEmptyAndProvidesItsLogUntilItsInstall) {
   write_log({1, 1});
   disk.metadata.is_abstaining = true;
@@ -321,13 +310,6 @@ TEST_F(RecoveryTest, AbstainingDiskCountsAsEmptyAndProvidesItsLogUntilItsInstall
   answer_confirm({1, 2, 3, 4});
   EXPECT_EQ(get_status().role, Role::follower);
   EXPECT_FALSE(disk.metadata.is_abstaining);
-}
-
-TEST_F(RecoveryTest, ForcedRecoveryNeedsAMajority) {
-  start_replica();
-  replica->force_recovery({{0, 1}, kEarliestWallTime});
-  answer_probe({1});
-  EXPECT_FALSE(has_started_round());
 }
 
 TEST_F(RecoveryTest, RestartsTheLogAtAStoreThatIsAheadOfIt) {

@@ -151,6 +151,8 @@ TEST(NodeTest, StatusNamesAwaitedMonitorsAndForcedRecoveryEndsTheWait) {
   client::proto::MembershipRequest recover;
   recover.set_operation(client::proto::MembershipRequest::RECOVER);
   for (const std::size_t id : {0, 1}) recover.add_reachable_names(NodeCluster::get_name(id));
+  recover.mutable_recovery_scope()->set_history_id(7);
+  recover.mutable_recovery_scope()->set_deadline_us(INT64_MAX);
   client::proto::Request request = make_get(1, "key");
   request.set_membership(recover.SerializeAsString());
   for (const std::size_t id : {0, 1}) {
@@ -167,24 +169,11 @@ TEST(NodeTest, RefusesDiskOfAnotherMonitor) {
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("belongs to monitor.1")));
 }
 
-TEST(NodeTest, ConfirmsTheAddressOfAMemberOfAnEarlierReleaseWhileItAnswers) {
+TEST(NodeTest, AnnouncesTheAddressOfASilentMemberAsUnconfirmed) {
   NodeCluster cluster;
-  cluster.filter_packet = [](Packet& packet) {
-    if (!packet.has_kind(PeerMessageKind::peer_probe)) return true;
-    auto probe =
-        parse_proto<proto::PeerProbe>(packet.message.payload.get_text()).value_or(proto::PeerProbe());
-    probe.clear_address();
-    packet.message = make_peer_message(kClusterId, PeerMessageKind::peer_probe, probe);
-    return true;
-  };
   cluster.stop_monitor(2);
   cluster.run_for(7s);
   EXPECT_THAT(cluster.announced_members.at(0).unconfirmed_names, testing::ElementsAre("monitor.2"));
-  // monitor.1 has moved, and still reaches monitor.0.
-  cluster.refusing_addresses = {cluster.announced_members.at(0).addresses.at("monitor.1")};
-  cluster.run_for(11s);
-  EXPECT_THAT(cluster.announced_members.at(0).unconfirmed_names,
-              testing::ElementsAre("monitor.1", "monitor.2"));
 }
 
 // One follower's wall clock is an hour ahead.
