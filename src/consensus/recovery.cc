@@ -334,10 +334,13 @@ std::vector<MonitorId> Recovery::list_possible_voters(const Replies& replies) co
   const MemberLists* lists = select_member_lists(replies, state_.config.id);
   const Position last =
       std::ranges::max(replies | std::views::values | std::views::transform(&Reply::position));
-  if (state_.is_disk_current() || last == Position{} || state_.get_metadata().first_candidate ||
-      lists == nullptr || lists->latest.count_voters() > lists->latest.get_majority() ||
-      !lists->latest.has_voter(state_.config.id))
+  if (lists == nullptr || lists->latest.count_voters() > lists->latest.get_majority() || last == Position{})
     return {};
+  const auto may_be_stale_voter = [lists](const auto& item) {
+    return lists->latest.has_voter(item.first) && !item.second.is_disk_current &&
+           !item.second.first_candidate;
+  };
+  if (std::ranges::none_of(replies, may_be_stale_voter)) return {};
   std::map<MonitorId, Member> candidates = state_.config.configured_membership.members;
   candidates.insert(lists->latest.members.begin(), lists->latest.members.end());
   std::vector<MonitorId> ids;

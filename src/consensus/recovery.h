@@ -82,7 +82,7 @@ class Recovery {
   // Whether no disk in `replies` stores a member list, and the configured one may omit a member.
   [[nodiscard]] bool is_adoption_blocked(const Replies& replies) const;
   // A list of one or two voters tolerates no stale disk, but the cluster may have grown since. If `replies`
-  // show such a list and this voter is unproven, returns the learners and configured monitors that are silent
+  // show such a list with an unproven voter, returns the learners and configured monitors that are silent
   // or more recent than `replies`.
   [[nodiscard]] std::vector<MonitorId> list_possible_voters(const Replies& replies) const;
   [[nodiscard]] bool is_safe(const Replies& replies) const;

@@ -1,0 +1,133 @@
+"""Monitors and clients of this build beside those of the previous release.
+
+SEQLINK_PREVIOUS_RELEASE names the installation prefix of that release. Without it, the tests are skipped.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from processes import BINARY_DIRECTORY, run_program, wait_until
+
+PREVIOUS_DIRECTORY = Path(os.environ.get("SEQLINK_PREVIOUS_RELEASE", "")) / "bin"
+pytestmark = pytest.mark.skipif(
+    "SEQLINK_PREVIOUS_RELEASE" not in os.environ, reason="SEQLINK_PREVIOUS_RELEASE is not set"
+)
+
+
+class Cluster:
+    """A cluster that the previous release has formed. Its key `counter` counts the confirmed writes."""
+
+    def __init__(self, process_group, directory, monitor_count):
+        self.process_group = process_group
+        self.directory = directory
+        self.monitors = {}
+        self.count = 0
+        self.version = 0
+        self.run_json(PREVIOUS_DIRECTORY, "cluster", "init", f"--monitors={monitor_count}", "--daemons=0")
+        for index in range(monitor_count):
+            self.start_monitor(index, PREVIOUS_DIRECTORY)
+        self.increment_counter()
+        self.wait_for_health(PREVIOUS_DIRECTORY)
+
+    def run_json(self, binary_directory, *arguments):
+        return json.loads(
+            run_program(binary_directory / "seqlink", *arguments, "--json", "-d", self.directory)
+        )
+
+    def run_recovery(self, binary_directory):
+        command = [binary_directory / "seqlink", "monitor", "recover", "--yes", "-d", self.directory]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def stop_monitor(self, index):
+        if monitor := self.monitors.pop(index, None):
+            monitor.child.terminate()
+            monitor.assert_exit_status(0)
+
+    def start_monitor(self, index, binary_directory):
+        self.stop_monitor(index)
+        config_path = self.directory / f"monitor.{index}/seqlink.toml"
+        program = binary_directory / "seqlink-monitor"
+        self.monitors[index] = self.process_group.start_program(program, "run", "--config", config_path)
+
+    def wipe_disk(self, index):
+        self.stop_monitor(index)
+        shutil.rmtree(self.directory / f"monitor.{index}/data")
+
+    def wait_for_health(self, binary_directory=BINARY_DIRECTORY):
+        names = {path.name for path in self.directory.glob("monitor.*")}
+        options = [f"--allow-down={name}" for name in names - {f"monitor.{index}" for index in self.monitors}]
+        self.run_json(binary_directory, "status", "--wait=100", *options)
+
+    def increment_counter(self):
+        """Fails if the last write was lost or has another version. The client is of the previous release."""
+        self.count += 1
+        arguments = ["kv", "cas", "counter", str(self.count), f"--if-version={self.version}", "--timeout=100"]
+        version = self.run_json(PREVIOUS_DIRECTORY, *arguments)["index"]
+        assert version > self.version
+        self.version = version
+
+
+@pytest.mark.parametrize(("monitor_count", "down_count"), [(3, 0), (5, 1)])
+def test_rolling_upgrade_loses_no_write_of_an_old_client(process_group, tmp_path, monitor_count, down_count):
+    cluster = Cluster(process_group, tmp_path / "cluster", monitor_count)
+    for index in range(down_count):
+        cluster.stop_monitor(monitor_count - 1 - index)
+    is_finished = threading.Event()
+
+    def write_continuously():
+        while not is_finished.is_set():
+            cluster.increment_counter()
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_continuously)
+        try:
+            for index in range(monitor_count):
+                cluster.start_monitor(index, BINARY_DIRECTORY)
+                cluster.wait_for_health()
+                wait_until(lambda count=cluster.count: cluster.count > count + 1 or writer.done())
+        finally:
+            is_finished.set()
+        writer.result()
+    assert cluster.run_json(BINARY_DIRECTORY, "kv", "get", "counter")["value"] == str(cluster.count)
+
+
+def test_history_of_the_previous_release_upgrades_and_takes_back_its_missing_monitor(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", 3)
+    cluster.stop_monitor(2)
+    cluster.wipe_disk(1)
+    cluster.start_monitor(1, PREVIOUS_DIRECTORY)
+    cluster.start_monitor(0, PREVIOUS_DIRECTORY)
+    wait_until(lambda: cluster.run_recovery(PREVIOUS_DIRECTORY).returncode == 0)
+    cluster.increment_counter()
+    for index in [0, 2, 1]:
+        cluster.start_monitor(index, BINARY_DIRECTORY)
+        cluster.increment_counter()
+        cluster.wait_for_health()
+
+
+def test_recovery_needs_upgraded_programs_and_the_missing_monitor_rejoins_after_its_upgrade(
+    process_group, tmp_path
+):
+    cluster = Cluster(process_group, tmp_path / "cluster", 3)
+    cluster.stop_monitor(2)
+    cluster.wipe_disk(0)
+    cluster.start_monitor(0, BINARY_DIRECTORY)
+    cluster.start_monitor(1, PREVIOUS_DIRECTORY)
+    wait_until(lambda: "upgrade it before a recovery" in cluster.run_recovery(BINARY_DIRECTORY).stderr)
+    cluster.start_monitor(1, BINARY_DIRECTORY)
+    wait_until(lambda: "upgrade the seqlink command" in cluster.run_recovery(PREVIOUS_DIRECTORY).stderr)
+    wait_until(lambda: cluster.run_recovery(BINARY_DIRECTORY).returncode == 0)
+    cluster.increment_counter()
+
+    cluster.start_monitor(2, PREVIOUS_DIRECTORY)
+    wait_until(lambda: "version 4 is not the supported" in cluster.monitors[2].read_errors())
+    cluster.increment_counter()
+    cluster.start_monitor(2, BINARY_DIRECTORY)
+    cluster.wait_for_health()
+    cluster.increment_counter()
