@@ -164,9 +164,9 @@ struct MonitorStatus {
   std::uint64_t last_log_index = 0;
   bool is_rollback_reported =
       false;  // In the last 5 minutes, a client had seen writes that the cluster lacks.
-  bool needs_list_confirmation = false;  // No disk stores a member list, so it waits for an operator.
-  std::vector<std::string> voter_names;  // Of the last member list in its log. Empty before release 0.4.0.
-  std::vector<std::string> configured_names;  // Of its [[monitors]] tables. Empty before release 0.4.0.
+  bool needs_list_confirmation = false;       // No disk stores a member list, so it waits for an operator.
+  std::vector<std::string> voter_names;       // Of the last member list in its log.
+  std::vector<std::string> configured_names;  // Of its [[monitors]] tables.
   bool is_disk_unverified = false;  // Until the first verification of its files after its start has a result.
   std::string disk_damage;          // Empty, or what a verification or a read found.
   bool has_intact_peer = false;     // Another voter has verified its disk since that damage was found.

@@ -310,11 +310,6 @@ void RequestRouter::apply_directory() {
 void RequestRouter::record_position(const proto::Response& response) {
   if (response.map_position().epoch() > seen_map_position_.epoch())
     seen_map_position_ = response.map_position();
-  // Releases before 0.4.0 send only the epoch.
-  if (response.admin().epoch() > seen_map_position_.epoch()) {
-    seen_map_position_.set_epoch(response.admin().epoch());
-    seen_map_position_.clear_digest();
-  }
   if (!response.has_position()) return;
   seen_index_ = std::max(seen_index_, response.index());
   if (response.position().index() > seen_position_.index()) seen_position_ = response.position();

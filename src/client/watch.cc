@@ -38,8 +38,7 @@ class Watch::State : public std::enable_shared_from_this<State> {
     std::unique_lock lock(mutex_);
     is_polling_ = false;
     if (response) {
-      // Releases before 0.4.0 return the changes also with stops_before_change.
-      is_change_waiting_ = stops_before_change_ && (response->has_more() || !response->entries().empty());
+      is_change_waiting_ = stops_before_change_ && response->has_more();
       for (client::proto::Entry& entry : *response->mutable_entries()) {
         changes_.push_back({.key = std::move(*entry.mutable_key()), .version = entry.version()});
         if (!entry.is_deleted()) changes_.back().value = std::move(*entry.mutable_value());

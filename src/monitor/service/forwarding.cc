@@ -13,8 +13,7 @@ namespace seqlink::monitor {
 namespace {
 
 constexpr std::string_view kRouteSeparator = "#>";
-// Precedes each key fingerprint after a client's name. Release 0.3.0 takes them as a part of the client's
-// instance, and returns them with the response.
+// Precedes each key fingerprint after a client's name.
 constexpr std::string_view kKeySeparator = "#=";
 
 // The envelope's metadata is the channel and the type of the client's message, and then the client's name.

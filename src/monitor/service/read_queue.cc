@@ -157,10 +157,6 @@ void ReadQueue::expire_watches() {
 void ReadQueue::send_watch_progress() {
   log_bytes_since_watch_progress_ = 0;
   is_watch_progress_due_ = false;
-  for (const PendingRead& watch : watches_.take_watches_without_progress()) {
-    host_.send_response(watch.client_name, host_.make_applied_response(watch.request));
-    release_read(watch);
-  }
   for (auto& [client_name, progress] : watches_.list_request_numbers()) {
     progress.set_index(store_state_.get_version());
     // The next message replaces one that does not fit.

@@ -8,8 +8,7 @@ void WatchTable::add_watch(PendingRead watch) {
   std::vector<Summary>& summaries = summaries_by_client_[watch.client_name];
   const auto entry =
       entries_by_prefix_.emplace(watch.request.watch().prefix(), Entry{.summary_index = summaries.size()});
-  summaries.push_back(
-      {watch.wait_deadline, watch.request.request_number(), watch.request.watch().accepts_progress(), entry});
+  summaries.push_back({watch.wait_deadline, watch.request.request_number(), entry});
   entry->second.watch = std::move(watch);
 }
 
@@ -39,26 +38,17 @@ std::vector<PendingRead> WatchTable::take_matching_watches(std::string_view key)
   return watches;
 }
 
-template <typename Predicate>
-std::vector<PendingRead> WatchTable::take_watches(const Predicate& should_take) {
+std::vector<PendingRead> WatchTable::take_expired_watches(TimePoint time) {
   std::vector<Entries::iterator> entries;
   for (const auto& [client_name, summaries] : summaries_by_client_) {
     for (const Summary& summary : summaries) {
-      if (should_take(summary)) entries.push_back(summary.entry);
+      if (summary.wait_deadline <= time) entries.push_back(summary.entry);
     }
   }
   std::vector<PendingRead> watches;
   watches.reserve(entries.size());
   for (const Entries::iterator entry : entries) watches.push_back(take_watch(entry));
   return watches;
-}
-
-std::vector<PendingRead> WatchTable::take_expired_watches(TimePoint time) {
-  return take_watches([time](const Summary& summary) { return summary.wait_deadline <= time; });
-}
-
-std::vector<PendingRead> WatchTable::take_watches_without_progress() {
-  return take_watches([](const Summary& summary) { return !summary.accepts_progress; });
 }
 
 std::map<std::string, client::proto::WatchProgress> WatchTable::list_request_numbers() const {

@@ -39,8 +39,6 @@ class WatchTable {
   [[nodiscard]] std::vector<PendingRead> take_matching_watches(std::string_view key);
   // Those whose wait_deadline is at most `time`.
   [[nodiscard]] std::vector<PendingRead> take_expired_watches(TimePoint time);
-  // Those without accepts_progress.
-  [[nodiscard]] std::vector<PendingRead> take_watches_without_progress();
   // The request numbers of each client's watches.
   [[nodiscard]] std::map<std::string, client::proto::WatchProgress> list_request_numbers() const;
 
@@ -55,12 +53,9 @@ class WatchTable {
   struct Summary {
     TimePoint wait_deadline;
     std::uint64_t request_number = 0;
-    bool accepts_progress = false;
     Entries::iterator entry;
   };
 
-  template <typename Predicate>
-  [[nodiscard]] std::vector<PendingRead> take_watches(const Predicate& should_take);
   [[nodiscard]] PendingRead take_watch(Entries::iterator entry);
 
   Entries entries_by_prefix_;

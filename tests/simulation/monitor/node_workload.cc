@@ -294,7 +294,6 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
     watch.set_prefix(random.draw_chance(500) ? key : "key");
     watch.set_after_version(commit_index -
                             std::min<std::uint64_t>(commit_index, random.draw_choice({0, 0, 20})));
-    watch.set_accepts_progress(random.draw_chance(800));
     watch.set_max_wait_ms(random.draw_choice({0, 50}));
   } else if (choice < 40) {
     request.mutable_get()->set_key(key);

@@ -22,7 +22,6 @@ class WatchTableTest : public testing::Test {
                       .wait_deadline = TimePoint(Duration(generator() % 100))};
     watch.request.set_request_number(request_number);
     watch.request.mutable_watch()->set_prefix(draw_key());
-    watch.request.mutable_watch()->set_accepts_progress(generator() % 8 != 0);
     expected_watches[request_number] = watch;
     table.add_watch(std::move(watch));
   }
@@ -56,10 +55,7 @@ TEST_F(WatchTableTest, TakesTheSameWatchesAsALinearSearch) {
     add_random_watch(number);
     const std::string key = draw_key();
     const TimePoint time(Duration(generator() % 20));
-    if (number % 101 == 0) {
-      expect_taken(table.take_watches_without_progress(),
-                   [](const PendingRead& watch) { return !watch.request.watch().accepts_progress(); });
-    } else if (number % 37 == 0) {
+    if (number % 37 == 0) {
       expect_taken(table.take_expired_watches(time),
                    [&](const PendingRead& watch) { return watch.wait_deadline <= time; });
     } else if (number % 5 == 0) {
