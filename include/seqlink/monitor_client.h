@@ -31,6 +31,7 @@ namespace seqlink {
 inline constexpr std::size_t kMaxKeyBytes = 4096;  // A key has at least 1 byte.
 inline constexpr std::size_t kMaxValueBytes = std::size_t{16} << 20;
 inline constexpr std::uint32_t kMaxListEntries = 10000;
+inline constexpr std::size_t kMaxWatchesPerClient = 32768;
 inline constexpr std::chrono::seconds kMaxRequestTimeout{300};
 
 struct KeyValue {
@@ -220,7 +221,8 @@ class MonitorClient {
   void list_keys_async(ListOptions options, Callback<ListPage> callback);
 
   // Watches the keys under `prefix` for changes with versions above `after_version`, such as a
-  // ListPage::index. By default it starts at the time of the call.
+  // ListPage::index. By default it starts at the time of the call. Fails with resource_exhausted while this
+  // client has kMaxWatchesPerClient.
   [[nodiscard]] Result<Watch> watch_prefix(std::string prefix,
                                            std::optional<std::uint64_t> after_version = std::nullopt);
 

@@ -22,6 +22,7 @@ constexpr auto kTickInterval = milliseconds(10);
 constexpr auto kProbeInterval = milliseconds(100);
 // Replaces kProbeInterval while only watches are pending, which is permanent for an idle watcher.
 constexpr auto kWatchProbeInterval = milliseconds(1500);
+constexpr auto kWatchRetryDelay = milliseconds(250);
 constexpr MonitorSelector::Timeouts kSelectorTimeouts{.silence = milliseconds(300),
                                                       .retry_delay = milliseconds(10)};
 
@@ -343,6 +344,7 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   if (std::exchange(is_target_leader_, true)) return;
   unsent_numbers_.clear();
   held_numbers_.clear();
+  refused_watch_numbers_.clear();
   for (auto& [number, pending] : leader_requests_) {
     if (pending.is_outstanding_on(link.session)) continue;
     release_window_slot(pending);
@@ -430,7 +432,9 @@ void RequestRouter::handle_failed_attempt(const std::string& name, PendingReques
   // After RECORD_EXPIRED, the probe that follows supplies a current first_seen_index.
   if (code != proto::OVERLOADED) return handle_refusal(name, response);
   monitors_.at(name).wait_reason = "it is overloaded: " + response.error_message();
-  window_.handle_overload(Clock::now());
+  if (!pending.request.has_watch()) return window_.handle_overload(Clock::now());
+  if (refused_watch_numbers_.empty()) watch_retry_time_ = Clock::now() + kWatchRetryDelay;
+  refused_watch_numbers_.insert(unsent_numbers_.extract(response.request_number()));
 }
 
 void RequestRouter::handle_reset(const Session& session) {
@@ -497,6 +501,7 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
   const MonitorLink& link = monitors_.at(selector_.get_target());
   const std::string_view unreachable_leader = get_unreachable_leader(monitors_, link, now);
   if (link.expired_read_numbers.empty()) unsent_numbers_.merge(held_numbers_);
+  if (now >= watch_retry_time_) unsent_numbers_.merge(refused_watch_numbers_);
   while (is_target_leader_ && !unsent_numbers_.empty() && window_.can_send_request(now)) {
     const std::uint64_t number = *unsent_numbers_.begin();
     PendingRequest& pending = leader_requests_.at(number);
@@ -530,6 +535,7 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
     if (!send_attempt(pending, link.session)) break;
     unsent_numbers_.erase(unsent_numbers_.begin());
     held_numbers_.erase(number);
+    refused_watch_numbers_.erase(number);
     if (!pending.request.has_watch() && !std::exchange(pending.is_in_window, true))
       window_.add_request(pending.size_bytes);
   }
@@ -576,6 +582,7 @@ void RequestRouter::complete_request(std::uint64_t number, Result<proto::Respons
   PendingRequest& pending = node.mapped();
   unsent_numbers_.erase(number);
   held_numbers_.erase(number);
+  refused_watch_numbers_.erase(number);
   write_numbers_.erase(number);
   deadlines_.erase({pending.deadline, number});
   if (pending.request.has_watch()) --watch_count_;

@@ -59,6 +59,8 @@ class RequestRouter {
   [[nodiscard]] std::map<std::string, Address> get_monitor_addresses() const;
   [[nodiscard]] const MonitorClientOptions& get_options() const { return options_; }
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
+  // The number of Watch objects, which maintain it themselves.
+  [[nodiscard]] std::atomic<std::size_t>& get_open_watch_count() { return open_watch_count_; }
   // Whether the calling thread is running a completion.
   [[nodiscard]] static bool is_in_completion();
 
@@ -123,6 +125,7 @@ class RequestRouter {
   const MonitorClientOptions options_;
   const std::string client_id_;
   const ForkDetector fork_detector_;
+  std::atomic<std::size_t> open_watch_count_ = 0;
 
   mutable std::mutex mutex_;  // Guards everything below.
   ClusterDirectory directory_;
@@ -146,6 +149,10 @@ class RequestRouter {
   std::set<std::uint64_t> unsent_numbers_;  // The leader requests that are not outstanding on the target.
   std::set<std::uint64_t> held_numbers_;    // Unsent reads that wait for the target's expired_read_numbers.
   std::set<std::uint64_t> write_numbers_;   // The leader requests that have retry records.
+  // Watches have their own limit at the leader, so they back off here, and leave window_ to the other
+  // requests.
+  std::set<std::uint64_t> refused_watch_numbers_;
+  TimePoint watch_retry_time_;
   // Too near their deadlines to be sent. The next tick fails them, so that no call runs another's completion.
   std::vector<std::uint64_t> shed_numbers_;
   std::size_t watch_count_ = 0;

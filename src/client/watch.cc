@@ -1,5 +1,7 @@
 // A watch is a sequence of reads, each of which starts at the version where the previous one ended. Monitors
 // keep nothing between them, so a failover needs no special case.
+#include <fmt/core.h>
+
 #include <condition_variable>
 #include <deque>
 #include <random>
@@ -33,6 +35,11 @@ class Watch::State : public std::enable_shared_from_this<State> {
  public:
   State(std::shared_ptr<client::RequestRouter> router, std::string prefix)
       : router_(std::move(router)), prefix_(std::move(prefix)) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() { --router_->get_open_watch_count(); }
+
+  [[nodiscard]] bool is_within_limit() const { return is_within_limit_; }
 
   void handle_response(Result<Response> response) {
     std::unique_lock lock(mutex_);
@@ -113,6 +120,7 @@ class Watch::State : public std::enable_shared_from_this<State> {
 
   const std::shared_ptr<client::RequestRouter> router_;
   const std::string prefix_;
+  const bool is_within_limit_ = ++router_->get_open_watch_count() <= kMaxWatchesPerClient;
   // Every change through it is in changes_ or was returned. The router raises it while a request is pending.
   const client::RequestRouter::WatchProgress received_version_ =
       std::make_shared<std::atomic<std::uint64_t>>(0);
@@ -136,8 +144,14 @@ Result<std::optional<KeyChange>> Watch::wait_for_change(Duration timeout) const 
 std::uint64_t Watch::get_version() const { return state_->get_version(); }
 
 Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std::uint64_t> after_version) {
+  auto state = std::make_shared<Watch::State>(state_->router, prefix);
+  if (!state->is_within_limit()) {
+    return make_error(
+        ErrorCode::resource_exhausted,
+        fmt::format("watch_prefix: this client has reached its limit of {} watches", kMaxWatchesPerClient));
+  }
   Request request;
-  request.mutable_watch()->set_prefix(prefix);
+  request.mutable_watch()->set_prefix(std::move(prefix));
   if (after_version) request.mutable_watch()->set_after_version(*after_version);
   // The changes follow in a request of the watch, which can outlast the timeout of this call.
   request.mutable_watch()->set_stops_before_change(true);
@@ -145,7 +159,6 @@ Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std:
   Result<Response> response = client::call_leader(*state_->router, std::move(request));
   SEQLINK_RETURN_IF_ERROR(response);
   const bool has_change = response->has_more();
-  auto state = std::make_shared<Watch::State>(state_->router, std::move(prefix));
   state->handle_response(std::move(response));
   if (has_change) SEQLINK_RETURN_IF_ERROR(state->wait_for_first_result(deadline));
   return Watch(std::move(state));

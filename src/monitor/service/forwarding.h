@@ -8,7 +8,7 @@
 #include <map>
 #include <tuple>
 
-#include "client/protocol.pb.h"
+#include "client/protocol.h"
 #include "monitor/environment.h"
 #include "monitor/service/request_quota.h"
 #include "monitor/state/access_policy.h"
@@ -83,7 +83,7 @@ class RequestForwarder {
   Environment& environment_;
   RequestQuota quota_{kMaxPendingCount, kMaxPendingBytes};
   // A watch is pending nearly always, so watches would leave no quota for other requests.
-  RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, /*max_count_per_client=*/kMaxWatchCount / 2};
+  RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, kMaxWatchesPerClient};
   std::map<RequestKey, PendingRequest> requests_;
   TimePoint backlog_deadline_;  // kResponseTimeout after the last sign of a backlog.
 };

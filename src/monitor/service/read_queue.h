@@ -111,7 +111,7 @@ class ReadQueue {
   StoreState store_state_;
   // Watches have their own limit and queue, so that thousands of them neither refuse nor delay a read.
   RequestQuota read_quota_{kMaxPendingCount, kMaxPendingBytes};
-  RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, /*max_count_per_client=*/kMaxWatchCount / 2};
+  RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, kMaxWatchesPerClient};
   std::deque<PendingRead> unconfirmed_reads_;
   std::deque<PendingRead> confirmed_reads_;
   std::deque<PendingRead> confirmed_watches_;

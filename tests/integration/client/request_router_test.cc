@@ -98,6 +98,58 @@ TEST_F(RequestRouterTest, WatchAcceptsAResponseThatBlocksASlowLinkForLongerThanT
   });
 }
 
+// The mock answers no write until it has all, so they must be in flight together.
+TEST_F(RequestRouterTest, RefusedWatchesLeaveTheWindowOfWritesOpen) {
+  constexpr std::size_t kWriteCount = 100;
+  create_cluster({.monitor_count = 1});
+  std::atomic<int> refusal_count = 0;
+  std::vector<Request> writes;
+  const auto mock = start_mock("monitor.0", [&](const Session& session, const Request& request) {
+    if (request.watch().has_after_version()) {
+      ++refusal_count;
+      return send_response(session,
+                           client::make_error_response(request, {ErrorCode::would_block, "watches"}));
+    }
+    if (request.has_watch()) return send_response(session, client::make_response(request));
+    writes.push_back(request);
+    if (writes.size() < kWriteCount) return;
+    for (const Request& write : writes) send_response(session, client::make_response(write));
+  });
+  std::atomic<std::size_t> success_count = 0;
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, kTimeout);
+  const Watch watch = unwrap_result(client->watch_prefix(""));
+  wait_until("the watch is sent again", [&] { return refusal_count >= 2; });
+  for (std::size_t index = 0; index < kWriteCount; ++index)
+    client->put_value_async("key", "",
+                            [&](const Result<WriteResult>& result) { success_count += result ? 1 : 0; });
+  wait_until("every write has completed", [&] { return success_count == kWriteCount; });
+}
+
+TEST_F(RequestRouterTest, WatchAboveTheLimitOfOneClientFails) {
+  constexpr std::size_t kThreadCount = 32;
+  create_cluster({.monitor_count = 1});
+  const auto mock = start_mock("monitor.0", [](const Session& session, const Request& request) {
+    if (!request.watch().has_after_version()) send_response(session, client::make_response(request));
+  });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, kTimeout);
+  std::array<std::vector<Watch>, kThreadCount> watch_lists;
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(kThreadCount);
+    for (std::vector<Watch>& watches : watch_lists) {
+      threads.emplace_back([&] {
+        while (watches.size() < kMaxWatchesPerClient / kThreadCount)
+          watches.push_back(unwrap_result(client->watch_prefix("")));
+      });
+    }
+  }
+  const Result<Watch> excess_watch = client->watch_prefix("");
+  ASSERT_FALSE(excess_watch);
+  EXPECT_EQ(excess_watch.error().code, ErrorCode::resource_exhausted);
+  watch_lists[0].pop_back();
+  EXPECT_TRUE(client->watch_prefix(""));
+}
+
 TEST_F(RequestRouterTest, WatchReportsAnOutageOfALeaderWhoseConnectionStaysOpen) {
   create_cluster({.monitor_count = 1});
   const auto mock = start_mock("monitor.0", [this](const Session& session, const Request& request) {
