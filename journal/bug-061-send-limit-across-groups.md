@@ -25,9 +25,10 @@ A daemon's administrators get what the application leaves of the 7/8, and at lea
 **Cost.** A monitor in 4 GiB has limits of 448 MiB, not 1 GiB, and one in 2 GiB has 224 MiB, not 896 MiB. So its memory is short earlier, and it evicts stuck clients earlier. Throughput was not measured.
 A daemon in 512 MiB can send a session report of 2.7 MiB, not 24 MiB.
 
-**Open: a monitor in under 2 GiB.** Its eight limits still add up to 1,792 MiB. `PeerGroupsKnownIssueTest` is the expected failure. Three ways remain, and none was built:
+**A monitor in under 2 GiB.** Its eight limits still add up to 1,792 MiB, so it now refuses to start, and so does one whose explicit limits leave the groups too little.
+`PeerGroupsTest.MemoryLimitThatTheQueuesCanExceedIsRefused` replaces the expected failure. That stops such a monitor at its upgrade, which had been the reason against it. But an upgrade
+stops one monitor while an operator watches, and full queues could kill all of them under load. Two other ways were not built:
 
-- A refused start would stop a running monitor at its upgrade.
 - One budget for several groups would let clients take the memory of daemons or of consensus, which the groups exist to prevent.
 - Separate maxima for each direction would need a change of the handshake, which has one maximum for each channel. A budget holds two largest messages of each channel,
   so the requests and read responses of three groups (2 x 3 x 53 MiB) and the consensus messages (4 x 33.5 MiB) alone would still exceed the 448 MiB of a container of 512 MiB.

@@ -53,13 +53,17 @@ struct GroupLimits {
 struct PeerGroup {
   // Must depend only on the name, and must not call the messenger. Empty: every peer.
   std::function<bool(std::string_view peer_name)> contains_peer;
-  // Further peers that dial are refused. A client counts until its session ends, any other peer permanently.
+  // A client counts until its session ends, any other peer permanently. A further client evicts the newest
+  // one of the certificate name with the most, if that has at least two more than its own. Others are
+  // refused.
   std::size_t max_peer_count = std::numeric_limits<std::size_t>::max();
   std::optional<Duration> session_timeout;  // Replaces that of the MessengerConfig.
   // Messenger::create adds this group's queue limits to those that must fit in the process's memory limit.
   // Set it to false only if the group's peers cannot fill them.
   bool reserves_memory = true;
   std::optional<detail::GroupLimits> fitted_limits{};  // Only the library sets it, for its own groups.
+  // Gets a description of each refusal or eviction at max_peer_count. Must not block or call the messenger.
+  std::function<void(std::string description)> on_peer_limit{};
 };
 
 struct MessengerConfig {

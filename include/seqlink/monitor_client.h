@@ -141,6 +141,7 @@ struct MonitorStatus {
   // The cluster raises feature_version once the max_feature_version of every member permits that.
   std::uint64_t feature_version = 0;
   std::uint64_t max_feature_version = 0;
+  std::string session_refusal;  // The last session that it refused or evicted at a limit, within 10 s.
 
   std::string sync_provider;  // While it copies: from whom.
   std::uint64_t sync_received_bytes = 0;

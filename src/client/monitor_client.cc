@@ -55,6 +55,7 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .map_epoch = status.map_epoch(),
           .feature_version = std::max<std::uint64_t>(status.feature_version(), 1),
           .max_feature_version = std::max<std::uint64_t>(status.max_feature_version(), 1),
+          .session_refusal = status.session_refusal(),
           .sync_provider = status.sync_provider(),
           .sync_received_bytes = status.sync_received_bytes(),
           .sync_received_keys = status.sync_received_keys(),

@@ -34,6 +34,12 @@ bool has_connection_failed(const MonitorLink& link) {
   return status.connection.state == ConnectionState::disconnected && status.last_connection_error_code;
 }
 
+bool is_at_resource_limit(const MonitorLink& link) {
+  const SessionStatus status = link.session.get_status();
+  return status.connection.state == ConnectionState::disconnected &&
+         status.last_connection_error_code == ErrorCode::resource_exhausted;
+}
+
 void update_link_progress(MonitorLink& link, TimePoint now) {
   constexpr Duration kMinProbeAge = std::chrono::milliseconds(100);
   // Keepalives do not count: they also pass on a path that drops large packets.

@@ -34,6 +34,8 @@ using MonitorLinks = std::map<std::string, MonitorLink>;  // By monitor name.
 [[nodiscard]] bool is_client_refused(const MonitorLink& link);
 // Whether it has no connection, and not only because the first attempt is in progress.
 [[nodiscard]] bool has_connection_failed(const MonitorLink& link);
+// Whether its last connection has failed at a limit, such as the monitor's limit on sessions.
+[[nodiscard]] bool is_at_resource_limit(const MonitorLink& link);
 // Call on each tick. On a slow link, a probe waits behind the data of a large request or response.
 void update_link_progress(MonitorLink& link, TimePoint now);
 // The leader that `link` has named, if that has left a probe unanswered and its connection has carried no

@@ -662,9 +662,13 @@ void RequestRouter::expire_requests(TimePoint now) {
     }
     if (cause.empty()) {
       is_refused = fails_all || is_refused_by_cluster(/*is_final=*/true);
+      const auto limited_count =
+          std::ranges::count_if(monitors_, is_at_resource_limit, &MonitorLinks::value_type::second);
       cause = is_refused ? std::string(kCertificateRefusal)
-                         : fmt::format("no quorum answered within {} s",
-                                       std::chrono::duration<double>(options_.request_timeout).count());
+              : 2 * limited_count > std::ssize(monitors_)
+                  ? "a limit prevents this client's sessions with the monitors"
+                  : fmt::format("no quorum answered within {} s",
+                                std::chrono::duration<double>(options_.request_timeout).count());
       cause += " (" + describe_links(monitors_) + ")";
     }
     fail_request(number, is_refused ? ErrorCode::permission_denied : ErrorCode::unavailable, cause);

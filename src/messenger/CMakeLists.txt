@@ -17,6 +17,7 @@ seqlink_add_library(messenger
     session.cc
     session_handle.cc
     stall_timer.cc
+    tenant_table.cc
     transmit_queue.cc
     unfinished_sessions.cc
   PUBLIC seqlink::common

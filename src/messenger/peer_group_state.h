@@ -1,7 +1,8 @@
-// What the peers of one PeerGroup share. The Runtime's table mutex guards the counts.
+// What the peers of one PeerGroup share. The Runtime's table mutex guards the tenants and the counts.
 #pragma once
 
 #include "common/deadline.h"
+#include "messenger/tenant_table.h"
 #include "seqlink/config.h"
 #include "session/peer.h"
 
@@ -38,6 +39,8 @@ struct PeerGroupState {
   session::MemoryBudget send_budget;
   session::MemoryBudget inbox_budget;
   const session::PeerSettings peer_settings;
+  // An evicted link leaves both at once, although it is removed later.
+  TenantTable tenants;
   std::size_t link_count = 0;
   std::size_t created_link_count = 0;
 };

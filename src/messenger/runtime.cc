@@ -190,7 +190,9 @@ void Runtime::remove_link(const std::shared_ptr<PeerLink>& link) {
   link->add_metrics(removed_link_metrics_);
   link->get_loop().get_link_table().remove_link(link.get());
   links_snapshot_.reset();
-  get_group(link->get_name()).link_count -= links_.erase(link->get_name());
+  links_.erase(link->get_name());
+  PeerGroupState& group = get_group(link->get_name());
+  if (group.tenants.remove_client(link->get_name())) --group.link_count;
 }
 
 std::shared_ptr<const EventLoop::Links> Runtime::get_links() const {
@@ -315,23 +317,48 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
     return make_error(ErrorCode::protocol_error,
                       fmt::format("it may not use the name \"{:.100}\"", identify->name));
   }
-  const MutexLock lock(table_mutex_);
-  if (is_shutting_down_ || is_superseded_ || !may_connect_to(identify->name)) return {};
-  std::shared_ptr<PeerLink> link = find_link(identify->name);
-  if (!link) {
-    if (const PeerGroupState& state = get_group(identify->name);
-        state.link_count >= state.group.max_peer_count) {
-      ++refused_peer_count_;
-      SEQLINK_LOG(warning, "{}: refused {}: its peer group has reached max_peer_count {}", config_.name,
-                  identify->name, state.group.max_peer_count);
-      return {};
+  std::string limit_description;
+  {
+    const MutexLock lock(table_mutex_);
+    if (is_shutting_down_ || is_superseded_ || !may_connect_to(identify->name)) return {};
+    const Result<std::shared_ptr<PeerLink>> link = admit_peer(identify->name, limit_description);
+    SEQLINK_RETURN_IF_ERROR(link);
+    if (*link) {
+      (*link)->add_accepted_connection(std::move(established), *identify, frames);
+    } else {
+      established.connection->send_record(
+          [](wire::FrameWriter& writer) { writer.write_frame(wire::Close{wire::Close::Cause::peer_limit}); });
     }
-    auto created_link = create_link(identify->name);
-    SEQLINK_RETURN_IF_ERROR(created_link);
-    link = std::move(*created_link);
   }
-  link->add_accepted_connection(std::move(established), *identify, frames);
+  if (limit_description.empty()) return {};
+  SEQLINK_LOG(warning, "{}: {}", config_.name, limit_description);
+  if (const auto& on_peer_limit = get_group(identify->name).group.on_peer_limit)
+    on_peer_limit(std::move(limit_description));
   return {};
+}
+
+Result<std::shared_ptr<PeerLink>> Runtime::admit_peer(std::string_view peer_name,
+                                                      std::string& limit_description) {
+  if (std::shared_ptr<PeerLink> link = find_link(peer_name)) return link;
+  PeerGroupState& state = get_group(peer_name);
+  const bool is_client = get_certificate_name(peer_name) != peer_name;
+  if (state.link_count >= state.group.max_peer_count) {
+    const std::optional<std::string> victim =
+        is_client ? state.tenants.choose_victim(peer_name) : std::nullopt;
+    const std::string_view tenant_name = get_certificate_name(victim ? *victim : peer_name);
+    ++refused_peer_count_;
+    limit_description =
+        fmt::format("{} a session of {}, which has {} of the {} sessions (max_peer_count) of its peer group",
+                    victim ? "evicted" : "refused", tenant_name, state.tenants.count_clients(tenant_name),
+                    state.group.max_peer_count);
+    if (!victim) return nullptr;
+    state.tenants.remove_client(*victim);
+    --state.link_count;
+    find_link(*victim)->change_identity(std::nullopt, ResetReason::evicted);
+  }
+  Result<std::shared_ptr<PeerLink>> link = create_link(peer_name);
+  if (link && is_client) state.tenants.add_client(peer_name);
+  return link;
 }
 
 void Runtime::report_protocol_error(std::string_view peer_name, const Error& error) {

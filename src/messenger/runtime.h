@@ -80,6 +80,11 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] Result<std::shared_ptr<PeerLink>> create_link(std::string_view peer_name)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
+  // Returns the link for a peer that has dialed, or null if its group has no session for it. Sets
+  // `limit_description` if the group is full.
+  [[nodiscard]] Result<std::shared_ptr<PeerLink>> admit_peer(std::string_view peer_name,
+                                                             std::string& limit_description)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] bool may_connect_to(std::string_view peer_name) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] bool may_connect_to_any_peer() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_) {

@@ -66,6 +66,7 @@ class Environment {
   [[nodiscard]] virtual std::uint64_t draw_random() = 0;
   // Only reported in the status.
   [[nodiscard]] virtual Incarnation get_incarnation() { return {}; }
+  [[nodiscard]] virtual std::string describe_session_refusal() { return {}; }
 
   // Called in the first Node::flush that knows the list, and whenever the list or an address changes.
   virtual void announce_members(const MemberAddresses& /*members*/) {}

@@ -2,7 +2,7 @@
 
 namespace seqlink::monitor {
 
-std::vector<metrics::Metric> collect_metrics(const Node& node) {
+std::vector<metrics::Metric> collect_metrics(const Node& node, std::uint64_t refused_session_count) {
   using metrics::MetricType;
   const client::proto::MonitorStatus status = node.get_status();
   const NodeCounters& counters = node.get_counters();
@@ -63,6 +63,8 @@ std::vector<metrics::Metric> collect_metrics(const Node& node) {
               node.get_sync_provider().get_sent_bytes());
   add_counter("seqlink_monitor_cross_checks_total", "Comparisons with the leader's digest.",
               node.get_cross_check().get_comparison_count());
+  add_counter("seqlink_monitor_refused_sessions_total",
+              "Sessions refused or evicted at the limit for their role.", refused_session_count);
   const ClientCounters& requests = node.get_client_service().get_counters();
   add_counter("seqlink_monitor_overloaded_requests_total", "Requests refused at a limit on pending work.",
               requests.overloaded_count);

@@ -6,6 +6,7 @@
 
 namespace seqlink::monitor {
 
-[[nodiscard]] std::vector<metrics::Metric> collect_metrics(const Node& node);
+[[nodiscard]] std::vector<metrics::Metric> collect_metrics(const Node& node,
+                                                           std::uint64_t refused_session_count);
 
 }  // namespace seqlink::monitor

@@ -17,6 +17,15 @@ constexpr std::uint64_t kDaemonSixteenthCount = 10;
 // Clients and daemons repeat their requests after a reset, so a disconnected session has little value, and
 // holds its queued responses.
 constexpr Duration kSessionTimeout = std::chrono::seconds(2);
+// Four groups have two queue limits each, and an eighth of the memory remains for the store.
+constexpr std::size_t kMinMemoryLimitBytes = 8 * client::kMinQueueLimitBytes / 7 * 8;
+
+tl::unexpected<Error> make_memory_error(const detail::MemoryLimit& memory, std::size_t needed_bytes) {
+  return make_error(
+      ErrorCode::resource_exhausted,
+      fmt::format("the memory limit {} is {} bytes, and this monitor's queues need {}; raise it", memory.name,
+                  memory.limit_bytes, needed_bytes));
+}
 
 }  // namespace
 
@@ -43,15 +52,16 @@ std::vector<PeerGroup> make_peer_groups(std::uint64_t descriptor_limit) {
           make_group([](std::string_view name) { return !is_monitor_peer(name); }, 4 * sixteenth)};
 }
 
-void fit_peer_groups_to_memory(MessengerConfig& config, const detail::MemoryLimit& memory) {
+Result<void> fit_peer_groups_to_memory(MessengerConfig& config, const detail::MemoryLimit& memory) {
+  if (memory.limit_bytes < kMinMemoryLimitBytes) return make_memory_error(memory, kMinMemoryLimitBytes);
   // Limits that are too low for one group stay unchanged, and the start reports them.
   const std::size_t min_bytes = session::get_sufficient_limit(
       client::kMinQueueLimitBytes, config.max_message_bytes, config.channel_max_message_bytes);
-  if (detail::get_fitted_limit(config, memory) < min_bytes) return;
+  if (detail::get_fitted_limit(config, memory) < min_bytes) return {};
   const std::size_t group_count = config.peer_groups.size();
   if (config.send_queue_limit_bytes + config.inbox_limit_bytes <=
       memory.available_bytes / (group_count + 1) / 8 * 7)
-    return;
+    return {};
 
   MessengerConfig reserving_config = config;
   for (PeerGroup& group : reserving_config.peer_groups) group.reserves_memory = true;
@@ -71,13 +81,13 @@ void fit_peer_groups_to_memory(MessengerConfig& config, const detail::MemoryLimi
     for (PeerGroup& group : config.peer_groups) group.fitted_limits = limits;
     total_bytes = monitor_bytes + 2 * group_count * limits.queue_limit_bytes;
   }
+  if (total_bytes > memory.available_bytes)
+    return make_memory_error(memory, total_bytes + memory.limit_bytes - memory.available_bytes);
   SEQLINK_LOG(warning,
               "{}: under the memory limit {} of {} bytes, the queue limits for monitors, daemons, "
-              "administrators and clients add up to {} bytes{}",
-              config.name, memory.name, memory.limit_bytes, total_bytes,
-              total_bytes > memory.available_bytes
-                  ? "; raise the memory limit, because full queues would exceed it"
-                  : "");
+              "administrators and clients add up to {} bytes",
+              config.name, memory.name, memory.limit_bytes, total_bytes);
+  return {};
 }
 
 std::uint64_t get_min_descriptor_limit(std::uint64_t daemon_count) {

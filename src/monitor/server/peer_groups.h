@@ -18,9 +18,10 @@ namespace seqlink::monitor {
 [[nodiscard]] std::vector<PeerGroup> make_peer_groups(std::uint64_t descriptor_limit);
 
 // Lowers the default queue limits of `config`, and the limits of its groups from make_peer_groups, until all
-// fit in `memory`. Each limit still carries the largest key and value, so their sum can exceed a memory limit
-// below 8 * client::kMinQueueLimitBytes. Logs the change.
-void fit_peer_groups_to_memory(MessengerConfig& config, const detail::MemoryLimit& memory);
+// fit in `memory`. Each limit still carries the largest key and value. Logs the change.
+// Errors: resource_exhausted, if the limits cannot fit.
+[[nodiscard]] Result<void> fit_peer_groups_to_memory(MessengerConfig& config,
+                                                     const detail::MemoryLimit& memory);
 
 // The lowest limit at which make_peer_groups admits `daemon_count` daemons. Precondition: at most 40,960.
 [[nodiscard]] std::uint64_t get_min_descriptor_limit(std::uint64_t daemon_count);

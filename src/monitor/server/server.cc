@@ -16,6 +16,7 @@
 #include "monitor/server/node_metrics.h"
 #include "monitor/server/peer_groups.h"
 #include "monitor/server/priority_mutex.h"
+#include "monitor/server/session_refusals.h"
 #include "monitor/server/successor_check.h"
 #include "monitor/server/verification_thread.h"
 #include "monitor/storage/data_directory.h"
@@ -113,8 +114,10 @@ class MessengerServer final : public Server, Environment {
     // A commit takes several hops through this loop, and each would wait for a poll.
     messenger_config.limit_wakeups = false;
     messenger_config.peer_groups = make_peer_groups(transport::read_socket_limits().descriptor_count);
+    for (PeerGroup& group : messenger_config.peer_groups)
+      group.on_peer_limit = std::bind_front(&SessionRefusals::record_refusal, &session_refusals_);
     messenger_config.peer_addresses.erase(messenger_config.name);
-    fit_peer_groups_to_memory(messenger_config, detail::read_memory_limit());
+    SEQLINK_RETURN_IF_ERROR(fit_peer_groups_to_memory(messenger_config, detail::read_memory_limit()));
     client::fit_channels_to_protocol(messenger_config);
     // Handlers may start before create returns. They wait here until messenger_ is set.
     const std::lock_guard lock(mutex_);
@@ -168,7 +171,7 @@ class MessengerServer final : public Server, Environment {
     auto metrics_server =
         metrics::MetricsServer::create(*config_.process.metrics_address, *messenger_, [this] {
           const std::lock_guard lock(mutex_);
-          return collect_metrics(*node_);
+          return collect_metrics(*node_, session_refusals_.get_refusal_count());
         });
     SEQLINK_RETURN_IF_ERROR(metrics_server);
     metrics_server_ = std::move(*metrics_server);
@@ -483,6 +486,7 @@ class MessengerServer final : public Server, Environment {
     return std::uniform_int_distribution<std::uint64_t>()(random_device_);
   }
   Incarnation get_incarnation() override { return messenger_->get_incarnation(); }
+  std::string describe_session_refusal() override { return session_refusals_.describe_last_refusal(); }
 
   std::uint64_t load_write_marker() override {
     return write_marker_file_ ? write_marker_file_->load_marker() : 0;
@@ -589,6 +593,7 @@ class MessengerServer final : public Server, Environment {
   const ServerConfig config_;
   const std::function<void()> on_failure_;
   std::unique_ptr<Disk> disk_;
+  SessionRefusals session_refusals_;
 
   PriorityMutex mutex_;                     // Guards the members from here to messenger_.
   ServerConfig reloaded_config_ = config_;  // With the credentials and monitor addresses in use.

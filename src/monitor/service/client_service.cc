@@ -104,6 +104,7 @@ void ClientService::handle_message(const std::string& client_name, const ClientK
     Response response = client::make_response(request);
     *response.mutable_status() = host_.get_status();
     response.mutable_status()->set_incarnation(environment_.get_incarnation().value);
+    response.mutable_status()->set_session_refusal(environment_.describe_session_refusal());
     return send_response(client_name, response);
   }
   if (refuse_revoked_client(client_name, client_keys, request)) return;

@@ -1,7 +1,6 @@
 #include "monitor/server/peer_groups.h"
 
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "client/protocol.h"
 #include "messenger/memory_fit.h"
@@ -17,7 +16,7 @@ constexpr std::size_t kMiB = std::size_t{1} << 20;
 std::size_t fit_and_sum_limits(MessengerConfig& config, std::size_t memory_bytes) {
   const detail::MemoryLimit memory{"memory.max", memory_bytes, memory_bytes};
   config.peer_groups = make_peer_groups(/*descriptor_limit=*/65536);
-  fit_peer_groups_to_memory(config, memory);
+  EXPECT_TRUE(fit_peer_groups_to_memory(config, memory));
   client::fit_channels_to_protocol(config);
   EXPECT_TRUE(detail::fit_limits_to_memory(config, memory));
   std::vector<PeerGroup> groups = config.peer_groups;
@@ -63,18 +62,18 @@ TEST(PeerGroupsTest, LoweredLimitsCarryExplicitChannelMaxima) {
             config.inbox_limit_bytes);
 }
 
-TEST(PeerGroupsTest, MonitorStartsInASmallContainer) {
-  for (const std::size_t memory_mib : {512U, 1024U, 1792U}) {
-    MessengerConfig config;
-    EXPECT_EQ(fit_and_sum_limits(config, memory_mib * kMiB), 8 * client::kMinQueueLimitBytes);
-  }
-}
-
-TEST(PeerGroupsKnownIssueTest, QueueLimitsOfAllGroupsFitInASmallContainer) {
-  MessengerConfig config;
-  const std::size_t total_bytes = fit_and_sum_limits(config, 1024 * kMiB);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(total_bytes, 1024 * kMiB) << "the smallest limits exceed the memory",
-                          "the smallest limits exceed the memory");
+TEST(PeerGroupsTest, MemoryLimitThatTheQueuesCanExceedIsRefused) {
+  const auto get_error_message = [](MessengerConfig config, std::size_t memory_mib) {
+    config.peer_groups = make_peer_groups(/*descriptor_limit=*/65536);
+    const Result<void> fitted =
+        fit_peer_groups_to_memory(config, {"memory.max", memory_mib * kMiB, memory_mib * kMiB});
+    return fitted ? "" : fitted.error().message;
+  };
+  for (const std::size_t memory_mib : {256U, 512U, 1024U, 2047U})
+    EXPECT_THAT(get_error_message({}, memory_mib), testing::HasSubstr("need 2147483648")) << memory_mib;
+  EXPECT_THAT(
+      get_error_message({.send_queue_limit_bytes = 900 * kMiB, .inbox_limit_bytes = 900 * kMiB}, 2048),
+      testing::HasSubstr("the memory limit memory.max is 2147483648 bytes"));
 }
 
 }  // namespace
