@@ -161,6 +161,8 @@ struct MonitorStatus {
   std::vector<std::string> member_names;
   std::string member_list_mismatch;  // Empty, or names two member lists that differ.
   bool is_disk_initialized = false;  // False from a start on an empty disk until the end of its recovery.
+  // The disk keeps its data, but counts as empty until the monitor has caught up.
+  bool is_disk_abstaining = false;
   std::uint64_t log_base_index = 0;  // Its log is trimmed through this index.
   std::uint64_t last_log_term = 0;
   std::uint64_t last_log_index = 0;

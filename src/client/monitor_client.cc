@@ -71,6 +71,7 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .member_names = {status.member_names().begin(), status.member_names().end()},
           .member_list_mismatch = status.member_list_mismatch(),
           .is_disk_initialized = status.is_disk_initialized(),
+          .is_disk_abstaining = status.is_disk_abstaining(),
           .log_base_index = status.log_base_index(),
           .last_log_term = status.last_log_term(),
           .last_log_index = status.last_log_index(),
