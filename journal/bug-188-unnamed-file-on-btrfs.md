@@ -12,7 +12,7 @@ The `fsync` of the directory then stored only the name.
 
 That order alone was not enough. All writers of a path share one temporary name, and each renamed whatever it found there, which used to be complete and
 durable. It can now be the unsynced file of a concurrent writer, or an empty one from a power loss. So a writer locks its file before it links it. Whoever
-finds the name taken waits for that lock, and removes the file if it is still there.
+finds the name taken removes the file if it is unlocked, and otherwise takes the next name. The first form waited for the lock, so a paused client could delay all that share its directory.
 
 The directories that the function creates were never synced into their parents. They are now.
 

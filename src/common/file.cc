@@ -55,24 +55,19 @@ Result<void> publish_file(const FileDescriptor& file, const std::string& tempora
   return {};
 }
 
-// Waits until the writer that has created `link_path` has renamed it, or else removes what a crash has left.
-Result<void> remove_abandoned_link(const std::string& link_path) {
+// Removes what a crash has left. Returns false if `link_path` stays, as that of a running writer does.
+bool remove_abandoned_link(const std::string& link_path) {
   const FileDescriptor file(::open(link_path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  if (!file && errno == ENOENT) return {};
-  if (file) {
-    struct stat locked{};
-    if (TEMP_FAILURE_RETRY(::flock(file.get(), LOCK_EX)) != 0 || ::fstat(file.get(), &locked) != 0)
-      return make_system_error("lock " + link_path);
-    if (struct stat linked{}; ::lstat(link_path.c_str(), &linked) != 0 || linked.st_ino != locked.st_ino)
-      return {};
-  }
-  if (::unlink(link_path.c_str()) != 0 && errno != ENOENT) return make_system_error("remove " + link_path);
-  return {};
+  struct stat locked{};
+  struct stat linked{};
+  return file && ::flock(file.get(), LOCK_EX | LOCK_NB) == 0 && ::fstat(file.get(), &locked) == 0 &&
+         ::lstat(link_path.c_str(), &linked) == 0 && linked.st_ino == locked.st_ino &&
+         ::unlink(link_path.c_str()) == 0;
 }
 
-// The file has no name until it is complete, so only a kill during its fsync leaves a file. All writers use
-// one name for it, so that the next one removes it. A lock on the file reserves that name.
-// Returns false if the file system has no O_TMPFILE, or /proc is not mounted.
+// The file has no name until it is complete, so only a kill during its fsync leaves a file. All writers try
+// the same names for it, so that a later one removes it. A lock on the file reserves its name. Returns false
+// if the file system has no O_TMPFILE, or /proc is not mounted.
 Result<bool> replace_with_unnamed_file(const std::filesystem::path& directory,
                                        const std::filesystem::path& path, const ContentWriter& write_contents,
                                        mode_t mode) {
@@ -80,14 +75,15 @@ Result<bool> replace_with_unnamed_file(const std::filesystem::path& directory,
   if (!file || ::flock(file.get(), LOCK_EX) != 0) return false;
   SEQLINK_RETURN_IF_ERROR(write_replacement(file, path, write_contents));
   const std::string source = fmt::format("/proc/thread-self/fd/{}", file.get());
-  const std::string link_path = path.string() + ".seqlink.tmp";
-  while (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, link_path.c_str(), AT_SYMLINK_FOLLOW) != 0) {
+  std::string link_path = path.string() + ".seqlink.tmp";
+  for (int number = 1;
+       ::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, link_path.c_str(), AT_SYMLINK_FOLLOW) != 0;) {
     if (errno != EEXIST) return false;
-    SEQLINK_RETURN_IF_ERROR(remove_abandoned_link(link_path));
+    if (!remove_abandoned_link(link_path))
+      link_path = fmt::format("{}.seqlink-{}.tmp", path.string(), number++);
   }
   const Result<void> published = publish_file(file, link_path, path);
   if (!published) ::unlink(link_path.c_str());
-  ::flock(file.get(), LOCK_UN);  // A forked child may keep the descriptor open.
   return published.map([] { return true; });
 }
 

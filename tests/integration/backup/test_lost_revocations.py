@@ -1,11 +1,11 @@
-"""A revocation stays in force when a forced recovery gives up its log entry."""
+"""A revocation stays in force when a forced recovery or a restore gives up its log entry."""
 
 import json
 import shutil
 import subprocess
 
 import pytest
-from processes import SEQLINK, run_program, wait_until
+from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
 
 
 def run_command(*arguments):
@@ -57,6 +57,44 @@ def test_forced_recovery_keeps_a_revocation(process_group, tmp_path, surviving_r
     wait_until(list_revocations)
     entries = json.loads(run_program(SEQLINK, "kv", "list", "--json", *options))["entries"]
     assert [entry["key"] for entry in entries] == ["early"]
+
+
+def test_restore_under_the_same_authority_keeps_a_later_revocation(process_group, tmp_path):
+    directory, restored = tmp_path / "cluster", tmp_path / "restored"
+    monitors = process_group.start_monitors(directory)
+    run_program(SEQLINK, "backup", "--output", tmp_path / "backup", "--timeout=100", "-d", directory)
+    run_program(SEQLINK, "cluster", "issue", "admin.1", "-d", directory)
+    for name in ("admin.0", "admin.1"):
+        shutil.copytree(directory / name, tmp_path / name)
+    run_program(
+        SEQLINK, "auth", "revoke-certificate", tmp_path / "admin.1/credentials/admin.1.crt", "-d", directory
+    )
+    for monitor in monitors:
+        monitor.kill_process()
+
+    run_program(
+        SEQLINK,
+        "cluster",
+        "init",
+        "--monitors=1",
+        "--daemons=0",
+        "--restore",
+        tmp_path / "backup",
+        "-d",
+        restored,
+    )
+    run_program(SEQLINK, "cluster", "issue", "admin.1", "-d", restored)
+    for source in (directory / "monitor.0", tmp_path / "admin.0", tmp_path / "admin.1"):
+        shutil.copytree(source / "credentials", restored / source.name / "credentials", dirs_exist_ok=True)
+    process_group.start_program(
+        BINARY_DIRECTORY / "seqlink-monitor", "run", "--config", restored / "monitor.0/seqlink.toml"
+    )
+    run_program(SEQLINK, "kv", "put", "key", "value", "--timeout=100", "-d", restored)
+    assert (
+        run_command("kv", "put", "key", "value", "--config", restored / "admin.1/seqlink.toml").returncode
+        != 0
+    )
+    wait_until(lambda: "REVOKED KEY" in run_program(SEQLINK, "auth", "list", "-d", restored))
 
 
 def test_malformed_record_is_named_and_stops_the_command(tmp_path):

@@ -115,11 +115,13 @@ def test_backup_under_writes_is_the_store_at_one_version(cluster):
     assert cluster.read_restored_entries() == expected
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
 def test_backup_starts_again_after_the_loss_of_its_monitor(cluster, signal_number):
     cluster.write_large_values(12)
     command, provider = cluster.start_paused_backup("--timeout=5")
     provider.child.send_signal(signal_number)
+    if signal_number == signal.SIGTERM:
+        provider.assert_exit_status(0)
     output, errors = command.communicate()
     assert command.returncode == 0, errors
     provider_name = Path(provider.child.args[-1]).parent.name

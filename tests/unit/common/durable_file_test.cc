@@ -1,7 +1,9 @@
 // The order of the system calls that replace a file. The linker redirects fsync and rename to a model of
 // btrfs, in which an fsync has no effect on a file without a name. `make power-loss` tests the real file
 // systems.
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <atomic>
@@ -91,6 +93,16 @@ TEST_F(DurableFileTest, FileThatACrashLeftIsRemovedWithoutBeingPublished) {
   ASSERT_TRUE(write_file_atomically(path, "new"));
   EXPECT_EQ(rename_count, 1);
   EXPECT_EQ(count_files(), 1);
+}
+
+TEST_F(DurableFileTest, PausedWriterKeepsItsFileAndDelaysNoOther) {
+  const std::string paused_path = path.string() + ".seqlink.tmp";
+  std::ofstream(paused_path) << "unsynced";
+  const FileDescriptor paused_file(::open(paused_path.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(::flock(paused_file.get(), LOCK_EX), 0);
+  ASSERT_TRUE(write_file_atomically(path, "new"));
+  EXPECT_EQ(read_file(paused_path).value(), "unsynced");
+  EXPECT_EQ(count_files(), 2);
 }
 
 TEST_F(DurableFileTest, FailedFsyncKeepsTheOldContents) {
