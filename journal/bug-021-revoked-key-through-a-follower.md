@@ -34,4 +34,4 @@ The tests are `AccessOrderTest.FollowerWithAHungDiskRefusesARevokedMonitorKey`, 
 
 **What no fix can cover.** A monitor that has received no message from an informed member since the revocation has the same inputs as if there had been none. Waiting for such a
 message before it accepts any monitor would prevent every start without a quorum. A follower of an earlier release sends no keys.
-`test_monitor_that_missed_a_revocation_refuses_the_certificate` is the expected failure.
+Since bug 194, its credentials or an administrator can also inform it, and `test_monitor_that_missed_a_revocation_refuses_the_certificate` passes.

@@ -10,7 +10,6 @@ import tomllib
 
 import pytest
 import seqlink
-from known_issues import check_promise, known_issue
 from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, wait_until
 from test_deployment import SEQLINK_MONITOR, init_cluster, read_usage_error, run_json, start_monitors
 
@@ -110,7 +109,6 @@ def test_revoked_daemon_loses_its_peer(process_group, tmp_path):
     wait_until(lambda: "daemon.0 is revoked" in replica.read_errors())
 
 
-@known_issue
 def test_monitor_that_missed_a_revocation_refuses_the_certificate(process_group, tmp_path):
     cluster = init_cluster(tmp_path / "cluster", monitor_count=3)
     monitors = start_monitors(process_group, cluster)
@@ -126,7 +124,7 @@ def test_monitor_that_missed_a_revocation_refuses_the_certificate(process_group,
 
     def is_refused():
         output = subprocess.run(command, capture_output=True, text=True).stdout
-        check_promise('"applied_index"' not in output, f"monitor.2 has answered: {output}")
+        assert '"applied_index"' not in output, f"monitor.2 has answered: {output}"
         return "revoked" in output
 
     wait_until(is_refused)
