@@ -131,3 +131,22 @@ def test_recovery_needs_upgraded_programs_and_the_missing_monitor_rejoins_after_
     cluster.start_monitor(2, BINARY_DIRECTORY)
     cluster.wait_for_health()
     cluster.increment_counter()
+
+
+def test_online_backup_needs_one_upgraded_monitor(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", 3)
+    command = [
+        BINARY_DIRECTORY / "seqlink",
+        "backup",
+        "--output",
+        tmp_path / "backup",
+        "-d",
+        cluster.directory,
+    ]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 2
+    assert result.stderr.count("has no online backup, so upgrade it") == 3
+    assert not (tmp_path / "backup").exists()
+    cluster.start_monitor(0, BINARY_DIRECTORY)
+    cluster.wait_for_health()
+    assert cluster.run_json(BINARY_DIRECTORY, *command[1:4])["version"] >= cluster.version
