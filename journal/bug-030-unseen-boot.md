@@ -43,3 +43,12 @@ process in 2.5 s ([bug 132](bug-132-older-boot-follows-the-commit.md)), or if on
 
 `UnseenBootDoesNotUndoItsRetirement` and `UnseenBootDoesNotRetireTheReplacement` in `boot_test.cc` fail without the fix.
 `ReplacementWithAStaleFirstMapBoots` and `ProcessThatWasCutOffSinceItsStartDoesNotRetireALaterOne` are the tester's cases. All four scripts pass.
+
+## Release 0.5.0: the margin of 3 s
+
+The first remainder was real, and no restart would do the same: a process that was cut off at its start retired a replacement that had started 1 s later and had served for a minute.
+The margin exists for a dead predecessor whose only status was slow. So it no longer applies once the entry's process has sent a timely status over 6 s after the other's start, which proves that both
+have run together. The estimated starts then decide alone, and they are wrong by only the fastest status's time in transit. Test: `ProcessThatWasLongCutOffDoesNotRetireOneThatStartedASecondLater`.
+
+The second remainder is a limit. A new leader gets the boot of a process that started long ago, and no status from the entry's process. That one may be a later replacement that is paused, or a predecessor that
+lost power. The leader has the same map and messages in both cases, because ages from different terms share no clock. In the second case the boot must succeed.

@@ -33,3 +33,28 @@ authorities and its clock. The leader keeps no keys. The tester suggested anothe
 is cut from them and then revoked. An answer of release 0.3.0 has no certificates and is no contact, as in that release.
 A daemon that is already unheard at its revocation now stays up until the last trusted answer has expired, for up to about 8 s by the timers.
 Tests: `KeyQueryTest`, `DaemonWithoutPeersWhoseCertificateIsRefusedIsRetiredByANewLeader` and `check_revoked_daemon_that_is_cut_from_the_monitor`.
+
+## Release 0.5.0: unverified addresses
+
+Both uncovered cases, and that of [bug 36](bug-036-listeners-that-never-answer.md), had one cause: the cluster was healthy unless a failure was proved. Now each address needs an answer every 10 s, or
+`seqlink status` lists its daemon as unverified. The leader derives that for each query, so it costs no epoch, and no failure causes more probes from other hosts.
+
+| Whose answer counts | Result |
+| --- | --- |
+| Only another host's | Rejected by reasoning. A cluster on one host, or one whose daemons have no route to each other, would never be healthy |
+| Anyone's, the daemon's own too | Rejected by reasoning. Its own probe passes no firewall, so a port that has never worked stays hidden |
+| Its own, only if it reaches no other host itself | Rejected by reasoning. A host whose client network is unplugged at the start reaches nobody, and would be healthy |
+| Its own, unless a neighbor fails whose own address in that network answers other daemons | Chosen |
+
+The chosen rule would list every daemon behind a firewall for each rack, so one neighbor in the same rack was added for daemons with a `client_address`.
+A cluster with such firewalls on one subnet now needs `rack` labels.
+
+**Wrong at first.** The simulator's new check, that a daemon which answers every host is never unverified, failed 5 of 2,000 seeds and a scripted case. A neighbor's failure counted for 10 s
+after that neighbor had died, also from a late status, and the 10 s did not restart when the daemons returned from a partition.
+
+**Cost.** One connection to itself every 6 s for each address. With a `client_address` and racks, each address has up to four probers in place of three.
+
+**Limit.** If no daemon reaches any other in a network, a firewall that also blocks the clients gives the same probe results as one that admits only clients. The same holds for a daemon that is alone in its network.
+No daemon or monitor gets a packet that differs, so only a client can tell.
+
+**Tests.** The three expected failures are ordinary tests. `check_only_daemon_whose_port_is_filtered` uses real sockets.

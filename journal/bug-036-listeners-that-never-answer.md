@@ -14,3 +14,5 @@ to become healthy after the fault, because an observer's probe can run for 8 mor
 
 **Under a shortage of CPU,** the leader ignored the neighbors' result, so a daemon without peers never showed. It now does so only if the shortage also delays
 the statuses (`ListenersThatNeverAnswerShowInTimeUnderACpuShortage`). For that case, see [the limits of the detector](limits-of-the-detector.md).
+
+**Release 0.5.0** shows such a daemon as [unverified](bug-034-daemon-without-peers.md#release-050-unverified-addresses) within 15 s, whatever delays the statuses (`ListenersThatNeverAnswerShowInTimeAmongStarvedDaemons`).

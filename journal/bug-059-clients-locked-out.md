@@ -27,3 +27,8 @@ The cost is one more optional handshake parameter, which earlier releases ignore
 predecessor whose clock was an hour ahead. In the other, it is that of a live replacement on such a machine, and the client has the old address. The client and the server see the same calls, frames and clocks in both.
 So any rule that connects them in the first lets the old process end its replacement in the second, which is [bug 55](bug-055-old-process-ends-its-replacement.md). Only the operator knows which it is: the server logs the number,
 and `advance_incarnation` ends the lockout. `IdentityKnownIssueTest` is the expected failure.
+
+**The proof, for release 0.5.0.** Clients of release 0.3.0 are gone, so only `update_peer` after the server's start remains. Let server S have incarnation 5, and let the application of client C pass 9.
+In run A, 9 belongs to S's dead predecessor. In run B, it belongs to a live replacement that is cut off from S, from C and from the server through which S has joined. S's disk is empty in both, and no process that S or C can reach
+has met 9. So both have the same inputs in both runs. To connect them in A, either C accepts 5 after 9, which breaks P2 for an application that has seen 9, or S continues above 9. In B, the latter makes the replaced process
+supersede its replacement. With monitors the case does not arise, because the map orders the boots.

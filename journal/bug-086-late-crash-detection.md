@@ -25,3 +25,14 @@ Tests: `CrashBehindAPortProxyOrWithoutPeersIsDetectedWithinASecond`, `CrashOfMos
 
 It needs release 0.4.0 on the leader, the witnesses and their monitors. The only daemon of a cluster has no witness, and a proxy that accepts and
 then waits looks like a pause. Both take up to 10 s.
+
+## Why those two cases cannot meet 1 s
+
+The promise on the other side is that a running daemon is not marked down for a lost monitor connection alone. Take a crash at time 0, and a second run in which the daemon lives:
+
+- **The only daemon.** A middlebox resets its monitor connection at time 0, and the SYN of its next dial is lost. TCP repeats that after 1 s. Until then, the monitors see a close and no further
+  packet in both runs, and no other daemon exists. A verdict within 1 s in the first run is therefore a false one in the second.
+- **Behind a proxy that waits.** The same happens to its monitor connection, and the proxy's SYN to the daemon is lost too. Each witness sees a connect and no answer in both runs.
+
+The first argument assumes that monitors do not probe daemons. Such a probe would narrow the second run to a firewall that rejects the monitors in both directions while clients are served. That is a common fault,
+and marking the only daemon down gives no application another one to use. So the first case is a decision, and only the second is impossible. Both are unheard after 3 s, and down within 10 s.

@@ -50,3 +50,8 @@ A timeout of 8 s for every probe was rejected by reasoning, as above. The tester
 **Test.** `ConnectThatSucceedsAfterItsTimeoutWithdrawsTheFailure` failed before. Only the script covers the longer timeouts that follow.
 
 **Cost.** Up to 16 more descriptors while addresses fail.
+
+## Release 0.5.0: an outdated stall
+
+A daemon's last status explained the slow paths to it without end. Now only a current status does, so an unplugged daemon that had reported a stall is down within 10 s.
+`UnpluggedDaemonThatHadReportedAStallIsDownInTimeOnASlowPath` is an ordinary test.

@@ -24,7 +24,11 @@ The ticks of the sessions are up to 2 s apart, which cannot order 6,400 requests
 `DeliveryStallTracker` ages those numbers once a second, and replaces two other trackers.
 
 **The sender had the same bug.** A daemon reported a path as slow if its oldest message was 10 s old, also when the peer was working through that backlog. It now uses
-`confirmation_stall`, which a confirmation restarts unless the backlog waits for the connection.
+`confirmation_stall`, which a confirmation restarts unless the backlog waits for the connection. A session that gets no confirmation at all, because it waits behind others,
+is named in the receiver's status, and the leader ignores that one report.
+
+**Two mistakes of the first version,** found by rereading it. One flag excused every slow path to a daemon with a backlog, which would have hidden a real network fault.
+And a stuck request's age restarted whenever a deferred message paused its channel during a sample.
 
 **Result.** With the same load, the daemon was `up` in all six samples over 24 s, and `seqlink status` exited with 0. The script of bug 35 shows its hung worker after 10.2 s.
 

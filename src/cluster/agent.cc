@@ -17,7 +17,8 @@ constexpr Duration kMinRecoveryBackoff = std::chrono::seconds(1);
 constexpr Duration kMaxRecoveryBackoff = std::chrono::seconds(4);
 constexpr Duration kRecoveryBackoffLifetime = std::chrono::seconds(120);
 
-constexpr Duration kMinBacklogWait = std::chrono::seconds(3);
+// The leader must know of a queued peer before that peer reports its path as slow.
+constexpr Duration kMinQueuedTime = std::chrono::seconds(3);
 
 constexpr Duration kMinReachPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxReachPollInterval = std::chrono::milliseconds(250);
@@ -324,10 +325,11 @@ void Agent::measure_health(TimePoint now) {
     host_.set_closely_observed(peer->name, is_observed);
 
   const Duration delivery_stall = stall_tracker_.measure_stall(sessions, now);
-  // The leader must know of it before a sender's report of a slow path.
-  has_backlog_ = std::ranges::any_of(sessions, [](const SessionStatus& session) {
-    return !session.peer_name.empty() && session.delivery_stall >= kMinBacklogWait;
-  });
+  queued_peers_.clear();
+  for (const SessionStatus& session : sessions) {
+    if (session.delivery_stall >= kMinQueuedTime && map_.find_entry(session.peer_name) != nullptr)
+      queued_peers_.push_back(session.peer_name);
+  }
   stall_cause_.reset();
   if (metrics.dispatch_stall >= config_.stall_threshold) {
     stall_cause_ = map::proto::HANDLER;
@@ -347,7 +349,7 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
     observer_.add_reports(status, now);
     status.set_is_overloaded(overload_detector_.is_overloaded(now));
     status.set_is_on_time(!overload_detector_.is_starved(now));
-    status.set_has_backlog(has_backlog_);
+    for (const std::string& name : queued_peers_) status.add_queued_peers(name);
     status.set_is_stalled(stall_cause_.has_value());
     status.set_stall_cause(stall_cause_.value_or(map::proto::HANDLER));
   }

@@ -18,7 +18,12 @@ class DeliveryStallTracker {
   [[nodiscard]] Duration measure_stall(std::span<const SessionStatus> sessions, TimePoint now);
 
  private:
-  std::map<std::uint64_t, Duration> ages_;  // By work number.
+  struct TrackedWork {
+    Duration age{};
+    Duration absent_time{};  // Since a session last listed it.
+  };
+
+  std::map<std::uint64_t, TrackedWork> tracked_work_;  // By work number.
   TimePoint measurement_time_;
 };
 

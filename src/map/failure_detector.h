@@ -80,12 +80,12 @@ class FailureDetector {
     bool is_discounted = false;
     bool is_overloaded = false;
     bool is_starved = false;
-    bool has_backlog = false;
     bool checks_own_addresses = false;
     std::optional<StallCause> stall_cause;  // Never StallCause::network.
     std::vector<Report> impaired_reports;
     std::vector<Report> good_reports;
     std::vector<DaemonIndex> neighbors;  // Those that it has a route to.
+    std::vector<DaemonIndex> queued_peers;
     TimePoint expiry;  // Not a value of clock_: a report also ages during a pause of this monitor.
   };
 

@@ -156,7 +156,6 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
                         .is_discounted = status.is_discounted(),
                         .is_overloaded = status.is_overloaded(),
                         .is_starved = status.is_overloaded() && !status.is_on_time(),
-                        .has_backlog = status.has_backlog(),
                         .checks_own_addresses = status.checks_own_addresses(),
                         .impaired_reports = std::move(previous.impaired_reports),
                         .good_reports = std::move(previous.good_reports),
@@ -187,6 +186,9 @@ void FailureDetector::read_reports(const proto::DaemonStatus& message, DaemonInd
     if (!peer || peer == sender_index) return;
     ((flags & ~kGoodFlags) == 0 ? status.good_reports : status.impaired_reports).push_back({*peer, flags});
   });
+  for (const std::string& name : message.queued_peers()) {
+    if (const auto peer = peer_keys_.find_index(get_peer_key(name))) status.queued_peers.push_back(*peer);
+  }
   const HostIndex sender_host = observations_[sender_index].host;
   for (const Report& report : status.good_reports) {
     Observation& peer = observations_[report.peer];
@@ -302,19 +304,21 @@ void FailureDetector::add_reports(PathGraph& graph) const {
   struct Subject {
     MapEpoch up_epoch;
     MapEpoch address_epoch;
-    bool explains_slow_paths = false;
   };
   std::vector<Subject> subjects;
   std::vector<DaemonIndex> reporters;
   for (DaemonIndex index = 0; index < observations_.size(); ++index) {
     const Observation& observation = observations_[index];
-    subjects.push_back({graph.daemons[index].is_up() ? observation.timers.epoch : MapEpoch(),
-                        observation.address_epoch,
-                        has_current_status(observation) &&
-                            (observation.status->stall_cause || observation.status->has_backlog)});
+    subjects.push_back(
+        {graph.daemons[index].is_up() ? observation.timers.epoch : MapEpoch(), observation.address_epoch});
     if (has_current_status(observation) && graph.daemons[index].state != DaemonState::retired)
       reporters.push_back(index);
   }
+  // Only the receiver can tell whether its worker is stalled or has a long queue.
+  const auto explains_slow_path = [&](const Observation& receiver, DaemonIndex sender) {
+    return has_current_status(receiver) &&
+           (receiver.status->stall_cause || std::ranges::count(receiver.status->queued_peers, sender) > 0);
+  };
   const auto visit_reports = [&](std::vector<Report> Status::* reports, const auto& visit) {
     for (const DaemonIndex index : reporters) {
       const Status& status = *observations_[index].status;
@@ -324,8 +328,8 @@ void FailureDetector::add_reports(PathGraph& graph) const {
         if (peer.up_epoch > status.map_epoch) continue;
         if (peer.address_epoch > status.map_epoch)
           flags &= static_cast<PathFlags>(~(kUnreachable | kMisaddressed | kRefusing));
-        // Only the peer itself can tell whether its worker is stalled or has a long queue.
-        if (peer.explains_slow_paths) flags &= static_cast<PathFlags>(~kSlow);
+        if ((flags & kSlow) != 0 && explains_slow_path(observations_[peer_index], index))
+          flags &= static_cast<PathFlags>(~kSlow);
         graph.daemons[peer_index].incoming_flags |= flags;
         if (flags != 0) visit(Edge{index, peer_index, flags});
       }

@@ -133,6 +133,15 @@ TEST_F(DeliveryStallTest, OvertakenRequestShowsBesideAnOlderBacklog) {
             kStallThreshold);
 }
 
+TEST_F(DeliveryStallTest, StuckRequestShowsAlthoughDeferralsOftenPauseItsChannel) {
+  Duration stall{};
+  for (int second = 0; second <= kDetectionSeconds; ++second) {
+    const std::array sessions{SessionStatus{.oldest_work_number = second % 3 == 0 ? 1U : 0U}};
+    stall = tracker.measure_stall(sessions, now += 1s);
+  }
+  EXPECT_GE(stall, kStallThreshold);
+}
+
 TEST_F(DeliveryStallTest, PauseOfTheProcessIsNoStall) {
   start_server_with_worker_queue();
   send_from_new_client(1);

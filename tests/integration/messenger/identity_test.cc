@@ -40,6 +40,27 @@ TEST_F(IdentityKnownIssueTest, ServerThatHasJoinedThroughANewDaemonLocksOutItsEa
                           "the earlier client is locked out");
 }
 
+TEST_F(IdentityKnownIssueTest, RestartedReceiverRefusesAnIncarnationBelowOneThatItHasServed) {
+  const TestNode old_process(make_config(1));
+  {
+    MessengerConfig config = make_config(1);
+    config.data_directory = environment.directory / "replacement";
+    const TestNode replacement(config);
+    ASSERT_GT(replacement->get_incarnation(), old_process->get_incarnation());
+    const TestNode receiver(make_config(2));
+    establish_session(replacement, receiver);
+  }
+  const TestNode restarted_receiver(make_config(2));
+  const Incarnation old_incarnation = old_process->get_incarnation();
+  const Session session = old_process.open_session("daemon.2");
+  send_messages(session, 0, 1);
+  old_process.connect_to(restarted_receiver);
+  ASSERT_TRUE(wait_until([&] { return session.is_reset() || restarted_receiver.get_delivery_count() > 0; }));
+  const auto old_message_count = std::ranges::count(restarted_receiver.get_deliveries(), old_incarnation,
+                                                    &DeliveryRecord::peer_incarnation);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(old_message_count, 0), "old_message_count");
+}
+
 // The parameter is the client's name, which decides the side that controls the handshake.
 class ReplacedServerTest : public MessengerTest, public testing::WithParamInterface<std::string> {
  protected:

@@ -78,6 +78,15 @@ TEST_F(FailureDetectorTest, NoDaemonIsUnverifiedUntilAllCheckTheirOwnAddresses) 
   EXPECT_THAT(detector.list_unverified_daemons(), testing::ElementsAre(make_name(0)));
 }
 
+TEST_F(FailureDetectorTest, QueueOfADaemonExplainsOnlyTheSlowPathsOfTheSendersInIt) {
+  add_daemons(4);
+  statuses[0].add_queued_peers(make_name(1));
+  add_path_report(statuses[1], make_name(0), kSlow);
+  EXPECT_THAT(run_for(20s), testing::IsEmpty());
+  add_path_report(statuses[2], make_name(0), kSlow);
+  EXPECT_THAT(run_for(5s), testing::Contains(testing::Field(&Verdict::stall_cause, StallCause::network)));
+}
+
 class NeighborAnswerTest : public FailureDetectorTest {
  protected:
   // The last daemon sends no more statuses, and answers a neighbor.
