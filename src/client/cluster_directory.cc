@@ -175,7 +175,8 @@ Result<bool> ClusterDirectory::apply_message(const std::string& monitor_name, co
 
 void ClusterDirectory::record_monitor_list(const std::string& monitor_name, const proto::Directory& update) {
   monitor_lists_.erase(monitor_name);
-  // Releases before 0.4.0 send no log ID, and their versions can decrease at a forced recovery.
+  // A monitor sends no log ID until it has had a leader, and `seqlink monitor recover` must reach it until
+  // then.
   if (update.has_log_id()) {
     MonitorList& list = monitor_lists_[monitor_name] = {.version = update.member_list_version()};
     for (const auto& [name, address] : update.addresses()) list.names.insert(name);
@@ -183,6 +184,13 @@ void ClusterDirectory::record_monitor_list(const std::string& monitor_name, cons
   const std::vector<std::string> known_names = list_monitor_names();
   for (auto& [name, list] : monitor_lists_) {
     list.conflict.clear();
+    if (list.version < history_version_) {
+      list.conflict = fmt::format(
+          "it is in an earlier history than this process has seen, so it lags or its writes were given up; "
+          "to accept "
+          "that history, restart this process{}",
+          path_.empty() ? "" : " without " + path_.string());
+    }
     if (list.version >= ordered_list_version_ || std::ranges::includes(list.names, known_names)) continue;
     list.conflict = fmt::format(
         "its member list [{}] precedes the known one [{}], so it lags or its disk is an earlier copy; to "
@@ -236,6 +244,10 @@ Result<bool> ClusterDirectory::merge_update(const proto::Directory& update) {
     log_id_ = update.log_id();
     has_changed = true;
   }
+  if (update.history_version() > history_version_) {
+    history_version_ = update.history_version();
+    has_changed = true;
+  }
   if (update.member_list_version() == 0) {
     for (const auto& monitor : *addresses) has_changed |= monitors_.insert(monitor).second;
   } else if (!addresses->empty() && update.member_list_version() >= member_list_version_) {
@@ -274,6 +286,7 @@ proto::Directory ClusterDirectory::encode_directory() const {
   proto::Directory directory;
   directory.set_cluster_id(cluster_id_);
   directory.set_member_list_version(member_list_version_);
+  directory.set_history_version(history_version_);
   directory.set_origin(origin_);
   if (log_id_) directory.set_log_id(*log_id_);
   encode_addresses(monitors_, *directory.mutable_addresses());

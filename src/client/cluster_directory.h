@@ -10,8 +10,8 @@
 // So is a monitor with another log ID, until the file is deleted: its versions and epochs repeat earlier
 // ones.
 //
-// A monitor is also not used while its list precedes the known one and omits a known member. It either lags,
-// or runs on a stale disk and has a majority of its own.
+// A monitor is also not used while its list precedes the known history, or precedes the known list and omits
+// a known member. It either lags, or runs on a stale disk and has a majority of its own.
 //
 // The owner serializes all calls. Only the constructor and the destructor wait for the disk, the latter for
 // at most 5 s.
@@ -78,6 +78,7 @@ class ClusterDirectory {
   std::uint64_t member_list_version_ = 0;
   // The highest version from a monitor of 0.4.0 or later. That of an earlier release may have been given up.
   std::uint64_t ordered_list_version_ = 0;
+  std::uint64_t history_version_ = 0;  // The list version at which the latest known history starts.
   std::uint64_t origin_ = 0;
   std::optional<std::uint64_t> log_id_;
   std::filesystem::path path_;                        // Empty if nothing is saved.

@@ -46,6 +46,7 @@ struct MemberAddresses {
   std::map<std::string, std::string> addresses;  // Name to HOST:PORT.
   std::uint64_t origin = 0;                      // The fingerprint of the initial list.
   std::optional<std::uint64_t> log_id;           // Known once this process has had a leader.
+  std::uint64_t history_version = 0;             // The `version` of the last fork, or 0.
   std::vector<std::string> unconfirmed_names;    // Their addresses may be outdated.
 
   friend bool operator==(const MemberAddresses&, const MemberAddresses&) = default;

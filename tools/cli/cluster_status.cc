@@ -31,7 +31,9 @@ Json to_json(const MonitorStatus& monitor) {
                {"feature_version", monitor.feature_version},
                {"max_feature_version", monitor.max_feature_version},
                {"is_rollback_reported", monitor.is_rollback_reported},
+               {"is_disk_abstaining", monitor.is_disk_abstaining},
                {"is_disk_unverified", monitor.is_disk_unverified},
+               {"session_refusal", monitor.session_refusal},
                {"disk_damage", monitor.disk_damage},
                {"has_intact_peer", monitor.has_intact_peer},
                {"member_names", monitor.member_names},
@@ -80,6 +82,7 @@ std::string describe_monitor(const MonitorStatus& monitor, bool is_following) {
   }
   if (monitor.is_disk_unverified && is_serving(monitor)) parts.emplace_back("verifying its disk");
   if (!monitor.disk_damage.empty()) parts.push_back("its disk is damaged: " + monitor.disk_damage);
+  if (!monitor.session_refusal.empty()) parts.push_back(monitor.session_refusal);
   if (monitor.is_rollback_reported) parts.emplace_back("a client has seen writes that the cluster has lost");
   if (!monitor.member_list_mismatch.empty() && monitor.member_list_mismatch != monitor.wait_reason)
     parts.push_back(monitor.member_list_mismatch);
@@ -88,6 +91,10 @@ std::string describe_monitor(const MonitorStatus& monitor, bool is_following) {
 
 bool is_reachable(const MonitorStatus& monitor) {
   return monitor.state != "unreachable" && monitor.state != "failed";
+}
+
+bool counts_as_empty(const MonitorStatus& monitor) {
+  return !monitor.is_disk_initialized || monitor.is_disk_abstaining;
 }
 
 // Returns nullptr if every monitor that answers has an empty disk.
@@ -116,9 +123,9 @@ bool has_monitor_waiting_for_disks(const std::vector<MonitorStatus>& monitors) {
   const std::vector<std::string> voter_names = list_voter_names(monitors);
   return std::ranges::any_of(monitors, [&](const MonitorStatus& monitor) {
     if (monitor.state != "recovering") return false;
-    // One of two voters is no majority, so the other waits for its own disk, which it does not list.
-    const bool lacks_own_disk = !monitor.is_disk_initialized && monitor.sync_provider.empty() &&
-                                voter_names.size() == 2 && std::ranges::count(voter_names, monitor.name) > 0;
+    // With one or two voters, a majority needs this monitor's own disk, which it does not list.
+    const bool lacks_own_disk = counts_as_empty(monitor) && monitor.sync_provider.empty() &&
+                                voter_names.size() <= 2 && std::ranges::count(voter_names, monitor.name) > 0;
     return lacks_own_disk || !monitor.waiting_for.empty() || monitor.needs_list_confirmation;
   });
 }
@@ -230,6 +237,7 @@ bool ClusterStatus::is_healthy(const std::vector<std::string>& allowed_down_name
   };
   return daemons && daemons->unheard_daemons.empty() && daemons->unverified_daemons.empty() &&
          std::ranges::none_of(monitors, &MonitorStatus::is_rollback_reported) &&
+         std::ranges::all_of(monitors, &std::string::empty, &MonitorStatus::session_refusal) &&
          std::ranges::all_of(members->members, is_acceptable) &&
          std::ranges::all_of(daemons->daemons, is_daemon_healthy);
 }
@@ -242,7 +250,7 @@ Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
   std::vector<std::string> missing_names;
   for (const MonitorStatus& monitor : status.monitors) {
     if (is_reachable(monitor)) plan.reachable_names.push_back(monitor.name);
-    if (!is_reachable(monitor) || !monitor.is_disk_initialized) missing_names.push_back(monitor.name);
+    if (!is_reachable(monitor) || counts_as_empty(monitor)) missing_names.push_back(monitor.name);
   }
   const std::vector<std::string> voter_names = list_voter_names(status.monitors);
   const auto reachable_count = std::ranges::count_if(voter_names, [&](const std::string& name) {

@@ -138,6 +138,9 @@ void MemberDirectory::publish_changes() {
   MemberAddresses members{.version = compute_list_version(committed) + 1,
                           .origin = get_initial_membership().compute_fingerprint(),
                           .log_id = published_log_id_};
+  if (!committed.forks.empty())
+    members.history_version =
+        members.version - (committed.index.value - committed.forks.back().parent.index.value - 1);
   for (const auto& [id, member] : committed.members) {
     members.addresses[member.name] = get_address(member.name);
     if (id != own_id_ && !heard_names_.contains(member.name))

@@ -434,6 +434,7 @@ class MessengerServer final : public Server, Environment {
   void publish_directory() {
     client::proto::Directory directory = saved_directory_.encode_directory();
     directory.set_member_list_version(members_.version);
+    directory.set_history_version(members_.history_version);
     directory.set_origin(members_.origin);
     directory.set_accepts_revoked_keys(true);
     directory.clear_log_id();

@@ -252,7 +252,7 @@ void Cluster::restart_monitor(MonitorId id, Damage damage, std::size_t image) {
 void Cluster::upgrade_monitors() {
   if (!std::exchange(settings.is_earlier_release, false)) return;
   for (MonitorId id = 0; id < get_machine_count(); ++id) {
-    if (is_running(id)) restart_monitor(id);
+    if (is_running(id) && !is_foreign(id)) restart_monitor(id);
   }
 }
 

@@ -29,5 +29,14 @@ TEST(ClusterStatusTest, ShowsTheFeatureVersionAndTheMonitorsThatItExcludes) {
   EXPECT_THAT(format_status(monitors), HasSubstr("feature version: 2\n"));
 }
 
+TEST(ClusterStatusTest, AdvisesARecoveryFromAnAbstainingDisk) {
+  MonitorStatus monitor{.name = "monitor.0", .state = "recovering", .max_feature_version = 2};
+  monitor.is_disk_initialized = true;
+  EXPECT_THAT(format_status({monitor}), testing::Not(HasSubstr("monitor recover")));
+  monitor.is_disk_abstaining = true;
+  EXPECT_THAT(format_status({monitor}),
+              HasSubstr("monitor recover --yes\nThe most recent log is that of monitor.0"));
+}
+
 }  // namespace
 }  // namespace seqlink::cli

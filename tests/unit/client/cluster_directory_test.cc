@@ -56,6 +56,21 @@ TEST_F(ClusterDirectoryTest, RefusesAMonitorWhileItsEarlierListOmitsAKnownMember
   EXPECT_FALSE(apply_list("monitor.0", 5, /*has_log_id=*/false));
 }
 
+TEST_F(ClusterDirectoryTest, RefusesAnEarlierHistoryWithTheSameMembersAlsoAfterARestart) {
+  const auto is_refused = [&](std::uint64_t version, std::uint64_t history_version) {
+    proto::Directory update = make_update(version, "monitor.0", "a");
+    update.set_log_id(7);
+    update.set_history_version(history_version);
+    ClusterDirectory directory(config);
+    EXPECT_TRUE(directory.apply_message("monitor.0", encode_message(MessageType::directory, update)));
+    return directory.find_conflict("monitor.0") != nullptr;
+  };
+  EXPECT_FALSE(is_refused(5, 0));
+  EXPECT_FALSE(is_refused(1005, 1000));
+  EXPECT_TRUE(is_refused(9, 0));
+  EXPECT_FALSE(is_refused(1000, 1000));
+}
+
 // A forced recovery of release 0.2.0 lowers the version, and leaves no fork that an upgrade could add.
 TEST_F(ClusterDirectoryTest, OnlyASavedListOfAMonitorWithALogIdRefusesAnEarlierOne) {
   for (const bool has_log_id : {false, true}) {
