@@ -34,6 +34,9 @@ Options marked "argued" were rejected on paper.
 | The first election after `init` | Any monitor (argued) | The others could commit without the source. If they were then wiped, its untouched disk would start the cluster again |
 | | Only the source's name | Kept. A wiped source still has that name |
 
+At first the clock ordered all histories with a common ancestor. `reinstate` on a copy from before the growth then started the latest one, without any fence, and its first message would have
+stopped the healthy cluster. The grown history now wins (`ReinstatedCopyOfAnOnlyMemberYieldsToTheGrownCluster`, which failed before).
+
 `only_voter_list_index` stays. A copy on a second machine can have a matching write marker, and then does not wait for its learner.
 
 ## Costs

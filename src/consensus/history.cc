@@ -35,11 +35,20 @@ bool contains_fork(const Forks& forks, const Fork& fork) {
                              [&](const Fork& each) { return each.id == fork.id && each.term == fork.term; });
 }
 
+const Fork& find_first_unshared_fork(const Forks& forks, const Forks& other_forks) {
+  return *std::ranges::find_if_not(forks, [&](const Fork& fork) { return contains_fork(other_forks, fork); });
+}
+
 HistoryOrder compare_histories(const Forks& forks, const Forks& other_forks) {
   const bool is_prefix = forks.empty() || contains_fork(other_forks, forks.back());
   const bool is_other_prefix = other_forks.empty() || contains_fork(forks, other_forks.back());
   if (is_prefix) return is_other_prefix ? HistoryOrder::same : HistoryOrder::earlier;
   if (is_other_prefix) return HistoryOrder::later;
+  // A copy from before a growth can start a history without a fence, which must not end the grown one.
+  const bool has_grown = find_first_unshared_fork(forks, other_forks).is_growth();
+  const bool has_other_grown = find_first_unshared_fork(other_forks, forks).is_growth();
+  if (has_grown) return has_other_grown ? HistoryOrder::unrelated : HistoryOrder::later;
+  if (has_other_grown) return HistoryOrder::earlier;
   const Fork last = find_last_recovery(forks);
   const Fork other_last = find_last_recovery(other_forks);
   if (last.term == other_last.term) return HistoryOrder::unrelated;

@@ -58,9 +58,11 @@ struct Fork {
 using Forks = std::vector<Fork>;  // Oldest first.
 
 [[nodiscard]] bool contains_fork(const Forks& forks, const Fork& fork);
+// Precondition: there is one.
+[[nodiscard]] const Fork& find_first_unshared_fork(const Forks& forks, const Forks& other_forks);
 
-// `earlier` is an ancestor, or a history that an earlier recovery started. Two histories are unrelated if two
-// copies of one disk have grown separately.
+// `earlier` is an ancestor, a history that has missed the other's growth, or else one that an earlier
+// recovery started. Two histories are unrelated if two copies of one disk have grown separately.
 enum class HistoryOrder : std::uint8_t { same, earlier, later, unrelated };
 // The order of the history with `forks`, relative to that with `other_forks`.
 [[nodiscard]] HistoryOrder compare_histories(const Forks& forks, const Forks& other_forks);

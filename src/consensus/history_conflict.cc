@@ -51,6 +51,8 @@ bool has_given_up_write(const State& state, const PeerMessage& message, const Fo
   const bool is_copy = message.type == MessageType::copy_reply;
   if (fork.excludes_position(log.get_position(state.get_commit_index()))) return true;
   if (is_copy && contradicts_committed_entry(state, message)) return true;
+  // Such a log would also win every election against the grown one.
+  if (fork.is_growth() && log.get_last_position() > fork.parent) return true;
   const Position end = find_end_before_forks(state);
   if (end > fork.parent) {
     const LogIndex shared_index =
@@ -63,9 +65,7 @@ bool has_given_up_write(const State& state, const PeerMessage& message, const Fo
 }  // namespace
 
 const Fork* find_conflicting_fork(const State& state, const PeerMessage& message) {
-  const Fork& first_unshared = *std::ranges::find_if_not(message.forks, [&state](const Fork& fork) {
-    return contains_fork(state.get_membership().forks, fork);
-  });
+  const Fork& first_unshared = find_first_unshared_fork(message.forks, state.get_membership().forks);
   return has_given_up_write(state, message, first_unshared) ? &first_unshared : nullptr;
 }
 

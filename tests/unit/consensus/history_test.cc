@@ -1,5 +1,6 @@
 #include "consensus/history.h"
 
+#include "consensus/lost_writes.h"
 #include "unit/consensus/replica_fixture.h"
 
 namespace seqlink::consensus {
@@ -178,6 +179,27 @@ TEST_F(HistoryReplicaTest, SourceOfAnInterruptedRecoveryMayJoinTheNextOne) {
   EXPECT_FALSE(get_status().excluding_fork);
   receive_message(1, {.type = MessageType::confirm, .forks = {{{}, {kForkTerm}, {}, 0, {11}}}});
   EXPECT_TRUE(get_status().excluding_fork);
+}
+
+TEST_F(HistoryReplicaTest, ReinstatedCopyOfAnOnlyMemberYieldsToTheGrownCluster) {
+  config.configured_membership = make_membership(1);
+  write_log({3});
+  disk.apply_write(plan_loss_acceptance(0, disk.metadata, {}, disk, kEarliestWallTime, 5).value());
+  config.configured_membership = make_membership(3);
+  start_replica();
+  const Forks grown = {{.parent = make_position(3, 9), .term = {3}, .id = {7}}};
+  ASSERT_EQ(replica->get_membership().forks.size(), 1);
+  EXPECT_EQ(compare_histories(replica->get_membership().forks, grown), HistoryOrder::earlier);
+  receive_message(1, {.type = MessageType::probe, .forks = grown});
+  EXPECT_EQ(get_status().excluding_fork, grown.front());
+}
+
+TEST_F(HistoryReplicaTest, ReinstatedDiskWithOtherMembersAbstainsInItsHistory) {
+  write_log({3});
+  const LogWrite write = plan_loss_acceptance(0, disk.metadata, {}, disk, kEarliestWallTime, 5).value();
+  EXPECT_TRUE(write.metadata.is_abstaining);
+  EXPECT_EQ(write.metadata.term, Term{3});
+  EXPECT_TRUE(write.entries.empty());
 }
 
 TEST_F(HistoryReplicaTest, LeaderCompletesAnUnfinishedRecoveryOfRelease04) {
