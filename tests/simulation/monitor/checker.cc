@@ -98,6 +98,9 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
     scheduler_.report_violation(fmt::format("lost_proof: monitor {} does not count its disk as current", id));
   }
   if (!previous) {
+    // An offline command has started a history.
+    if (!members.forks.empty() && !terms_.contains(members.forks.back().term))
+      record_term(id, members.forks.back().term, members.forks.back().parent, {});
     check_store(id, store);
     return check_majorities();
   }

@@ -256,6 +256,13 @@ void Cluster::upgrade_monitors() {
   }
 }
 
+void Cluster::reinstate_image(MonitorId id, std::size_t image) {
+  reboot_machine(id);
+  get_process(id).restore_disk_image(image);
+  get_process(id).accept_lost_writes();
+  start_monitor(id, Damage::stale);
+}
+
 void Cluster::reboot_machine(MonitorId id) {
   kill_monitor(id);
   if (scheduler.trace) scheduler.trace(fmt::format("machine {} reboots", id));

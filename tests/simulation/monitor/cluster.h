@@ -95,6 +95,8 @@ class Cluster {
   void restart_monitor(MonitorId id, Damage damage = Damage::none, std::size_t image = 0);
   // Stops every monitor, clears is_earlier_release, and starts those that were running.
   void upgrade_monitors();
+  // Reboots the machine, and starts it on `image` after `seqlink-monitor reinstate`.
+  void reinstate_image(MonitorId id, std::size_t image);
   // Kills the monitor, and clears its write marker.
   void reboot_machine(MonitorId id);
   // The monitors that the configuration file lists at later starts. None means the correct list.

@@ -5,6 +5,7 @@
 #include <bit>
 #include <deque>
 
+#include "consensus/lost_writes.h"
 #include "simulation/monitor/cluster.h"
 #include "unit/consensus/memory_log.h"
 
@@ -65,6 +66,12 @@ class CoreProcess final : public Process {
     consensus::LogWrite write{.metadata = disk_.log.metadata};
     edit(write);
     disk_.log.apply_write(write);
+  }
+  void accept_lost_writes() override {
+    disk_.log.apply_write(plan_loss_acceptance(cluster_.get_monitor_id(id_), disk_.log.metadata,
+                                               disk_.store.get_applied_state(), disk_.log,
+                                               cluster_.get_wall_time(), cluster_.scheduler.draw_random())
+                              .value());
   }
   void copy_disk_from(Process& source) override { disk_ = static_cast<CoreProcess&>(source).disk_; }
   void set_disk_full(bool is_full) override { is_disk_full_ = is_full; }

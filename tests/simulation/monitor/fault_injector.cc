@@ -68,6 +68,7 @@ bool FaultInjector::end_faults() {
     }
   }
   if (cluster_.settings.min_voter_count == 1 && stabilize_cluster()) revert_former_only_voter();
+  if (cluster_.checker.get_members().all.count() == 1 && stabilize_cluster()) return reinstate_only_member();
   if (loses_majority_) {
     const MonitorSet wiped = extend_group({}, tolerated_count_ + 1);
     for (MonitorId id = 0; id < machine_count_; ++id) {

@@ -66,6 +66,7 @@ class FaultInjector {
   // cut-off monitors back. Returns whether progress is then expected.
   bool give_up_history();
   bool cut_power_repeatedly();
+  bool reinstate_only_member();
   void require_stable_versions_if_upgraded();
   void submit_operations(int count, Duration interval);
   // The command reaches each machine at a different time.

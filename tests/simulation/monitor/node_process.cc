@@ -5,6 +5,7 @@
 #include "common/assert.h"
 #include "monitor/offline/offline.h"
 #include "monitor/storage/encoding.h"
+#include "monitor/storage/history_start.h"
 
 namespace seqlink::monitor_simulation {
 namespace {
@@ -59,6 +60,14 @@ void NodeProcess::edit_log(const std::function<void(consensus::LogWrite&)>& edit
   consensus::LogWrite write{.metadata = volume->get_log().read_metadata().value()};
   edit(write);
   SEQLINK_ASSERT(volume->get_log().write_log(write).has_value());
+}
+
+void NodeProcess::accept_lost_writes() {
+  const auto volume = monitor::Volume::open(disk_, std::nullopt, monitor::OpenMode::read_write).value();
+  SEQLINK_ASSERT(monitor::accept_lost_writes(names_[id_], volume->get_log(),
+                                             *volume->get_store()->create_snapshot(),
+                                             cluster_.get_wall_time(), draw_random())
+                     .has_value());
 }
 
 void NodeProcess::submit_membership_request(const client::proto::MembershipRequest& request,

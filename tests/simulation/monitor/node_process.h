@@ -31,6 +31,7 @@ class NodeProcess final : public Process, monitor::Environment {
   void erase_disk() override { disk_ = monitor::MemoryDisk(); }
   void initialize_disk(const consensus::Membership& membership) override;
   void edit_log(const std::function<void(consensus::LogWrite&)>& edit) override;
+  void accept_lost_writes() override;
   void copy_disk_from(Process& source) override {
     disk_ = monitor::MemoryDisk(static_cast<NodeProcess&>(source).disk_.get_durable_image());
   }

@@ -56,6 +56,8 @@ class Process {
   virtual void initialize_disk(const consensus::Membership& membership) = 0;
   // `edit` gets a write with the disk's metadata.
   virtual void edit_log(const std::function<void(consensus::LogWrite&)>& edit) = 0;
+  // As `seqlink-monitor reinstate` does.
+  virtual void accept_lost_writes() = 0;
   virtual void copy_disk_from(Process& source) = 0;
   virtual void set_disk_full(bool is_full) = 0;
   // Only the next fdatasync of this run fails. If `is_data_kept`, its data reaches the disk nevertheless.

@@ -146,6 +146,20 @@ bool FaultInjector::cut_power_repeatedly() {
   return true;
 }
 
+bool FaultInjector::reinstate_only_member() {
+  workload_.verify_history(cluster_);
+  const MonitorId id = find_next_voter(0);
+  const std::size_t image = cluster_.save_disk_image(id);
+  submit_operations(random_.draw_choice({3, 20}), 10ms);
+  if (cluster_.checker.get_members().all.count() > 1) return true;
+  cluster_.checker.allow_loss();
+  cluster_.reinstate_image(id, image);
+  supervise_recovery();
+  random_.run_until([this] { return !cluster_.checker.is_loss_allowed(); }, 5s);
+  submit_operations(20, 10ms);
+  return true;
+}
+
 bool FaultInjector::give_up_history() {
   Network& network = cluster_.network;
   const MonitorSet voters = get_voting_machines();
