@@ -1,0 +1,83 @@
+// Revocations that the log lacks, as after a forced recovery or a restore.
+#include "unit/monitor/node_cluster.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LostRevocationTest : public testing::Test {
+ protected:
+  void report_key(std::size_t id, const std::string& key, const std::string& reporter_key,
+                  const std::string& reporter_name = "admin.0#1") {
+    client::proto::Directory report;
+    report.set_cluster_id(kClusterId);
+    report.add_revoked_keys(key);
+    cluster.get_node(id).handle_client_message(
+        reporter_name, client::encode_message(client::MessageType::directory, report), {reporter_key});
+  }
+
+  bool can_write(const std::string& key) {
+    cluster.submit_request(leader, make_write(++request_count, "key", "value"), "admin.1#1", {key});
+    while (true) {
+      const client::proto::Response response = cluster.wait_for_response();
+      if (response.request_number() == request_count) return response.is_applied();
+    }
+  }
+
+  bool is_committed(const std::string& key) {
+    cluster.run_for(5s);
+    return GrantTable(*cluster.get_node(follower).get_client_service().get_access_policy())
+        .is_key_revoked(key);
+  }
+
+  const std::string valid_key = std::string(64, 'a');
+  const std::string leaked_key = std::string(64, 'b');
+  const std::string saved_key = std::string(64, 'c');
+  NodeCluster cluster{3, [this](NodeConfig& config) { config.revoked_keys = {saved_key}; }};
+  const std::size_t leader = cluster.wait_for_leader();
+  const std::size_t follower = (leader + 1) % 3;
+  std::uint64_t request_count = 1;  // The leader's own requests have the number 1.
+};
+
+TEST_F(LostRevocationTest, SavedKeyIsRefusedFromTheStartAndCommitted) {
+  EXPECT_FALSE(can_write(saved_key));
+  EXPECT_TRUE(is_committed(saved_key));
+}
+
+TEST_F(LostRevocationTest, ReportedKeyIsRefusedAtOnceAndCommittedOnce) {
+  ASSERT_TRUE(can_write(leaked_key));
+  report_key(leader, leaked_key, valid_key);
+  EXPECT_FALSE(can_write(leaked_key));
+  EXPECT_TRUE(is_committed(leaked_key));
+  const StoreState state = cluster.get_node(leader).get_store_state();
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_node(leader).get_store_state(), state);
+}
+
+TEST_F(LostRevocationTest, ReportNeedsAValidAdministrator) {
+  report_key(leader, valid_key, leaked_key, "client.0#1");
+  report_key(leader, valid_key, leaked_key, "daemon.0#1");
+  report_key(leader, valid_key, saved_key);
+  EXPECT_TRUE(can_write(valid_key));
+  EXPECT_FALSE(is_committed(valid_key));
+}
+
+TEST_F(LostRevocationTest, RevokedAdministratorRevokesNobodyThroughAnIsolatedMonitor) {
+  cluster.filter_packet = [this](const NodeCluster::Packet& packet) { return packet.recipient != follower; };
+  report_key(leader, leaked_key, valid_key);
+  cluster.run_for(3s);
+  report_key(follower, valid_key, leaked_key);
+  cluster.filter_packet = nullptr;
+  EXPECT_FALSE(is_committed(valid_key));
+  client::proto::Request request;
+  request.set_request_number(2);
+  request.mutable_backup();
+  cluster.submit_request(follower, request, "admin.0#1", {valid_key});
+  client::proto::Response response;
+  while (response.request_number() != 2) response = cluster.wait_for_response();
+  EXPECT_EQ(response.code(), client::proto::OK) << response.error_message();
+}
+
+}  // namespace
+}  // namespace seqlink::monitor
