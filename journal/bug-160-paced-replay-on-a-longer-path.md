@@ -29,3 +29,6 @@ The rule was chosen on those 120 cases, so they do not validate it independently
 
 **Limits.** The replay is slow for its first 3 s or more: at 600 ms it took over 10 s. It stays slow if the path becomes longer after the handshake, if the handshake was delayed, or if the delay varies widely.
 `ReplayKnownIssueTest` has an expected failure for each.
+
+**Later.** [One limit for each connection](replay-pacing.md#one-limit-for-each-connection) replaced these rules, and those three cases are ordinary tests. A path that becomes
+over 400 ms longer still counts as congested. Its backlog then shrinks at the minimum rate, and the limit ends after 120 s.

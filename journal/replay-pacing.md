@@ -2,7 +2,7 @@
 
 At full size, 33 sessions took over 10 s to reconnect after a partition ([fleet.md](fleet.md), bottleneck 4). Each new
 connection sent its whole backlog, 2,160 connections and 420 MB for each machine, into a link of 60 MB/s.
-[Sessions](../docs/internals/sessions.md#paced-replay) has the rules that were chosen.
+[Sessions](../docs/internals/sessions.md#replay) has the present rules, and [the last section](#one-limit-for-each-connection) their reasons.
 
 ## Reproductions
 
@@ -138,3 +138,49 @@ each gave 0 of 96, with 10% and 9% of the backlog left after 25 s, against 9%. N
 
 - A queue of only 10 to 20 packets still loses some. At 63% steady load and 600 kB of queue, one connection in a 35 s replay
   timed out, which the checker counts as 2 `stalled`. With both directions limited and 1.2 MB, 78 were lost and made again in the first 8 s.
+
+## One limit for each connection
+
+`ReplayScheduler` had become a second congestion controller, and a worse one than TCP's: bugs [115](bug-115-pacing-on-lossy-path.md),
+[160](bug-160-paced-replay-on-a-longer-path.md), [200](bug-200-replay-on-lossy-path.md) and [210](bug-210-replay-after-delay-spikes.md) were all of a replay
+that never caught up. `ReplayLimiter` replaces it. It has no state that connections share, no batches and no slow-start state.
+
+**The wrong guess** was that only handshakes need protection, so that the limit could end after a few seconds. On a full link, established connections
+also stop for over 5 s: 128 connections cannot each keep TCP's smallest window in a queue of 0.1 s.
+
+The audit's scenarios, with 128 connections on 6.25 MB/s. Each cell is one run on a machine that other work overloaded, and counts deliveries that stopped for over 5 s:
+
+| Option | `replay_deep` | `replay_pause` | `replay_shallow`, and its dropped packets |
+| --- | --- | --- | --- |
+| 0.4.0 | 0; last reconnect 1.9 s | 0 | 0; 449 |
+| 1. Option 2 for 4 s, and then no limit | 0; 9.0 s | 24 | 39; 21,113 |
+| 2. In flight at most 4 KiB and what TCP delivered in the last 1 s | 0; 3.4 s | 11 | 30; 22,817 |
+| 3. Option 2, less 10 times the retransmitted bytes | | 6 | 15; 7,788 |
+| 4. 600 ms. Above 4% loss only a minimum rate. New messages are free | 0; 2.8 s | 4 | 1; 16,973 |
+| 5. A loss halves the 600 ms, and 25 segments double it. The minimum rate applies only behind a schedule | | 0 | 8; 4,129 |
+| 6. 400 ms and 33 segments. The minimum rate always applies, smoothed over 4 s | | | 0 in three runs; about 3,550 |
+| 7. Each selectively acknowledged segment counts as one MSS, and up to 6 losses in 100 ms count | | 3 | 9; 17,399 |
+| 8. It counts as the mean segment. One loss in 100 ms counts, and three base round trips are never halved | | 0 | 0; 3,299 |
+
+Option 7 failed because small segments counted as 9,000 bytes each, so nothing seemed to be in flight.
+
+Six sessions drained a backlog after a cut of 7 s, beside six new plain TCP connections with the same bytes, through a packet relay with 2% loss in each
+direction. The figure is TCP's mean time over the sessions' mean time, at 80 to 100 ms with BBR and MTU 1,500:
+
+| Option | Ratio | Cause |
+| --- | --- | --- |
+| 6 | 0.52 | The cumulative acknowledgement waits behind each loss, so delivered bytes counted as in flight |
+| 6 with selective acknowledgements | 0.74, and 0.69 without any limit | In these runs, the relay's packet limit also delayed acknowledgements |
+| 7 | 0.08 | Random loss halved the window faster than segments doubled it. **No threshold on the loss ratio separated the two cases,** hence the base round trips |
+
+The simulator's shallow queue, of 48 kB for 23 connections, set the remaining constants. Its TCP has no congestion window, and repeats a dropped burst all at once.
+
+| Change to option 8 | Seeds in which a connection was replaced |
+| --- | --- |
+| None | 2 of 4 |
+| Up to 4, or 8, losses in 100 ms count | 2 and 3 of 10. A record of 4 KiB never fitted into a queue that smaller ones kept full |
+| Records of 1,400 bytes while the budget is small, and 2 losses | 2 of 10 |
+| 67 segments for a doubling | 0 of 10, but a path with 5% loss drained too slowly |
+| Six base round trips (chosen) | 1 of 93 with the prototype |
+
+The constants were chosen on the test's own seeds. The simulator reports a path's true base round trip, which a connection that starts in a full queue does not know.

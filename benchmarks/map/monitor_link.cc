@@ -82,7 +82,6 @@ void MonitorLink::transmit_frames(TimePoint now) {
   if (!connection_) return;
   if (connection_->has_unsent_bytes()) connection_->send_unsent_bytes();
   peer_.handle_wakeup(now);
-  if (peer_.take_budget_request()) peer_.set_byte_budget(session::ReplayScheduler::kUnlimitedBytes);
   while (peer_.has_output())
     connection_->send_record([&](wire::FrameWriter& writer) { peer_.write_frames(writer, now); });
 }

@@ -92,11 +92,11 @@ void EventLoop::join_threads() {
   if (standby_thread_.joinable()) standby_thread_.join();
   transmit_queue_.stop_threads();
   link_table_.clear_links();
-  replay_scheduler_.release_links();
   // Links and tasks may own the runtime, so they go now, and outside the lock.
   mutex_.lock();
-  const auto released = std::make_tuple(std::exchange(ready_, {}), std::exchange(woken_, {}),
-                                        std::exchange(retired_, {}), std::exchange(tasks_, {}));
+  const auto released =
+      std::make_tuple(std::exchange(ready_, {}), std::exchange(woken_, {}), std::exchange(timed_wakeups_, {}),
+                      std::exchange(retired_, {}), std::exchange(tasks_, {}));
   mutex_.unlock();
 }
 
@@ -135,8 +135,14 @@ void EventLoop::queue_wakeup(std::shared_ptr<PeerLink> link) {
   poller_.wake_waiter();
 }
 
-void EventLoop::request_batch(std::shared_ptr<session::PacedLink> link, session::ConnectionId connection) {
-  replay_scheduler_.request_batch(std::move(link), connection);
+void EventLoop::schedule_wakeup(std::shared_ptr<PeerLink> link, TimePoint time) {
+  {
+    const MutexLock lock(mutex_);
+    if (has_dispatch_ended_) return;
+    timed_wakeups_.emplace(time, std::move(link));
+    if (time >= next_wakeup_at_.load()) return;
+    next_wakeup_at_ = time;
+  }
   poller_.wake_waiter();
 }
 
@@ -273,7 +279,7 @@ void EventLoop::collect_work(TimePoint now) {
 
 std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
   const auto events = poller_.wait_for_events_until(
-      std::min({deadline, replay_scheduler_.get_next_deadline(), closing_connections_.get_next_deadline()}));
+      std::min({deadline, next_wakeup_at_.load(), closing_connections_.get_next_deadline()}));
   for (const epoll_event& event : events) prefetch_object(event.data.ptr, 1);
   prefetch_object(&handlers_, 1);
   prefetch_object(&peer_settings_);
@@ -297,10 +303,21 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
   for (const auto& link : woken) link->handle_wakeup(now);
   // A nearly idle loop ticks up to half an interval early, which saves it a wake-up.
   if (now + std::min(gap, now - get_last_tick_time()) >= get_next_tick_time()) handle_timers(now);
-  replay_scheduler_.update_batches(now);
+  if (now >= next_wakeup_at_.load()) handle_timed_wakeups(now);
   closing_connections_.update_connections(now);
   polled_loop = nullptr;
   return events.size();
+}
+
+void EventLoop::handle_timed_wakeups(TimePoint now) {
+  Links due_links;
+  {
+    const MutexLock lock(mutex_);
+    while (!timed_wakeups_.empty() && timed_wakeups_.begin()->first <= now)
+      due_links.push_back(std::move(timed_wakeups_.extract(timed_wakeups_.begin()).mapped()));
+    next_wakeup_at_ = timed_wakeups_.empty() ? TimePoint::max() : timed_wakeups_.begin()->first;
+  }
+  for (const auto& link : due_links) link->handle_wakeup(now);
 }
 
 // Every socket with little input is read whole. Bulk sockets come last, so that they delay no small message.

@@ -12,6 +12,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -64,7 +65,7 @@ class EventLoop {
   void queue_transmit(std::shared_ptr<Transmitter> link);
   // The polling thread runs both of these, so they wait for no handler.
   void queue_wakeup(std::shared_ptr<PeerLink> link);
-  void request_batch(std::shared_ptr<session::PacedLink> link, session::ConnectionId connection);
+  void schedule_wakeup(std::shared_ptr<PeerLink> link, TimePoint time);
   // Destroys a closed connection once no epoll event can refer to it.
   void retire_connection(LinkConnections& connections, LinkConnections::iterator position);
   // Closes a connection, which the poller no longer has, after the peer has received its last record.
@@ -109,6 +110,7 @@ class EventLoop {
   void read_bulk_sockets(std::size_t min_read_count, TimePoint waiting_since)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
   [[nodiscard]] TimePoint get_next_tick_time() const;
+  void handle_timed_wakeups(TimePoint now);
   void handle_timers(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(io_mutex_);
 
   // Runs application code, and counts it for the standby thread.
@@ -125,13 +127,13 @@ class EventLoop {
   std::atomic<TimePoint> last_pause_end_{};
   std::atomic<TimePoint> last_cpu_shortage_end_{};
   std::atomic<TimePoint> last_tick_at_{};
-  std::atomic<TimePoint> phase_started_at_{};  // Of the latest dispatch phase.
+  std::atomic<TimePoint> phase_started_at_{};                 // Of the latest dispatch phase.
+  std::atomic<TimePoint> next_wakeup_at_ = TimePoint::max();  // The first key of timed_wakeups_.
   std::atomic<bool> is_standby_active_ = false;
   std::atomic<bool> is_stopping_ = false;
   StallTimer stall_timer_;
   TransmitQueue transmit_queue_;
   LinkTable link_table_;
-  session::ReplayScheduler replay_scheduler_;  // Updated with io_mutex_ held.
   transport::ClosingConnections closing_connections_;
 
   // Owned by the dispatch thread.
@@ -145,6 +147,7 @@ class EventLoop {
   Mutex mutex_;
   Links ready_ ABSL_GUARDED_BY(mutex_);
   Links woken_ ABSL_GUARDED_BY(mutex_);
+  std::multimap<TimePoint, std::shared_ptr<PeerLink>> timed_wakeups_ ABSL_GUARDED_BY(mutex_);
   LinkConnections retired_ ABSL_GUARDED_BY(mutex_);
   TaskQueue tasks_ ABSL_GUARDED_BY(mutex_);
   // The minimum while the dispatch thread is awake.

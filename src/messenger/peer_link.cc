@@ -142,7 +142,7 @@ void PeerLink::queue_events(bool wakes_waiters) {
   // A queued transmit ends with another call.
   if (deadline_ != TimePoint::min() && !is_transmit_queued_)
     set_deadline(std::min(deadline_, peer_.get_next_deadline()));
-  if (peer_.take_budget_request()) loop_.request_batch(shared_from_this(), peer_.get_active_connection());
+  if (const auto time = peer_.take_wakeup_time()) loop_.schedule_wakeup(shared_from_this(), *time);
   if (!is_dispatch_queued_ && peer_.has_event()) {
     loop_.queue_dispatch(shared_from_this());
     is_dispatch_queued_ = true;

@@ -33,14 +33,12 @@ struct LinkConnection {
   bool is_polling_write = false;
   bool is_receiving_bulk = false;   // The last read exceeded one full record. Owned by the polling thread.
   bool has_collapsed_rate = false;  // Its replacement has been requested.
-  std::uint64_t written_bytes = 0;
   std::unique_ptr<Address> dialer_address;  // Of an accepted connection, until it becomes active.
   transport::Connection connection;
 };
 
 class PeerLink final : public std::enable_shared_from_this<PeerLink>,
                        public Transmitter,
-                       public session::PacedLink,
                        private session::PeerHost {
  public:
   PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::string peer_name,
@@ -111,8 +109,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   [[nodiscard]] std::optional<session::Event> take_event(bool is_slice_over);
   [[nodiscard]] Outcome transmit_queued(bool is_io_thread) override;
   void handle_wakeup(TimePoint now);
-  [[nodiscard]] std::optional<session::TcpStatus> get_tcp_status(session::ConnectionId id) override;
-  void grant_batch(session::ConnectionId id, std::size_t byte_budget) override;
 
  private:
   std::shared_ptr<session::SessionState> create_session() override;

@@ -158,9 +158,15 @@ Duration PeerLink::get_send_idle_time() {
 }
 
 session::SendPosition PeerLink::get_send_position() {
+  wait_for_running_send();
   const int socket = active_->connection.get_socket();
-  const std::uint64_t acked_bytes = transport::get_send_rate(socket).acked_bytes;
-  return {acked_bytes, acked_bytes + transport::count_unacked_bytes(socket)};
+  const transport::SendRate rate = transport::get_send_rate(socket);
+  return {rate.acked_bytes,
+          rate.acked_bytes + transport::count_unacked_bytes(socket),
+          static_cast<std::uint32_t>(rate.sent_segment_count),
+          static_cast<std::uint32_t>(rate.retransmitted_segment_count),
+          rate.sacked_bytes,
+          rate.min_round_trip_time};
 }
 
 void PeerLink::cancel_dial() { runtime_->get_connector().cancel_dial(get_name()); }

@@ -87,27 +87,6 @@ void PeerLink::handle_wakeup(TimePoint now) {
   queue_events();
 }
 
-std::optional<session::TcpStatus> PeerLink::get_tcp_status(session::ConnectionId id) {
-  const MutexLock lock(mutex_);
-  if (active_ == nullptr || active_->id != id) return std::nullopt;
-  const int socket = active_->connection.get_socket();
-  return session::TcpStatus{
-      .has_output = is_sending_ || active_->connection.has_unsent_bytes() || peer_.has_output(),
-      .written_bytes = active_->written_bytes,
-      .unacked_bytes = transport::count_unacked_bytes(socket),
-      .retransmission_count = transport::count_retransmissions(socket),
-      .min_round_trip_time = peer_.get_min_round_trip_time(),
-      .accepted_bytes = peer_.get_accepted_bytes(),
-      .last_round_trip_time = peer_.get_last_round_trip_time()};
-}
-
-void PeerLink::grant_batch(session::ConnectionId id, std::size_t byte_budget) {
-  const MutexLock lock(mutex_);
-  if (active_ == nullptr || active_->id != id) return;
-  peer_.set_byte_budget(byte_budget);
-  queue_transmit(loop_);
-}
-
 Transmitter::Outcome PeerLink::transmit_queued(bool is_io_thread) {
   const MutexLock lock(mutex_);
   const Outcome outcome = write_records(is_io_thread ? Writer::io_thread : Writer::loop);
@@ -124,7 +103,6 @@ Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFET
   if (active_ == nullptr || (is_sending_ && !keeps_mutex)) return {};
   Outcome outcome;
   if (peer_.has_output() && !active_->connection.has_unsent_bytes()) {
-    const session::ConnectionId id = active_->id;
     std::size_t record_count = writer == Writer::loop ? kLoopRecordsPerSend : kMaxRecordsPerSend;
     const bool was_sending = std::exchange(is_sending_, true);
     send_mutex_.lock();
@@ -142,7 +120,6 @@ Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFET
     is_sending_ = was_sending;
     // Another thread may have replaced the connection or added output during the send.
     if (active_ == nullptr) return outcome;
-    if (active_->id == id) active_->written_bytes += outcome.sent_bytes;
   }
   const bool has_output = peer_.has_output();
   if (!has_output && outcome.sent_bytes == 0) return outcome;
@@ -203,8 +180,7 @@ void PeerLink::send_frames(session::ConnectionId id, wire::Bytes frames) {
   LinkConnection& connection = *find_connection(id);
   wait_for_running_send();
   ++socket_write_count_;
-  connection.written_bytes +=
-      connection.connection.send_record([&](wire::FrameWriter& writer) { writer.write_bytes(frames); });
+  connection.connection.send_record([&](wire::FrameWriter& writer) { writer.write_bytes(frames); });
   if (connection.connection.has_unsent_bytes()) set_polling_write(connection, true);
 }
 

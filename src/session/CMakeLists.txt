@@ -18,7 +18,7 @@ seqlink_add_library(session
     peer_timers.cc
     peer_transmit.cc
     receive_channel.cc
-    replay_scheduler.cc
+    replay_limiter.cc
     send_channel.cc
     send_quota.cc
   PUBLIC seqlink::wire)

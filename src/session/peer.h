@@ -11,7 +11,7 @@
 #include "seqlink/messenger.h"
 #include "session/dial_scheduler.h"
 #include "session/handshake.h"
-#include "session/replay_scheduler.h"
+#include "session/replay_limiter.h"
 #include "session/session_state.h"
 
 namespace seqlink::session {
@@ -157,18 +157,6 @@ class Peer {
   [[nodiscard]] bool has_output() const;
   // Fills one record for the active connection. Precondition: has_output(), and at least 1 KiB of space.
   void write_frames(wire::FrameWriter& writer, TimePoint now);
-  // After a long outage, messages are written only within a byte budget. Returns true once when a message
-  // waits for one, and the host then asks its ReplayScheduler. The host calls this after any other call.
-  [[nodiscard]] bool take_budget_request();
-  void set_byte_budget(std::size_t bytes);
-  // With an estimate for each message's frame.
-  [[nodiscard]] std::uint64_t get_accepted_bytes() const {
-    return counters_.payload_bytes_accepted + counters_.messages_accepted * wire::kMaxDataOverheadBytes;
-  }
-  [[nodiscard]] Duration get_min_round_trip_time() const {
-    return min_round_trip_time_.value_or(Duration::zero());
-  }
-  [[nodiscard]] Duration get_last_round_trip_time() const { return last_round_trip_time_; }
 
   // As of the last handshake.
   template <typename FrameType>
@@ -189,6 +177,13 @@ class Peer {
   void handle_tick(TimePoint now, Duration dispatch_stall);
   // Takes the memory that has been granted to this Peer, or starts a session on a spare.
   void handle_wakeup(TimePoint now);
+  // A time at which handle_wakeup is needed, and which cannot wait for a tick. Each is returned once. The
+  // host calls this after any other call.
+  [[nodiscard]] std::optional<TimePoint> take_wakeup_time() {
+    return active_.replay_limiter ? active_.replay_limiter->take_poll_time() : std::nullopt;
+  }
+  // The part of handle_wakeup that is due at that time.
+  void update_replay_budget(TimePoint now);
   // Whether the peer's next keepalive may have arrived. If not, a tick needs no read of the active
   // connection.
   [[nodiscard]] bool is_keepalive_expected(TimePoint now) const { return now >= get_keepalive_read_time(); }
@@ -213,7 +208,6 @@ class Peer {
     ConnectionId id;
     State state = State::accepted;
     TimePoint started_at;
-    TimePoint requested_at;
     TimePoint reopen_at;                    // Of a spare, unless a message waits.
     bool is_reopenable = false;             // A spare after a Close, on which the controller needs no Hello.
     std::vector<std::byte> deferred_frame;  // The peer's request on a spare, while this side may not connect.
@@ -246,12 +240,9 @@ class Peer {
     bool is_observed_by_peer = false;  // As of the last one that it received.
     bool is_ping_pending = false;
     std::optional<wire::Ping> unanswered_ping;
-    bool has_partial_record = false;  // The peer has sent more than this side has read.
-    bool has_requested_budget = false;
-    bool was_paced = false;
-    std::size_t byte_budget = ReplayScheduler::kUnlimitedBytes;  // For messages. Other frames never wait.
+    bool has_partial_record = false;                // The peer has sent more than this side has read.
+    std::unique_ptr<ReplayLimiter> replay_limiter;  // After a long outage, until the backlog is written.
     TimePoint started_at;
-    TimePoint requested_at;  // When this side sent the frame that the peer's Resume answers.
     TimePoint last_written_at;
     TimePoint next_credit_return_at;
     std::optional<wire::Keepalive> sent_keepalive;
@@ -339,7 +330,11 @@ class Peer {
   void record_arrivals(std::uint64_t fragment_count, TimePoint now);
   void write_control_frames(wire::FrameWriter& writer, TimePoint now);
   void write_ping(wire::FrameWriter& writer, TimePoint now);
-  [[nodiscard]] bool is_paced() const { return active_.byte_budget != ReplayScheduler::kUnlimitedBytes; }
+  // For the messages of the next record. Other frames never wait.
+  [[nodiscard]] std::size_t get_write_budget() const {
+    return active_.replay_limiter ? active_.replay_limiter->get_record_budget()
+                                  : std::numeric_limits<std::size_t>::max();
+  }
   [[nodiscard]] bool is_streaming() const { return active_.state == ActiveConnection::State::streaming; }
 
   // peer_memory.cc
@@ -427,8 +422,6 @@ class Peer {
   bool is_stopped_ = false;
   bool is_closely_observed_ = false;
   bool needs_replacement_ = false;
-  // The path may be too slow for a whole record within a timeout, so fragments keep to the byte budget.
-  bool has_failed_while_paced_ = false;
   // No attempt has failed since the session's last connection, so the same process is likely to answer. Early
   // data to a restarted one would turn never_sent messages into maybe_delivered ones.
   bool may_send_early_data_ = false;
@@ -442,8 +435,6 @@ class Peer {
   Duration first_idle_interval_{};
   std::size_t peer_standing_credit_bytes_ = 0;
   Duration peer_dispatch_stall_{};
-  std::optional<Duration> min_round_trip_time_;
-  Duration last_round_trip_time_{};
 
   const Duration tick_interval_ = get_tick_interval(settings_);
   TimePoint last_tick_at_;
@@ -451,7 +442,8 @@ class Peer {
   TimePoint disconnected_at_;                    // The start of session_timeout.
   TimePoint probe_started_at_;                   // The probe is unanswered if this is after last_heard_at_.
   TimePoint long_outage_at_ = TimePoint::min();  // When one was last seen.
-  Duration silence_{};                           // From get_silence_start() to the last tick.
+  Duration base_round_trip_time_ = Duration::max();  // TCP's minimum, when an answer was last late.
+  Duration silence_{};                               // From get_silence_start() to the last tick.
   Duration dispatch_stall_{};
   std::optional<ResetReason> last_reset_reason_;
   std::optional<Error> last_connection_error_;

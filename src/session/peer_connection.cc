@@ -106,7 +106,6 @@ void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_p
   }
   if (has_waiting_message()) dialer_.limit_delay({});  // If this flight fails, it still waits.
   active_.is_early = true;
-  active_.requested_at = now;
   write_resume(writer, true, now);
   for (ChannelState& channel : current_->channels) {
     counters_.messages_replayed += channel.sender.write_early_messages(
@@ -130,7 +129,6 @@ void Peer::add_accepted_connection(ConnectionId connection, const wire::Identify
 void Peer::write_request(wire::FrameWriter& writer, Candidate& candidate, TimePoint now) {
   if (std::exchange(candidate.state, Candidate::State::requested) == Candidate::State::spare)
     candidate.started_at = now;
-  candidate.requested_at = now;
   candidate.is_reopenable = false;
   if (handshake_.is_controller()) {
     writer.write_frame(wire::HelloRequest{});
@@ -193,8 +191,7 @@ Result<void> Peer::handle_handshake_frame(ConnectionId connection, const wire::F
       return {};
     }
     // The peer does not have the session that the first flight assumed, so a full handshake follows.
-    candidates_.push_back(
-        {connection, Candidate::State::requested, active_.started_at, active_.requested_at});
+    candidates_.push_back({connection, Candidate::State::requested, active_.started_at});
     deactivate_connection();
     set_connection_state(ConnectionState::disconnected, now);
   }
@@ -234,7 +231,6 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
                        : handshake_.handle_accept(*accept, candidate.state == Candidate::State::accepted);
   const ConnectionId connection = candidate.id;
   if (candidate.state == Candidate::State::spare) candidate.started_at = now;
-  if (hello != nullptr) candidate.requested_at = now;
   if (action == Action::answer_with_hello) {
     send_request(candidate, now);
     candidate.state = Candidate::State::answered;
@@ -330,17 +326,12 @@ void Peer::activate_connection(ConnectionId connection, ActiveConnection::State 
     deactivate_connection();
     replaced_connection_ = previous;
   }
-  active_ = {.id = connection,
-             .state = state,
-
-             .started_at = candidate.started_at,
-             .requested_at = candidate.requested_at};
+  active_ = {.id = connection, .state = state, .started_at = candidate.started_at};
   if (connection != last_established_connection_) needs_replacement_ = false;
   if (state != ActiveConnection::State::awaiting_accept) host_.handle_connection_activated();
 }
 
 void Peer::deactivate_connection() {
-  if (is_streaming()) has_failed_while_paced_ = active_.was_paced && current_->has_data_in_flight();
   for (ChannelState& channel : current_->channels) channel.receiver.revoke_credit();
   active_ = {};
   liveness_.record_disconnection();

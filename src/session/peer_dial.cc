@@ -80,7 +80,7 @@ void Peer::use_spare_connection(TimePoint now) {
     return update_dial();
   }
   if (spare->is_reopenable && handshake_.is_controller()) {
-    spare->started_at = spare->requested_at = now;
+    spare->started_at = now;
     open_connection(spare->id, nullptr, now);
     active_.is_reopened = true;
     send_pending_resume(now);

@@ -23,6 +23,11 @@ struct DialedConnection {
 struct SendPosition {
   std::uint64_t acked_bytes = 0;  // By the peer's kernel.
   std::uint64_t written_bytes = 0;
+  // Data segments that TCP has sent, and those of them that were retransmissions. Both wrap around.
+  std::uint32_t segment_count = 0;
+  std::uint32_t retransmission_count = 0;
+  std::uint64_t sacked_bytes = 0;  // Received behind a lost segment. An estimate.
+  Duration min_round_trip_time{};
 
   [[nodiscard]] bool has_backlog() const { return acked_bytes < written_bytes; }
 };

@@ -114,6 +114,7 @@ void Peer::update_send_progress(TimePoint now) {
   }
   const SendPosition previous = active_.send_position;
   const SendPosition position = host_.get_send_position();
+  base_round_trip_time_ = position.min_round_trip_time;
   if (previous.has_backlog() && position.acked_bytes == previous.acked_bytes) return;
   if (previous.has_backlog() && position.acked_bytes < previous.written_bytes) {
     current_->exclude_from_transmit_stall(active_.send_position_at, now);

@@ -53,6 +53,7 @@ SendResult Peer::accept_message(SessionState& session, const Message& message) {
   if (had_refusal && !sender.has_refusal()) session.has_writable_event = true;
   if (is_reply_tag(message.call_tag)) record_answer(session, message.call_tag);
   if (sender.get_account().is_borrowing()) recent_message_time_ = kRecentMessageInterval;
+  if (active_.replay_limiter) active_.replay_limiter->record_new_message(get_message_cost(message));
   ++counters_.messages_accepted;
   counters_.payload_bytes_accepted += message.payload.size();
   if (active_.id.value == 0) update_dial();

@@ -189,16 +189,13 @@ Result<void> Peer::handle_resume(const wire::Resume& resume, TimePoint now) {
   if (std::exchange(last_established_connection_, active_.id) != active_.id) ++counters_.handshakes;
   counters_.max_handshake_duration =
       std::max(counters_.max_handshake_duration, host_.get_running_time(now) - active_.started_at);
-  if (resume.is_early == 0) {
-    last_round_trip_time_ = now - active_.requested_at;
-    min_round_trip_time_ = std::min(min_round_trip_time_.value_or(Duration::max()), last_round_trip_time_);
-  }
   ++current_->connection.connection_count;
   current_->connection.established_at = now;
   set_connection_state(current_->is_replaying() ? ConnectionState::replaying : ConnectionState::connected,
                        now);
-  active_.was_paced = backlog_bytes > ReplayScheduler::kInitialBatchBytes && has_recent_outage(now);
-  if (active_.was_paced) active_.byte_budget = 0;
+  if (backlog_bytes > ReplayLimiter::kMinBacklogBytes && has_recent_outage(now))
+    active_.replay_limiter =
+        std::make_unique<ReplayLimiter>(backlog_bytes, base_round_trip_time_, host_.get_send_position(), now);
   handle_wakeup(now);
   return {};
 }

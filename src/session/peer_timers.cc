@@ -53,8 +53,8 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   const bool had_backlog = active_.send_position.has_backlog();
   update_silence(now);
   update_send_progress(now);
-  // If a paced connection fails, the next one is paced too.
-  if (liveness_.is_silent() || is_paced()) long_outage_at_ = now;
+  // If a connection fails during a limited replay, the next one is limited too.
+  if (liveness_.is_silent() || active_.replay_limiter) long_outage_at_ = now;
 
   if (active_.id.value != 0 && !is_streaming() && now - active_.started_at >= settings_.handshake_timeout) {
     handle_connection_error(active_.id, {ErrorCode::timed_out, "handshake_timeout expired before RESUME"},
@@ -92,6 +92,7 @@ void Peer::handle_wakeup(TimePoint now) {
     return reset_session(ResetReason::evicted, Disposal::close, now);
   }
   if (active_.id.value == 0) use_spare_connection(now);  // Also beside a handshake, which may be half-open.
+  update_replay_budget(now);
   update_channels(now);
   update_deferrals(now);
 }

@@ -14,14 +14,9 @@ constexpr auto has_credited_message = [](const ChannelState& channel) {
 
 }  // namespace
 
-bool Peer::take_budget_request() {
-  return active_.byte_budget == 0 && current_->channels.has_channel(has_credited_message) &&
-         !std::exchange(active_.has_requested_budget, true);
-}
-
-void Peer::set_byte_budget(std::size_t bytes) {
-  active_.byte_budget = bytes;
-  active_.has_requested_budget = false;
+void Peer::update_replay_budget(TimePoint now) {
+  if (active_.replay_limiter && active_.replay_limiter->is_poll_due(now))
+    active_.replay_limiter->update_budget(host_.get_send_position(), now);
 }
 
 bool Peer::has_output() const {
@@ -29,7 +24,7 @@ bool Peer::has_output() const {
   if (active_.keepalive >= ActiveConnection::Keepalive::due || active_.is_observing != needs_observation() ||
       active_.is_ping_pending || active_.unanswered_ping)
     return true;
-  const bool may_write = active_.byte_budget > 0;
+  const bool may_write = get_write_budget() > 0;
   return current_->channels.has_channel([&](const ChannelState& channel) {
     return (may_write && channel.sender.has_credited_message()) || channel.sender.has_request() ||
            channel.receiver.is_ack_urgent() ||
@@ -43,22 +38,22 @@ void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
   if (may_send_frame<wire::SelectiveAck>()) {
     for (ChannelState& channel : channels) channel.receiver.write_selective_acks(writer);
   }
-  // The last fragment may exceed the budget. Otherwise a small message could need several batches, seconds
-  // apart. If the path has already failed to carry such a batch, progress matters more.
-  while (writer.get_free_size() >= SendChannel::kMinWriteBytes && active_.byte_budget > 0) {
+  std::size_t budget_bytes = get_write_budget();
+  while (writer.get_free_size() >= SendChannel::kMinWriteBytes && budget_bytes > 0) {
     ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
     if (channel == nullptr) break;
     current_->record_fragment_write(now);
     channel->sender.get_watchdog().record_write(now);
-    const auto [cost, is_replay] = channel->sender.write_fragment(
-        writer, now, may_send_frame<wire::CallData>(),
-        has_failed_while_paced_ ? active_.byte_budget : wire::kMaxRecordFrameBytes);
+    const auto [cost, is_replay] =
+        channel->sender.write_fragment(writer, now, may_send_frame<wire::CallData>(), budget_bytes);
+    budget_bytes -= std::min(budget_bytes, cost);
     channels.charge_channel(Resource::connection, *channel, cost, settings_.channel_weights[channel->index]);
     if (is_replay) ++counters_.messages_replayed;
-    if (is_paced()) active_.byte_budget -= std::min(active_.byte_budget, cost);
+    if (active_.replay_limiter) active_.replay_limiter->record_write(cost);
   }
-  if (is_paced() && !channels.has_channel(has_unwritten_message))
-    set_byte_budget(ReplayScheduler::kUnlimitedBytes);
+  if (active_.replay_limiter &&
+      active_.replay_limiter->is_finished(channels.has_channel(has_unwritten_message), now))
+    active_.replay_limiter.reset();
   // The frames that these messages have caused share their record if they fit.
   if (writer.get_free_size() >= SendChannel::kMinWriteBytes) {
     for (ChannelState& channel : channels) {

@@ -203,7 +203,8 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
       std::min({rest.size(), max_fragment_bytes, writer.get_free_size() - wire::kMaxDataOverheadBytes}));
   const bool is_replay =
       cursor_.offset == 0 ? sequence <= started_ : std::exchange(cursor_.is_continuing, false);
-  if (cursor_.offset > 0) {
+  const bool is_continuation = cursor_.offset > 0;
+  if (is_continuation) {
     writer.write_frame(wire::Continuation{get_channel(), fragment});
   } else {
     cursor_.credit_bytes -= get_message_cost(message);
@@ -237,7 +238,7 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
   }
   // Later messages also move toward a peer that has stopped confirming.
   if (sequence == confirmed_.get_next()) get_account().record_progress();
-  return {get_message_cost(fragment.size()), is_replay};
+  return {is_continuation ? fragment.size() : get_message_cost(fragment.size()), is_replay};
 }
 
 std::size_t SendChannel::write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes,

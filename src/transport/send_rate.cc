@@ -5,6 +5,8 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+
 namespace seqlink::transport {
 
 bool SendRate::is_collapsed() const {
@@ -24,6 +26,9 @@ SendRate get_send_rate(int socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  // tcpi_bytes_acked includes a dialer's SYN.
+  const std::uint64_t flight_bytes =
+      std::max(info.tcpi_bytes_sent - info.tcpi_bytes_retrans, info.tcpi_bytes_acked) - info.tcpi_bytes_acked;
   return {.pacing_bytes_per_second = info.tcpi_pacing_rate,
           .round_trip_time = std::chrono::microseconds(info.tcpi_rtt),
           .segment_bytes = info.tcpi_snd_mss,
@@ -32,7 +37,9 @@ SendRate get_send_rate(int socket) {
           .is_losing_packets = info.tcpi_ca_state != TCP_CA_Open,
           .timeout_count = info.tcpi_retransmits,
           .acked_bytes = info.tcpi_bytes_acked,
-          .received_bytes = info.tcpi_bytes_received};
+          .received_bytes = info.tcpi_bytes_received,
+          .sacked_bytes = flight_bytes * info.tcpi_sacked / std::max(info.tcpi_unacked, 1U),
+          .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt)};
 }
 
 }  // namespace seqlink::transport

@@ -21,6 +21,9 @@ struct SendRate {
   std::uint32_t timeout_count = 0;   // Retransmission timeouts since the last progress.
   std::uint64_t acked_bytes = 0;     // Since the connection was made.
   std::uint64_t received_bytes = 0;  // Likewise.
+  std::uint64_t sacked_bytes =
+      0;  // Received behind a lost segment. Estimated from the mean segment in flight.
+  Duration min_round_trip_time{};
 
   // It sends far less than a segment in each round trip, on a path that has no queue and no loss any more.
   [[nodiscard]] bool is_collapsed() const;

@@ -155,8 +155,6 @@ std::size_t count_unacked_bytes(int socket) {
   return ::ioctl(socket, SIOCOUTQ, &byte_count) == 0 ? static_cast<std::size_t>(byte_count) : 0;
 }
 
-std::uint32_t count_retransmissions(int socket) { return get_tcp_info(socket).tcpi_total_retrans; }
-
 Duration get_send_idle_time(int socket) {
   // A reset clears tcpi_unacked, but not this count.
   if (count_unacked_bytes(socket) > 0) return {};

@@ -20,7 +20,6 @@ namespace seqlink::transport {
 [[nodiscard]] Result<Address> get_remote_address(int socket);
 // Written to the socket, and not acknowledged by the peer's kernel.
 [[nodiscard]] std::size_t count_unacked_bytes(int socket);
-[[nodiscard]] std::uint32_t count_retransmissions(int socket);
 // Since the last bytes arrived, or since the connection was made. Includes time in the listener's backlog.
 [[nodiscard]] Duration get_receive_idle_time(int socket);
 // Since the last bytes were sent, or 0 if the peer's kernel has not acknowledged all of them. It also works

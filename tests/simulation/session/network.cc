@@ -93,6 +93,7 @@ void Network::transmit_record(Socket& target, std::uint64_t end_offset, Duration
   const std::size_t source_index = target.remote->owner->get_node_index();
   const std::size_t target_index = target.owner->get_node_index();
   const TimePoint now = scheduler_.get_time();
+  ++target.remote->segment_count;
   const std::size_t fitted_bytes = drop_rule_ == DropRule::record_must_fit ? record->frames.size() : 0;
   if (const TimePoint* idle_at = find_link_idle_time(source_index, target_index);
       idle_at != nullptr &&
@@ -147,6 +148,16 @@ void Network::acknowledge_records(Socket& target) {
                           : target.received_bytes > target.acks.back().end_offset)
     target.acks.push_back({ack_time, target.received_bytes});
   update_acked_bytes(*target.remote);
+}
+
+std::uint64_t Network::count_sacked_bytes(const Socket& socket) const {
+  const TimePoint acked_until = scheduler_.get_time() - added_latency_ - options_.latency / 2;
+  std::uint64_t bytes = 0;
+  for (const Socket::Record& record : socket.remote->inbound) {
+    if (record.end_offset > socket.remote->received_bytes && record.arrival_time <= acked_until)
+      bytes += record.frames.size();
+  }
+  return bytes;
 }
 
 void Network::update_acked_bytes(Socket& socket) const {

@@ -51,7 +51,8 @@ struct Socket {
   std::uint64_t written_bytes = 0;
   std::uint64_t acked_bytes = 0;
   std::uint64_t partially_acked_bytes = 0;  // Includes the part of a record that has crossed a slow link.
-  std::uint64_t retransmission_count = 0;
+  std::uint32_t segment_count = 0;          // A record is one segment.
+  std::uint32_t retransmission_count = 0;
   std::uint64_t received_bytes = 0;
   std::deque<Ack> acks;                 // On their way to the remote end.
   std::size_t records_until_fault = 0;  // Counts the records that this end writes. 0 means never.
@@ -90,6 +91,11 @@ class Network {
 
   void send_record(Socket& socket, wire::Bytes frames);
   void close_socket(Socket& socket);
+  // The records that have arrived behind a lost one.
+  [[nodiscard]] std::uint64_t count_sacked_bytes(const Socket& socket) const;
+  [[nodiscard]] Duration get_min_round_trip_time() const {
+    return 2 * added_latency_ + options_.latency * 3 / 4;
+  }
   void update_acked_bytes(Socket& socket) const;
   // Delivers every record that a pause or a partition has held back.
   void deliver_all_records();

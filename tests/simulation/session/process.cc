@@ -124,7 +124,7 @@ void Link::finish_step() {
   owner.schedule_tick();
   if (peer.has_event()) owner.application.schedule_dispatch();
   if (peer.is_removable()) owner.remove_link(*this);
-  request_batch();
+  schedule_timed_wakeup();
   if (is_write_scheduled_ || !peer.has_output()) return;
   // A handler's sends are written when it returns, so other steps can come first.
   if (world.scheduler.draw_percent(70)) return write_output();
@@ -145,30 +145,17 @@ void Link::write_output() {
 
     send_frames(peer.get_active_connection(), writer.get_written_bytes());
   }
-  request_batch();
+  schedule_timed_wakeup();
   if (peer.has_event()) owner.application.schedule_dispatch();
 }
 
-void Link::request_batch() {
-  if (peer.take_budget_request()) owner.request_batch(*this, peer.get_active_connection());
-}
-
-std::optional<TcpStatus> Link::get_tcp_status(ConnectionId connection) {
-  if (connection != peer.get_active_connection()) return std::nullopt;
-  Socket& socket = owner.world.network.get_socket(connection);
-  owner.world.network.update_acked_bytes(socket);
-  return TcpStatus{peer.has_output(),
-                   socket.written_bytes,
-                   socket.written_bytes - socket.acked_bytes,
-                   socket.retransmission_count,
-                   peer.get_min_round_trip_time(),
-                   peer.get_accepted_bytes(),
-                   peer.get_last_round_trip_time()};
-}
-
-void Link::grant_batch(ConnectionId connection, std::size_t byte_budget) {
-  if (connection == peer.get_active_connection())
-    update_peer([&](Peer&) { peer.set_byte_budget(byte_budget); });
+void Link::schedule_timed_wakeup() {
+  const std::optional<TimePoint> time = peer.take_wakeup_time();
+  if (!time) return;
+  owner.schedule_step(std::max(*time, get_time()) - get_time(), [this] {
+    peer.update_replay_budget(get_time());
+    write_output();
+  });
 }
 
 void Link::check_unused_credit(Duration elapsed) {
@@ -219,7 +206,12 @@ Duration Link::get_send_idle_time() {
 SendPosition Link::get_send_position() {
   Socket& socket = owner.world.network.get_socket(active_connection_);
   owner.world.network.update_acked_bytes(socket);
-  return {std::max(socket.acked_bytes, socket.partially_acked_bytes), socket.written_bytes};
+  return {std::max(socket.acked_bytes, socket.partially_acked_bytes),
+          socket.written_bytes,
+          socket.segment_count,
+          socket.retransmission_count,
+          owner.world.network.count_sacked_bytes(socket),
+          owner.world.network.get_min_round_trip_time()};
 }
 
 std::optional<DialedConnection> Link::dial_now() {
@@ -603,21 +595,6 @@ void Process::handle_tick() {
   ticked_at_ = world.scheduler.get_time();
   next_tick_at_ = TimePoint::max();
   schedule_tick();
-}
-
-void Process::request_batch(Link& link, ConnectionId connection) {
-  // The process owns its links until the run ends.
-  replay_scheduler_.request_batch({std::shared_ptr<void>(), &link}, connection);
-  schedule_step({}, [this] { update_batches(); });
-}
-
-void Process::update_batches() {
-  const TimePoint now = world.scheduler.get_time();
-  replay_scheduler_.update_batches(now);
-  if (replay_scheduler_.get_next_deadline() == TimePoint::max()) return;
-  schedule_step(replay_scheduler_.get_next_deadline() - now, [this, count = ++batch_update_count_] {
-    if (count == batch_update_count_) update_batches();
-  });
 }
 
 void Process::pause_process() {

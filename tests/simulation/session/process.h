@@ -31,7 +31,7 @@ struct World {
 };
 
 // A process's Peer for one name, and its host.
-class Link final : public PeerHost, public PacedLink, public LinkRecord {
+class Link final : public PeerHost, public LinkRecord {
  public:
   Link(Process& host_process, const std::string& name);
 
@@ -67,9 +67,6 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported) override;
 
-  [[nodiscard]] std::optional<TcpStatus> get_tcp_status(ConnectionId connection) override;
-  void grant_batch(ConnectionId connection, std::size_t byte_budget) override;
-
   Process& owner;
   Peer peer;
   std::vector<ConnectionId> connections;  // Those that are open on this side.
@@ -96,7 +93,7 @@ class Link final : public PeerHost, public PacedLink, public LinkRecord {
   void update_eviction_state();
   void check_eviction();
   void finish_step();
-  void request_batch();
+  void schedule_timed_wakeup();
   void check_urgency();
   void check_replacement(const Socket& closed) const;
   // Returns the process that the peer's address leads to, or null.
@@ -145,7 +142,6 @@ class Process final : public SocketOwner, public ProcessRecord {
   void check_budgets();
   // Brings the next tick forward if the tick interval has become shorter.
   void schedule_tick();
-  void request_batch(Link& link, ConnectionId connection);
 
   void pause_process();
   void resume_process();
@@ -180,15 +176,12 @@ class Process final : public SocketOwner, public ProcessRecord {
   void handle_tick();
   [[nodiscard]] std::size_t get_required_send_limit() const;
   void check_watermarks();
-  void update_batches();
   void change_identity(std::optional<Incarnation> incarnation, ResetReason reason);
   void accept_connection(Socket& socket, wire::Bytes frames);
 
   const std::size_t node_index_;
   std::deque<Link> link_storage_;
   std::map<std::string, Link*> links_;
-  ReplayScheduler replay_scheduler_;
-  std::uint64_t batch_update_count_ = 0;
   Duration stuck_peer_grace_{};  // For how much longer an excess over the send limit may begin.
   bool has_excess_ = false;
   TimePoint ticked_at_;

@@ -75,7 +75,7 @@ INSTANTIATE_TEST_SUITE_P(Link, ReplayTest,
                                           testing::Values(Outage::partition, Outage::pause),
                                           testing::Values<std::uint64_t>(1, 2)));
 
-// The queue holds three batches, and there are 23 connections. Returns the number of dropped records.
+// The queue holds 48 kB, and there are 23 connections. Returns the number of dropped records.
 std::size_t check_replay_over_shallow_queue(DropRule drop_rule, std::uint64_t seed) {
   Options options = make_options(Direction::uplink);
   options.max_link_delay = 80ms;
@@ -190,7 +190,7 @@ TEST(ReplayProgressTest, ChannelWithoutCreditDoesNotDelayTheOthersAfterAnOutage)
   }
 }
 
-TEST(ReplayProgressTest, PeersThatStopDuringTheirBatchesDoNotHoldTheWindow) {
+TEST(ReplayProgressTest, PeersThatStopDuringTheirReplayDoNotDelayTheOthers) {
   Options options = make_options(Direction::none);
   options.latency = 10ms;
   Simulation simulation(1, options);
@@ -257,26 +257,10 @@ TEST(ReplayProgressTest, PathThatHasBecomeLongerDoesNotCountAsCongested) {
   EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
 }
 
-TEST(ReplayKnownIssueTest, PathThatBecomesLongerAfterTheHandshakeDoesNotCountAsCongested) {
-  Options options = make_options(Direction::none);
-  options.daemon_count = 2;
-  Simulation simulation(1, options);
-  Process& sender = simulation.get_process(0);
-  simulation.run_for(5s);
-  simulation.set_isolated(0, true);
-  simulation.run_for(7s);
-  simulation.set_isolated(0, false);
-  const ConnectionChange& connection = sender.get_link("daemon.1").current_session->connection;
-  while (connection.state != ConnectionState::replaying) simulation.run_for(100us);
-  sender.world.network.set_added_latency(125ms);
-  simulation.run_for(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(connection.state, ConnectionState::replaying), "connection.state");
-}
-
 // Each direction takes `handshake_latency` longer for the reconnect after a partition, and then each of
-// `replay_latencies` in turn for 500 ms. Returns the connection's state after 15 s of replay.
-ConnectionState run_replay_on_longer_path(Duration handshake_latency,
-                                          const std::vector<Duration>& replay_latencies) {
+// `replay_latencies` in turn for 500 ms.
+void check_replay_on_longer_path(Duration handshake_latency, const std::vector<Duration>& replay_latencies,
+                                 Duration drain_timeout) {
   Options options = make_options(Direction::none);
   options.daemon_count = 2;
   Simulation simulation(1, options);
@@ -284,34 +268,80 @@ ConnectionState run_replay_on_longer_path(Duration handshake_latency,
   simulation.run_for(5s);
   simulation.set_isolated(0, true);
   simulation.run_for(7s);
+  const std::size_t backlog_bytes = sender.queued_bytes;
   sender.world.network.set_added_latency(handshake_latency);
   simulation.set_isolated(0, false);
   const ConnectionChange& connection = sender.get_link("daemon.1").current_session->connection;
-  for (Duration time{}; connection.state != ConnectionState::replaying && time < 10s; time += 1ms)
-    simulation.run_for(1ms);
-  EXPECT_EQ(connection.state, ConnectionState::replaying);
+  for (Duration time{}; connection.state != ConnectionState::replaying && time < 10s; time += 100us)
+    simulation.run_for(100us);
+  ASSERT_EQ(connection.state, ConnectionState::replaying);
   const std::uint64_t connection_count = connection.connection_count;
-  for (std::size_t index = 0; index < 30; ++index) {
+  for (std::size_t index = 0; index * 500ms < drain_timeout; ++index) {
     sender.world.network.set_added_latency(replay_latencies[index % replay_latencies.size()]);
     simulation.run_for(500ms);
+    if ((index + 1) * 500ms == 15s) {
+      EXPECT_EQ(connection.state, ConnectionState::connected);
+    }
   }
   EXPECT_EQ(connection.connection_count, connection_count);
-  const ConnectionState state = connection.state;
-  EXPECT_NE(state, ConnectionState::disconnected);
+  EXPECT_EQ(connection.state, ConnectionState::connected);
+  EXPECT_LT(sender.queued_bytes, backlog_bytes / 2);
   EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
-  return state;
 }
 
-TEST(ReplayKnownIssueTest, LongerPathWithADelayedHandshakeDoesNotCountAsCongested) {
-  ASSERT_EQ(run_replay_on_longer_path(125ms, {125ms}), ConnectionState::connected);
-  const ConnectionState state = run_replay_on_longer_path(400ms, {125ms});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, ConnectionState::connected), "ConnectionState::connected");
+TEST(ReplayProgressTest, PathThatBecomesLongerAfterTheHandshakeDoesNotCountAsCongested) {
+  check_replay_on_longer_path(0ms, {125ms}, 15s);
 }
 
-TEST(ReplayKnownIssueTest, LongerPathWithAVaryingDelayDoesNotCountAsCongested) {
-  ASSERT_EQ(run_replay_on_longer_path(250ms, {250ms}), ConnectionState::connected);
-  const ConnectionState state = run_replay_on_longer_path(110ms, {110ms, 250ms, 250ms});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, ConnectionState::connected), "ConnectionState::connected");
+TEST(ReplayProgressTest, LongerPathWithADelayedHandshakeDoesNotCountAsCongested) {
+  check_replay_on_longer_path(125ms, {125ms}, 15s);
+  check_replay_on_longer_path(400ms, {125ms}, 15s);
+}
+
+// The round trip rises by more than the allowed queueing delay.
+TEST(ReplayProgressTest, MuchLongerPathWithAVaryingDelayCatchesUp) {
+  check_replay_on_longer_path(250ms, {250ms}, ReplayLimiter::kMaxDuration + 15s);
+  check_replay_on_longer_path(110ms, {110ms, 250ms, 250ms}, ReplayLimiter::kMaxDuration + 15s);
+}
+
+// Returns the time from the first to the last delivery of 8 MB, on an idle link that loses 2% of its records.
+Duration measure_lossy_transfer(Duration round_trip_time, bool follows_outage, std::uint64_t seed) {
+  constexpr std::uint64_t kMessageCount = 500;
+  Simulation simulation(seed, {.limit_bytes = MessengerConfig().send_queue_limit_bytes,
+                               .latency = round_trip_time * 2 / 3,
+                               .record_bytes = 1500,
+                               .socket_buffer_bytes = 600'000,
+                               .uplink_bytes_per_second = 2'000'000,
+                               .send_interval = 1'000'000h});
+  Process& sender = simulation.get_process(0);
+  Link& link = sender.get_link("daemon.1");
+  sender.application.send_message(link, 0, 100);
+  simulation.run_for(3s);
+  sender.world.network.set_loss_percent(2);
+  simulation.set_isolated(0, follows_outage);
+  for (std::uint64_t count = 0; count < kMessageCount; ++count)
+    sender.application.send_message(link, 0, 16'000);
+  simulation.run_for(follows_outage ? 8s : 0s);
+  simulation.set_isolated(0, false);
+  Duration duration{};
+  for (Duration time{}; simulation.get_statistics().deliveries <= kMessageCount && time < 5min;
+       time += 10ms) {
+    simulation.run_for(10ms);
+    if (simulation.get_statistics().deliveries > 1) duration += 10ms;
+  }
+  EXPECT_EQ(simulation.get_statistics().deliveries, kMessageCount + 1);
+  return duration;
+}
+
+TEST(ReplayProgressTest, BacklogOnALossyPathDrainsAlmostAsFastAsWithoutAnOutage) {
+  for (const Duration round_trip_time : {2ms, 20ms, 80ms}) {
+    std::array<Duration, 2> durations{};
+    for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+      for (const bool follows_outage : {false, true})
+        durations[follows_outage ? 1 : 0] += measure_lossy_transfer(round_trip_time, follows_outage, seed);
+    }
+    EXPECT_LT(durations[1] * 8 / 10, durations[0]) << round_trip_time / 1ms << " ms";
+  }
 }
 
 // The link's queue is unlimited, so handshakes time out in it.
@@ -333,8 +363,8 @@ TEST(OverloadedLinkKnownIssueTest, SessionsReconnectWithin10Seconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0U), "late_count");
 }
 
-TEST(ReplayProgressTest, LinkOnWhichTheSmallestBatchIsLateStillCatchesUp) {
-  // The load is about 15 kB/s, and a batch takes at least 500 ms.
+TEST(ReplayProgressTest, VerySlowLinkStillCatchesUp) {
+  // The load is about 15 kB/s.
   Options options = make_options(Direction::none);
   options.uplink_bytes_per_second = 32'000;
   options.send_interval = 600ms;
