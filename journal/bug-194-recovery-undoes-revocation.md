@@ -13,8 +13,8 @@ The consensus and the recovery have no part in that.
 | --- | --- |
 | `authority/revoked-keys`, which `auth revoke-certificate` writes | Copied to the credentials of each monitor and administrator, also of later ones |
 | A monitor's `credentials/revoked-keys` and `cluster-directory` | Loaded at its start, and exchanged with the members. The first outlasts a wipe, and a restore under a new cluster ID |
-| An administrator's two files | Its client answers a monitor's `Directory` with the keys that this lacks. That precedes the `RECOVER` request on the same channel |
-| A daemon's or a tenant's `cluster-directory` | Unused: it could otherwise revoke an administrator |
+| An administrator's `credentials/revoked-keys`, and `revoked-keys` beside its configuration file, which lists its own revocations | Its client answers a monitor's `Directory` with the keys that this lacks. That precedes the `RECOVER` request on the same channel |
+| The `cluster-directory` of any other process | Unused. A tenant could revoke an administrator, and so could a revoked monitor (bug 261) |
 
 **A report is weaker than a member's word.** The first design on paper added reported keys to the set that the members exchange. A revoked administrator could then have revoked everybody permanently, through one
 isolated monitor. So a report stays on its monitor, is committed with the reporter's keys, and ends with the reporter's revocation. It does not reach the transport, where it could cut that monitor off from the informed ones.

@@ -70,8 +70,16 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
                                                              MonitorClientOptions options) {
   std::unique_ptr<RequestRouter> owner(new RequestRouter(config, options));
   RequestRouter* router = owner.get();
-  router->is_administrator_ = get_peer_role(config.messenger.name) == PeerRole::admin;
   SEQLINK_RETURN_IF_ERROR(load_revoked_keys(config, router->directory_));
+  if (get_peer_role(config.messenger.name) == PeerRole::admin) {
+    router->config_directory_ = config.path.parent_path();
+    for (const std::filesystem::path& directory : {config.credentials_directory, router->config_directory_}) {
+      if (directory.empty()) continue;
+      Result<std::set<std::string>> keys = read_revoked_keys(directory);
+      SEQLINK_RETURN_IF_ERROR(keys);
+      router->reported_keys_.merge(*keys);
+    }
+  }
   MessengerConfig messenger_config = config.messenger;
   messenger_config.is_client = true;
   messenger_config.data_directory.clear();
@@ -232,7 +240,7 @@ void RequestRouter::handle_message(const Delivery& delivery) {
     if (!has_changed) SEQLINK_LOG(warning, "message from {} ignored: {}", name, has_changed.error().message);
     has_directory_ = has_directory_ || has_changed.has_value();
     if (has_changed.value_or(false)) apply_directory();
-    if (is_administrator_) report_revoked_keys(delivery);
+    if (!reported_keys_.empty()) report_revoked_keys(delivery);
     return;
   }
   proto::Response response;
@@ -256,7 +264,7 @@ void RequestRouter::report_revoked_keys(const Delivery& directory_delivery) cons
   if (!decode_message(directory_delivery.message, MessageType::directory, received) ||
       !received.accepts_revoked_keys())
     return;
-  std::set<std::string> missing_keys = directory_.get_revoked_keys();
+  std::set<std::string> missing_keys = reported_keys_;
   for (const std::string& key : received.revoked_keys()) missing_keys.erase(key);
   if (missing_keys.empty()) return;
   proto::Directory report;
@@ -270,12 +278,10 @@ void RequestRouter::report_revoked_keys(const Delivery& directory_delivery) cons
 }
 
 void RequestRouter::add_revoked_key(const std::string& key_fingerprint) {
-  run_locked([&] {
-    proto::Directory update;
-    update.set_cluster_id(directory_.get_cluster_id());
-    update.add_revoked_keys(key_fingerprint);
-    if (!is_closed_ && directory_.apply_update(update).value_or(false)) apply_directory();
-  });
+  run_locked([&] { reported_keys_.insert(key_fingerprint); });
+  if (config_directory_.empty()) return;
+  if (const Result<void> saved = add_revoked_keys(config_directory_, {key_fingerprint}); !saved)
+    SEQLINK_LOG(warning, "this client has not saved its confirmed revocation: {}", saved.error().message);
 }
 
 void RequestRouter::apply_directory() {

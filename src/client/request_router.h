@@ -53,7 +53,7 @@ class RequestRouter {
   void send_to_monitor(const std::string& name, proto::Request request, Duration timeout,
                        Completion completion);
 
-  // Saves a confirmed revocation with the directory, so that this client can report it.
+  // Saves a confirmed revocation beside the configuration file, so that this client can report it. Blocks.
   void add_revoked_key(const std::string& key_fingerprint);
 
   [[nodiscard]] std::map<std::string, Address> get_monitor_addresses() const;
@@ -133,9 +133,12 @@ class RequestRouter {
   MonitorSelector selector_;
   bool is_target_leader_ = false;
   bool is_closed_ = false;
-  bool is_administrator_ = false;
-  bool has_directory_ = false;  // A monitor of the cluster has sent its member list.
-  TimePoint quorum_time_;       // Of the last OK from a leader.
+  // Only of an administrator. Never the keys of a Directory, whose sender may be revoked without this client
+  // knowing it.
+  std::set<std::string> reported_keys_;
+  std::filesystem::path config_directory_;  // Constant after create.
+  bool has_directory_ = false;              // A monitor of the cluster has sent its member list.
+  TimePoint quorum_time_;                   // Of the last OK from a leader.
   TimePoint next_tick_time_ = TimePoint::max();
   TimePoint next_probe_time_;
   SendWindow window_;

@@ -218,7 +218,7 @@ void add_cluster_file_commands(CLI::App& parent, int& exit_status) {
       ->needs("--monitor");
   init.add_option("--security", arguments->security, "Default: encrypted")
       ->check(CLI::IsMember({"encrypted", "crc"}));
-  init.add_option("--restore", arguments->backup_file, "Fill the store from a `seqlink-monitor backup` file")
+  init.add_option("--restore", arguments->backup_file, "Fill the store from a `seqlink backup` file")
       ->check(CLI::ExistingFile);
   init.add_option("--min-version", arguments->min_version,
                   "The lowest version at which the restored store continues")

@@ -17,7 +17,7 @@ def run_command(*arguments):
     [
         "authority/revoked-keys",
         "admin.0/credentials/revoked-keys",
-        "admin.0/cluster-directory",
+        "admin.0/revoked-keys",
         "monitor.0/credentials/revoked-keys",
     ],
 )
@@ -95,6 +95,23 @@ def test_restore_under_the_same_authority_keeps_a_later_revocation(process_group
         != 0
     )
     wait_until(lambda: "REVOKED KEY" in run_program(SEQLINK, "auth", "list", "-d", restored))
+
+
+def test_administrator_does_not_report_the_keys_that_a_monitor_has_sent(process_group, tmp_path):
+    directory = tmp_path / "cluster"
+    run_program(SEQLINK, "cluster", "init", "-d", directory, "--monitors=1", "--daemons=0")
+    shutil.copytree(directory / "monitor.0", tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
+    (tmp_path / "copy/credentials/revoked-keys").write_text("a" * 64 + "\n")
+    command = [BINARY_DIRECTORY / "seqlink-monitor", "run", "--config"]
+    copy = process_group.start_program(*command, tmp_path / "copy/seqlink.toml")
+    wait_until(lambda: " recovering " in run_command("status", "-d", directory).stdout)
+    assert b"a" * 64 in (directory / "admin.0/cluster-directory").read_bytes()
+    copy.kill_process()
+
+    (directory / "admin.0/credentials/revoked-keys").write_text("b" * 64 + "\n")
+    process_group.start_program(*command, directory / "monitor.0/seqlink.toml")
+    wait_until(lambda: "b" * 64 in run_command("auth", "list", "-d", directory).stdout)
+    assert "a" * 64 not in run_program(SEQLINK, "auth", "list", "-d", directory)
 
 
 def test_malformed_record_is_named_and_stops_the_command(tmp_path):
