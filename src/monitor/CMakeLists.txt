@@ -7,7 +7,6 @@ seqlink_add_proto_library(seed_proto storage/seed.proto)
 seqlink_add_library(monitor_core
   SOURCES
     cross_check.cc
-    disk_verifier.cc
     feature_gate.cc
     latency_tracker.cc
     node.cc
@@ -22,12 +21,18 @@ seqlink_add_library(monitor_core
     membership/address_verifier.cc
     membership/member_directory.cc
     membership/membership_service.cc
+    offline/archive_commands.cc
     offline/backup.cc
     offline/backup_file.cc
     offline/offline.cc
     offline/offline_volume.cc
     offline/overlay_database.cc
     service/backup_service.cc
+    repair/archive.cc
+    repair/disk_repair.cc
+    repair/disk_verifier.cc
+    repair/live_databases.cc
+    repair/log_repair.cc
     service/change_reader.cc
     service/client_service.cc
     service/forwarding.cc
@@ -37,6 +42,7 @@ seqlink_add_library(monitor_core
     service/watch_table.cc
     state/access_policy.cc
     state/feature_version.cc
+    state/log_replay.cc
     state/retry_records.cc
     state/state_machine.cc
     state/write_history.cc

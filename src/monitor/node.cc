@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/result.h"
+#include "monitor/repair/log_repair.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
@@ -17,6 +18,14 @@ Result<void> dispatch_proto(const Message& message, const Handler& handle) {
   if (!body) return make_error(ErrorCode::protocol_error, "malformed " + Proto().GetTypeName());
   handle(*body);
   return {};
+}
+
+// The markers stay, because the operator may yet replace this directory by an earlier copy.
+Result<void> store_quarantine_markers(Volume& volume, Environment& environment) {
+  std::vector<std::uint64_t> markers = environment.list_other_write_markers();
+  markers.push_back(environment.load_write_marker());
+  std::erase(markers, 0);
+  return markers.empty() ? Result<void>{} : volume.store_quarantine_markers(markers);
 }
 
 }  // namespace
@@ -43,6 +52,11 @@ Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Enviro
 
   const DiskOwner owner{config.cluster_id, config.name};
   auto node = start_node(config, Volume::open(disk, owner, OpenMode::read_write), environment);
+  // Opening has verified all of the log, but few of the store's records.
+  if (!node && node.error().code == ErrorCode::corrupt_data) {
+    node = start_node(config, Volume::open(disk, owner, OpenMode::read_write, {.store_damage = node.error()}),
+                      environment);
+  }
   if (node || (node.error().code != ErrorCode::not_found && node.error().code != ErrorCode::corrupt_data)) {
     return node;
   }
@@ -51,24 +65,22 @@ Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Enviro
                                     "until then any existing data is quarantined, and `seqlink-monitor "
                                     "reinstate` can bring it back: {}",
                                     node.error().message));
-  const auto old_ids = disk.list_databases();
-  SEQLINK_RETURN_IF_ERROR(old_ids);
-  const bool is_damaged = node.error().code == ErrorCode::corrupt_data || !old_ids->empty();
-  auto volume = Volume::create(disk, owner);
-  // The markers stay, because the operator may yet replace this directory by an earlier copy.
-  std::vector<std::uint64_t> markers = environment.list_other_write_markers();
-  markers.push_back(environment.load_write_marker());
-  std::erase(markers, 0);
-  if (volume && !markers.empty()) SEQLINK_RETURN_IF_ERROR((*volume)->store_quarantine_markers(markers));
-  node = start_node(config, std::move(volume), environment);
-  if (node) (*node)->has_quarantined_disk_ = is_damaged;
-  return node;
+  auto volume = Volume::archive_and_create(disk, owner, node.error().message);
+  if (volume) SEQLINK_RETURN_IF_ERROR(store_quarantine_markers(**volume, environment));
+  if (volume && !(*volume)->list_archive_names().empty())
+    SEQLINK_RETURN_IF_ERROR((*volume)->store_loss(node.error().message));
+  return start_node(config, std::move(volume), environment);
 }
 
 Result<std::unique_ptr<Node>> Node::start_node(const NodeConfig& config,
                                                Result<std::unique_ptr<Volume>> volume,
                                                Environment& environment) {
   SEQLINK_RETURN_IF_ERROR(volume);
+  if (const std::string& damage = (*volume)->get_initial_damage(); !damage.empty())
+    environment.write_log(LogLevel::warning,
+                          "the disk is damaged; its readable data stays in use, and each database that is "
+                          "replaced is quarantined in an archive: " +
+                              damage);
   std::unique_ptr<Node> node(new Node(config, std::move(*volume), environment));
   SEQLINK_RETURN_IF_ERROR(node->load_state());
   return node;
@@ -83,12 +95,18 @@ Result<void> Node::load_state() {
   SEQLINK_RETURN_IF_ERROR(load_map());
   Result<consensus::AppliedState> applied = read_applied_state(*get_store()->create_snapshot());
   SEQLINK_RETURN_IF_ERROR(applied);
+  if (is_store_behind(applied->position, metadata->base)) {
+    disk_repair_.handle_store_behind_log();
+    applied = decode_committed_state(*metadata);
+    SEQLINK_RETURN_IF_ERROR(applied);
+  }
   const Result<LastBatch> last_batch = get_store()->read_last_batch();
   SEQLINK_RETURN_IF_ERROR(last_batch);
   applied->unflushed_position = decode_applied_position(last_batch->metadata);
   config_.consensus.may_promote_learner = [this](const consensus::Member& learner) {
     return address_verifier_.is_address_reached(learner);
   };
+  if (metadata->is_abstaining) SEQLINK_RETURN_IF_ERROR(store_quarantine_markers(*volume_, environment_));
   const proto::Superblock superblock = volume_->get_superblock();
   // The next write must be later than those that `reinstate` gave up, so that their disk is an earlier copy.
   std::uint64_t& skipped_count = config_.consensus.skipped_write_id_count;
@@ -112,11 +130,15 @@ Result<void> Node::load_state() {
   SEQLINK_RETURN_IF_ERROR(replica);
   replica_ = std::move(*replica);
   if (const consensus::Membership& membership = replica_->get_membership();
-      metadata->is_initialized && membership.count_voters() == 1 &&
+      metadata->is_initialized && !metadata->is_abstaining && membership.count_voters() == 1 &&
       membership.has_voter(config_.consensus.id)) {
-    SEQLINK_RETURN_IF_ERROR(volume_->verify_log_of_only_voter(state->applied.index, write_marker));
-    for (const std::uint64_t marker : environment_.list_other_write_markers())
-      SEQLINK_RETURN_IF_ERROR(volume_->verify_log_of_only_voter(state->applied.index, filter_marker(marker)));
+    std::vector<std::uint64_t> markers = environment_.list_other_write_markers();
+    markers.push_back(write_marker);
+    for (const std::uint64_t marker : markers) {
+      const Result<void> verified =
+          volume_->verify_log_of_only_voter(state->applied.index, filter_marker(marker));
+      if (!verified) return make_error(ErrorCode::not_found, verified.error().message);
+    }
   }
   replica_->handle_store_durable(state->applied.index);
   directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);
@@ -124,10 +146,11 @@ Result<void> Node::load_state() {
   client_service_.emplace(config_.watches, *replica_, map_service_, *volume_, environment_,
                           static_cast<ClientServiceHost&>(*this));
   SEQLINK_RETURN_IF_ERROR(client_service_->load_state());
-  durable_metadata_ = {metadata->is_initialized, metadata->base};
+  durable_base_index_ = metadata->base.index;
   handled_status_ = replica_->get_status();
   store_state_ = *state;
-  submitted_index_ = flushed_index_ = state->applied.index;
+  flushed_index_ = state->applied.index;
+  submitted_index_ = returned_index_ = applied->position.index;
   cross_check_.record_local_state(*state);
   const bool was_retaining = handled_status_.log_bytes > 2 * config_.consensus.retained_log_bytes;
   log_retention_.expect_announcements(
@@ -138,7 +161,6 @@ Result<void> Node::load_state() {
   divergence_ = volume_->get_superblock().divergence();
   // This reason is not stored, because a corrected configuration file removes it.
   if (divergence_.empty()) divergence_ = directory_->describe_wrong_initialization();
-  if (metadata->is_initialized) SEQLINK_RETURN_IF_ERROR(volume_->remove_set_aside_databases());
   next_wait_log_time_ = environment_.get_time() + std::chrono::seconds(1);
   environment_.write_log(
       LogLevel::info,
@@ -281,10 +303,6 @@ void Node::handle_tick() {
   record_rollback_reports();
   backups_.expire_transfers();
   provider_.review_transfers();
-  if (is_waiting_for_repair()) {
-    send_announcements();
-    stop_if_damage_is_repairable();
-  }
   if (is_stopped()) return;
   replica_->handle_tick(environment_.get_time());
   membership_service_->advance_requests(store_state_.applied.index);
@@ -302,8 +320,9 @@ void Node::handle_tick() {
   store_rollback_report_if_due();
   flush_store_if_due();
   expire_retry_records_if_due();
-  disk_verifier_.handle_tick();
-  stop_if_damage_is_repairable();
+  disk_repair_.handle_tick(*replica_, {store_state_, submitted_index_, flushed_index_,
+                                       sync_start_time_ || !waiting_batches_.empty()});
+  latency_.set_apply_blocked(disk_repair_.is_apply_paused());
 }
 
 void Node::flush() {
@@ -326,7 +345,7 @@ void Node::flush() {
       environment_.send_to_monitor(directory_->get_name(outgoing.recipient),
                                    make_consensus_message(config_.cluster_id, outgoing.message));
     }
-    if (!ready->committed_entries.empty()) apply_committed_entries(std::move(ready->committed_entries));
+    apply_committed_entries(std::move(ready->committed_entries));
     for (; !waiting_batches_.empty() && waiting_batches_.front().back().entry.index <= ready->apply_limit;
          waiting_batches_.pop_front())
       submit_batch(std::move(waiting_batches_.front()));
@@ -338,7 +357,9 @@ void Node::flush() {
 }
 
 void Node::write_log(consensus::LogWrite write) {
-  const DurableLog metadata{write.metadata.is_initialized, write.metadata.base};
+  const consensus::LogIndex base_index = write.metadata.base.index;
+  write.metadata.committed_state =
+      encode_committed_state(handled_status_.log_identity.id, replica_->get_committed_membership());
   if (initial_write_id_ && write.metadata.write_id != *initial_write_id_) {
     environment_.reserve_write_id(write.metadata.write_id);
     initial_write_id_.reset();
@@ -352,22 +373,17 @@ void Node::write_log(consensus::LogWrite write) {
         return log.write_log(write).and_then(
             [&] { return is_only_copy ? log.sync_end_record() : Result<void>{}; });
       },
-      [this, metadata, start_time = environment_.get_time()](const Result<void>& result) {
+      [this, base_index, start_time = environment_.get_time()](const Result<void>& result) {
         if (!result) return handle_storage_error(result.error());
         if (is_stopped()) return;
         latency_.finish_operation(Lane::log);
         ++counters_.log_write_count;
         counters_.log_write_time += environment_.get_time() - start_time;
-        const DurableLog previous = std::exchange(durable_metadata_, metadata);
-        if (metadata.base.index > previous.base.index) {
+        if (std::exchange(durable_base_index_, base_index) < base_index) {
           environment_.write_log(LogLevel::info,
-                                 fmt::format("trimmed the log through index {}", metadata.base.index.value));
-          run_maintenance([&log = volume_->get_log(), metadata] {
-            return log.discard_trimmed_entries(metadata.base.index);
-          });
-        }
-        if (metadata.is_initialized && !previous.is_initialized) {
-          run_maintenance([&volume = *volume_] { return volume.remove_set_aside_databases(); });
+                                 fmt::format("trimmed the log through index {}", base_index.value));
+          run_maintenance(
+              [&log = volume_->get_log(), base_index] { return log.discard_trimmed_entries(base_index); });
         }
         replica_->handle_write_completed(environment_.get_time());
         handle_role_change();
@@ -376,6 +392,17 @@ void Node::write_log(consensus::LogWrite write) {
 }
 
 void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
+  if (!entries.empty()) returned_index_ = entries.back().index;
+  if (disk_repair_.is_apply_paused() || !held_entries_.empty()) {
+    std::ranges::move(entries, std::back_inserter(held_entries_));
+    if (disk_repair_.is_apply_paused()) return;
+    entries = std::exchange(held_entries_, {});
+  }
+  // A repair has replaced the store by one that is ahead of the replica.
+  if (std::erase_if(entries,
+                    [this](const consensus::Entry& entry) { return entry.index <= submitted_index_; }) > 0)
+    replica_->handle_applied(std::min(submitted_index_, returned_index_));
+  if (entries.empty()) return;
   submitted_index_ = entries.back().index;
   std::vector<CommittedEntry>& batch = waiting_batches_.emplace_back();
   batch.reserve(entries.size());
@@ -389,7 +416,7 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
 }
 
 void Node::submit_batch(std::vector<CommittedEntry> batch) {
-  if (latency_.is_apply_blocked()) return;
+  if (disk_repair_.is_apply_blocked()) return;
   std::uint64_t batch_bytes = 0;
   for (const CommittedEntry& committed : batch) batch_bytes += get_charged_bytes(committed.entry);
   const CompletionCost cost = batch.size() == 1 ? CompletionCost::low : CompletionCost::high;
@@ -431,16 +458,13 @@ void Node::stop_serving() {
 }
 
 void Node::handle_storage_error(const Error& error) {
-  if (error.code != ErrorCode::corrupt_data) return stop_with_failure(error);
-  if (failure_ || std::exchange(is_halted_by_damage_, true)) return;
-  disk_verifier_.handle_failed_read(error);
-  environment_.write_log(LogLevel::error, "this monitor stops serving: " + error.message);
-  stop_serving();
-}
-
-void Node::stop_with_failure(Error error) {
   if (failure_) return;
-  failure_ = std::move(error);
+  failure_ = error;
+  // The store's unflushed batches may be the last copy of damaged entries. If this fails, the log remains.
+  if (error.code == ErrorCode::corrupt_data) {
+    std::ignore = get_store()->sync_writes();
+    failure_->message += "; the next start repairs the disk";
+  }
   environment_.write_log(LogLevel::error, "stopping after a storage error: " + failure_->message);
   stop_serving();
 }
@@ -448,16 +472,14 @@ void Node::stop_with_failure(Error error) {
 // The log still counts toward commits and elections, as that of a monitor whose store hangs. So one intact
 // store keeps the cluster available.
 void Node::handle_apply_error(const Error& error) {
-  if (latency_.is_apply_blocked()) return;  // Each batch after the failed one fails too.
+  if (disk_repair_.is_apply_blocked()) return;  // Each batch after the failed one fails too.
   if (error.code != ErrorCode::corrupt_data) return handle_storage_error(error);
-  latency_.set_apply_blocked(true);
-  disk_verifier_.handle_failed_read(error);
+  disk_repair_.handle_failed_apply(error);
 }
 
 void Node::handle_client_read_error(const Error& error) {
   if (error.code != ErrorCode::corrupt_data) return handle_storage_error(error);
-  has_failed_client_read_ = true;
-  disk_verifier_.handle_failed_read(error);
+  disk_repair_.handle_failed_read(error);
 }
 
 bool Node::send_map_message(const std::string& peer_name, const Message& message) {

@@ -4,20 +4,16 @@
 // Sans-I/O: time, randomness, messages and threads come from an Environment, and storage from a Disk. One
 // thread at a time calls it. After a storage error, a conflict of histories or its replacement by another
 // process, it neither votes nor serves.
-//
-// A quarantine gives up every readable record too, so only stop_if_damage_is_repairable starts one while the
-// node runs. Until then, damage costs only what needs the damaged block: one read, all further applying, or,
-// if the replica cannot continue, the node's vote.
 #pragma once
 
 #include <map>
 
 #include "client/protocol.h"
 #include "monitor/cross_check.h"
-#include "monitor/disk_verifier.h"
 #include "monitor/feature_gate.h"
 #include "monitor/latency_tracker.h"
 #include "monitor/membership/membership_service.h"
+#include "monitor/repair/disk_repair.h"
 #include "monitor/revocation_exchange.h"
 #include "monitor/service/backup_service.h"
 #include "monitor/service/client_service.h"
@@ -56,9 +52,9 @@ struct NodeCounters {
   Duration max_sync_time{};
 };
 
-class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
+class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepairHost {
  public:
-  // Starts as recovering. A disk that is corrupt is set aside and counts as empty. `disk` and `environment`
+  // Starts as recovering, with all that is readable of a damaged disk. `disk` and `environment`
   // must outlive the node. Errors: invalid_argument (bad `config`, or another monitor's disk), io_error.
   [[nodiscard]] static Result<std::unique_ptr<Node>> create(NodeConfig config, Disk& disk,
                                                             Environment& environment);
@@ -98,7 +94,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   // The storage error that stopped the node. The host should then exit.
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
   [[nodiscard]] bool is_stopped() const {
-    return failure_ || is_halted_by_damage_ || !divergence_.empty() || handled_status_.is_fenced;
+    return failure_ || !divergence_.empty() || handled_status_.is_fenced;
   }
   [[nodiscard]] bool is_leader() const override;
   [[nodiscard]] client::proto::MonitorStatus get_status() const override;
@@ -111,8 +107,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] const StoreState& get_store_state() const { return store_state_; }
   [[nodiscard]] std::shared_ptr<Database> get_store() const { return volume_->get_store(); }
   [[nodiscard]] const NodeCounters& get_counters() const { return counters_; }
-  // Whether create found damaged data on the disk, as opposed to intact data or none.
-  [[nodiscard]] bool has_quarantined_disk() const { return has_quarantined_disk_; }
+  [[nodiscard]] const DiskRepair& get_disk_repair() const { return disk_repair_; }
+  [[nodiscard]] bool has_quarantined_disk() const { return disk_repair_.has_found_damage(); }
   [[nodiscard]] map::MapSummary get_map_summary() const { return map_service_.get_summary(); }
   [[nodiscard]] const ClientService& get_client_service() const { return *client_service_; }
   // The keys that the host's transport must refuse. The set only grows, and is current after each flush.
@@ -122,11 +118,6 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] const SyncProvider& get_sync_provider() const { return provider_; }
 
  private:
-  struct DurableLog {
-    bool is_initialized = false;
-    consensus::Position base;
-  };
-
   struct PeerState {
     proto::Announcement announcement;
     TimePoint announcement_time;
@@ -151,12 +142,10 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   void apply_committed_entries(std::vector<consensus::Entry> entries);
   void submit_batch(std::vector<CommittedEntry> batch);
   void stop_serving();
-  // Stops the node. After corrupt_data, the host keeps running until the disk can be replaced.
-  void handle_storage_error(const Error& error);
-  void stop_with_failure(Error error);
+  void handle_storage_error(const Error& error) override;  // Stops the node.
   void handle_apply_error(const Error& error);
   void handle_client_read_error(const Error& error) override;
-  [[nodiscard]] bool is_disk_damaged() const override { return disk_verifier_.get_damage().has_value(); }
+  [[nodiscard]] bool is_disk_damaged() const override { return disk_repair_.is_store_damaged(); }
   bool send_map_message(const std::string& peer_name, const Message& message) override;
   void propose_map_command(std::string command) override;
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {
@@ -174,7 +163,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   [[nodiscard]] std::deque<std::string> choose_providers(const consensus::SyncRequest& request) const;
   void start_sync(const consensus::SyncRequest& request);
   void start_transfer_if_ready();
-  void complete_sync(std::optional<SyncedStore> synced);
+  void copy_store(const consensus::SyncRequest& request) override;
+  void complete_sync(std::optional<SyncedStore> synced) override;
   void adopt_synced_store(const StoreState& state);
   void update_log_retention();
   void send_announcements();
@@ -198,21 +188,16 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
 
   // Periodic work (node_maintenance.cc).
   void flush_store_if_due();
+  void flush_store() override;
   void expire_retry_records_if_due();
   void propose_expiry(consensus::LogIndex idle_index, const std::string& after_client_id);
   void run_maintenance(std::function<Result<void>()> task);
-  [[nodiscard]] bool is_waiting_for_repair() const {
-    return is_halted_by_damage_ && !failure_ && divergence_.empty() && !handled_status_.is_fenced;
-  }
-  // Whether that peer can provide its store, and has verified its disk since this monitor found damage.
-  [[nodiscard]] bool has_intact_copy(consensus::MonitorId id) const;
-  void stop_if_damage_is_repairable();
 
   // Probes of the peers and of the disk (node_peers.cc).
   void probe_peers_if_due();
   void handle_peer_probe(consensus::MonitorId sender, const proto::PeerProbe& probe);
   void resign_if_slow();
-  void resign_if_damage_fails_requests();
+  void resign_for_damage(Successor successor) override;
 
   // Role changes, status and their log lines (node_status.cc).
   void handle_role_change();
@@ -249,18 +234,17 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   LogRetention log_retention_;
   bool is_catching_up_ = false;  // From the start of a sync until the log has reached the leader's store.
   CrossCheck cross_check_;
-  DiskVerifier disk_verifier_{config_.disk_verification_interval, *volume_, environment_};
-  bool has_unreadable_record_ = false;   // A transfer has failed at the damage that disk_verifier_ reports.
-  bool has_failed_client_read_ = false;  // Since the last probe.
-  bool is_halted_by_damage_ = false;
+  DiskRepair disk_repair_{config_.disk_verification_interval, *volume_, environment_, *this};
 
   std::optional<Error> failure_;
   std::string divergence_;  // Empty unless this disk's history conflicts with another.
   StoreState store_state_;
+  std::vector<consensus::Entry> held_entries_;  // Committed while DiskRepair::is_apply_paused.
+  consensus::LogIndex returned_index_;          // The last entry that the replica has returned as committed.
   // The map in memory has applied them, and the store waits for Ready::apply_limit.
   std::deque<std::vector<CommittedEntry>> waiting_batches_;
   consensus::LogIndex submitted_index_;  // The last entry in waiting_batches_ or given to Lane::apply.
-  DurableLog durable_metadata_;
+  consensus::LogIndex durable_base_index_;
   consensus::ReplicaStatus handled_status_;  // At the last handle_role_change.
   std::map<std::string, PeerState> peers_;
   std::optional<TimePoint> sync_start_time_;
@@ -291,7 +275,6 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost {
   TimePoint next_rollback_store_time_;
   TimePoint next_wait_log_time_;
   NodeCounters counters_;
-  bool has_quarantined_disk_ = false;
 };
 
 }  // namespace seqlink::monitor

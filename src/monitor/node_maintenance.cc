@@ -1,5 +1,4 @@
-// The node's periodic work: flushing the store so that the log can be trimmed, expiring retry records, and
-// giving up a damaged disk.
+// The node's periodic work: flushing the store so that the log can be trimmed, and expiring retry records.
 #include <algorithm>
 
 #include "client/protocol.h"
@@ -35,8 +34,11 @@ void Node::run_maintenance(std::function<Result<void>()> task) {
 void Node::flush_store_if_due() {
   // RocksDB compacts after a number of flushes, whatever their size, so a flush needs a minimum of data.
   const std::uint64_t divisor = environment_.get_time() >= next_store_flush_time_ ? 16 : 2;
-  const bool is_due = unflushed_bytes_ >= config_.consensus.retained_log_bytes / divisor;
-  if (!is_due || is_flushing_store_ || store_state_.applied.index == flushed_index_) return;
+  if (unflushed_bytes_ >= config_.consensus.retained_log_bytes / divisor) flush_store();
+}
+
+void Node::flush_store() {
+  if (is_flushing_store_ || store_state_.applied.index == flushed_index_) return;
   is_flushing_store_ = true;
   unflushed_bytes_ = 0;
   next_store_flush_time_ = environment_.get_time() + config_.store_flush_interval;
@@ -52,45 +54,8 @@ void Node::flush_store_if_due() {
       });
 }
 
-bool Node::has_intact_copy(consensus::MonitorId id) const {
-  const std::string& name = directory_->get_name(id);
-  if (!has_recent_announcement(name)) return false;
-  const proto::Announcement& announcement = peers_.at(name).announcement;
-  // A halted replica learns of no forced recovery.
-  const bool is_same_history = get_history_id(decode_store_state(announcement.state()).applied.term) ==
-                               get_history_id(handled_status_.term);
-  return disk_verifier_.has_intact_copy(announcement) && (is_same_history || !is_halted_by_damage_);
-}
-
-// A quarantine also gives up every readable record, so it waits until the other voters can commit without
-// this disk and can replace it.
-void Node::stop_if_damage_is_repairable() {
-  const std::optional<Error>& damage = disk_verifier_.get_damage();
-  if (!damage) has_unreadable_record_ = false;
-  // Without a leader, this disk may hold the only copy of writes that a forced recovery gave up.
-  if (!damage || (!handled_status_.leader && !is_halted_by_damage_)) return;
-  const auto can_replace_disk = [this](const consensus::Membership& membership) {
-    // Recovering peers can need a reply from every voter, which a halted monitor gives only on an empty disk.
-    const bool may_lack_leader =
-        is_halted_by_damage_ && std::ranges::all_of(membership.members, [this](const auto& item) {
-          return !item.second.is_voter || item.first == config_.consensus.id || has_intact_copy(item.first);
-        });
-    return membership.has_majority([&](consensus::MonitorId id) {
-      return has_intact_copy(id) &&
-             (may_lack_leader || peers_.at(directory_->get_name(id)).announcement.has_leader());
-    });
-  };
-  if (can_replace_disk(replica_->get_membership()) &&
-      can_replace_disk(replica_->get_committed_membership())) {
-    const Result<void> marked = volume_->mark_damaged(damage->message);
-    stop_with_failure(
-        {ErrorCode::corrupt_data,
-         damage->message + (marked ? "; the next start sets this disk aside and copies the store from a peer"
-                                   : "; marking the disk as damaged failed: " + marked.error().message)});
-  }
-}
-
 Result<void> Node::finish_writes() {
+  if (disk_repair_.is_store_behind_log()) return {};
   SEQLINK_RETURN_IF_ERROR(get_store()->sync_writes());
   Result<consensus::LogMetadata> metadata = volume_->get_log().read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
@@ -123,7 +88,7 @@ void Node::expire_retry_records_if_due() {
   if (samples.size() <= kSamplesPerLifetime) return;
   const consensus::LogIndex idle_index = samples.front().second;
   samples.pop_front();
-  if (is_leader()) propose_expiry(idle_index, "");
+  if (is_leader() && !disk_repair_.is_apply_paused()) propose_expiry(idle_index, "");
 }
 
 void Node::propose_expiry(consensus::LogIndex idle_index, const std::string& after_client_id) {
@@ -140,7 +105,7 @@ void Node::propose_expiry(consensus::LogIndex idle_index, const std::string& aft
       },
       [this, idle_index](const Result<std::string>& client_ids) {
         if (!client_ids && client_ids.error().code == ErrorCode::corrupt_data)
-          return disk_verifier_.handle_failed_read(client_ids.error());
+          return disk_repair_.handle_failed_read(client_ids.error());
         if (!client_ids) return handle_storage_error(client_ids.error());
         if (client_ids->empty() || is_stopped()) return;
         // After a refused proposal, the next sample tries again.

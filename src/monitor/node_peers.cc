@@ -27,7 +27,6 @@ void Node::probe_peers_if_due() {
   if (now < next_probe_time_) return;
   next_probe_time_ = now + LatencyTracker::kProbeInterval;
   resign_if_slow();
-  resign_if_damage_fails_requests();
   // Otherwise this monitor's member list may be outdated.
   if (handled_status_.leader && !handled_status_.is_syncing) directory_->close_unused_sessions();
   for (const Lane lane : {Lane::apply, Lane::read, Lane::second_read, Lane::third_read}) {
@@ -88,15 +87,15 @@ void Node::resign_if_slow() {
   handle_role_change();
 }
 
-void Node::resign_if_damage_fails_requests() {
-  if (!std::exchange(has_failed_client_read_, false) && !latency_.is_apply_blocked()) return;
+void Node::resign_for_damage(Successor successor) {
   for (const consensus::FollowerStatus& follower : replica_->get_followers(environment_.get_time())) {
     const std::string& name = directory_->get_name(follower.id);
     if (!follower.is_caught_up || !replica_->get_membership().has_voter(follower.id) ||
-        latency_.is_peer_disk_stalled(follower.id) || !has_recent_announcement(name) ||
-        peers_.at(name).announcement.damage_id() != 0) {
+        !has_recent_announcement(name))
       continue;
-    }
+    const bool is_intact =
+        !latency_.is_peer_disk_stalled(follower.id) && peers_.at(name).announcement.damage_id() == 0;
+    if (!is_intact && successor == Successor::intact_voter) continue;
     environment_.write_log(LogLevel::warning,
                            fmt::format("resigning in favor of {}: this monitor's disk is damaged", name));
     replica_->resign_leadership(follower.id);

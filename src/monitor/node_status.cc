@@ -39,7 +39,7 @@ void Node::handle_role_change() {
     if (status.role == Role::leader) ++counters_.won_election_count;
   }
   const bool is_serving = status.leader && (status.role != Role::leader || has_current_map()) &&
-                          !status.is_syncing && !is_stopped();
+                          !status.is_syncing && !disk_repair_.is_apply_paused() && !is_stopped();
   map_service_.set_leader(is_serving ? std::string_view(directory_->get_name(*status.leader)) : "",
                           status.term.value, environment_.get_time());
 }
@@ -94,21 +94,19 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
   if (!divergence_.empty()) return divergence_ + "; delete the data directory of the monitor that is wrong";
   if (status.is_fenced)
     return fmt::format("another process has replaced this one as {}; stop this one", config_.name);
-  if (is_halted_by_damage_)
-    return "it keeps its damaged disk until a majority of the voters has intact disks; after a forced "
-           "recovery, wipe it";
   if (describe_state(status) == "nonmember") return directory_->describe_exclusion();
   const SyncProgress progress = requester_.get_progress();
   const std::string last_error = progress.last_error.empty() ? "" : "; " + progress.last_error;
-  if (status.is_syncing) {
+  if (status.is_syncing || progress.manifest) {
     if (!progress.manifest) return "looking for a monitor that provides its store" + last_error;
     const Digest& digest = progress.manifest->digest;
     return fmt::format("copying the store from {}: {} of {} bytes", progress.provider,
                        progress.copied.byte_count, digest.byte_count);
   }
   if (status.copy_provider) return "copying the log from " + directory_->get_name(*status.copy_provider);
-  if (latency_.is_apply_blocked()) return "it applies no entry, because the next one needs a damaged record";
-  if (latency_.is_disk_stalled()) return "its disk does not respond";
+  if (disk_repair_.is_apply_paused() && status.leader)
+    return "it applies no entry until its damaged store is replaced" + last_error;
+  if (latency_.is_disk_stalled() && !disk_repair_.is_apply_paused()) return "its disk does not respond";
   if (status.leader) return "";
   const std::vector<std::string> awaited = list_awaited_monitors(status);
   const std::string names = awaited.empty() ? "" : fmt::format("; waiting for {}", fmt::join(awaited, ", "));
@@ -121,7 +119,10 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
                        fmt::join(replica_->get_membership().list_names(), ", "), names);
   }
   return fmt::format("recovery needs replies from enough monitors with initialized disks{}{}",
-                     status.is_initialized ? "" : " (this monitor's disk is empty)", names);
+                     status.is_initialized || !disk_repair_.describe_damage().empty()
+                         ? ""
+                         : " (this monitor's disk is empty)",
+                     names);
 }
 
 std::string_view Node::describe_state(const consensus::ReplicaStatus& status) const {
@@ -235,14 +236,9 @@ client::proto::MonitorStatus Node::get_status() const {
   status.set_needs_list_confirmation(replica.needs_list_confirmation);
   status.set_is_disk_initialized(replica.is_initialized);
   status.set_is_rollback_reported(environment_.get_time() < rollback_expiry_time_);
-  status.set_is_disk_unverified(disk_verifier_.is_unverified());
-  if (const std::optional<Error>& damage = disk_verifier_.get_damage()) {
-    status.set_disk_damage(damage->message);
-    status.set_has_intact_peer(std::ranges::any_of(
-        replica_->get_membership().members,
-        [this](const auto& item) { return item.second.is_voter && has_intact_copy(item.first); }));
-  }
-  status.set_log_base_index(replica.base.index.value);
+  status.set_is_disk_unverified(disk_repair_.is_unverified());
+  status.set_disk_damage(disk_repair_.describe_damage());
+  status.set_has_intact_peer(!status.disk_damage().empty() && disk_repair_.has_intact_peer());
   status.set_last_log_term(replica.last_position.term.value);
   status.set_last_log_index(replica.last_position.index.value);
   if (replica.leader && !is_stopped()) status.set_leader_name(directory_->get_name(*replica.leader));

@@ -9,16 +9,16 @@ namespace seqlink::monitor {
 
 std::optional<std::string> Node::get_refusal_reason() const {
   if (is_stopped()) return "the monitor has failed";
-  if (has_unreadable_record_) return "the monitor's store is damaged";
+  if (disk_repair_.has_unreadable_record()) return "the monitor's store is damaged";
   if (replica_->can_provide_copy() && !sync_start_time_) return std::nullopt;
   return replica_->get_status().is_initialized ? "the monitor is itself catching up"
                                                : "the monitor's store is incomplete: its disk was empty";
 }
 
 void Node::handle_transfer_read_error(const Error& error) {
-  if (error.code == ErrorCode::corrupt_data) disk_verifier_.handle_failed_read(error);
-  if (!disk_verifier_.get_damage()) return handle_storage_error(error);
-  has_unreadable_record_ = true;
+  if (error.code != ErrorCode::corrupt_data && !disk_repair_.is_store_damaged())
+    return handle_storage_error(error);
+  disk_repair_.handle_failed_transfer(error);
   provider_.review_transfers();
 }
 
@@ -53,12 +53,12 @@ void Node::start_sync(const consensus::SyncRequest& request) {
   provider_.review_transfers();
   waiting_sync_request_ = request;
   // The store never goes back, not even below the entries that Lane::apply has yet to write.
-  waiting_sync_request_->minimum_index = std::max(request.minimum_index, submitted_index_);
+  waiting_sync_request_->minimum_index = std::max({request.minimum_index, submitted_index_, returned_index_});
 }
 
 void Node::start_transfer_if_ready() {
   // No batch of the old store may follow the switch.
-  if (!waiting_sync_request_ || !waiting_batches_.empty()) return;
+  if (!waiting_sync_request_ || !waiting_batches_.empty() || disk_repair_.is_copying_store()) return;
   std::deque<std::string> providers = choose_providers(*waiting_sync_request_);
   // After a start or a partition, the leader is often heard before any follower.
   const bool has_follower =
@@ -67,23 +67,38 @@ void Node::start_transfer_if_ready() {
   requester_.start_sync(std::move(providers), *std::exchange(waiting_sync_request_, std::nullopt));
 }
 
+void Node::copy_store(const consensus::SyncRequest& request) {
+  requester_.start_sync({directory_->get_name(request.provider)}, request);
+}
+
 void Node::complete_sync(std::optional<SyncedStore> synced) {
   if (is_stopped()) return;
   const std::optional<StoreState> state = synced ? std::optional(synced->state) : std::nullopt;
   // On Lane::apply even without a store, so that every earlier batch is in store_state_ when the sync ends.
   environment_.run_task(
       Lane::apply,
-      [&volume = *volume_, synced = std::move(synced)] {
-        const Result<void> switched = synced ? volume.switch_store(synced->staging) : Result<void>{};
-        return switched.and_then([&] { return read_applied_state(*volume.get_store()->create_snapshot()); });
+      [&volume = *volume_, synced = std::move(synced),
+       archive =
+           disk_repair_.plan_store_archive(replica_->get_status())]() -> Result<consensus::AppliedState> {
+        if (!synced) return {};
+        return volume.switch_store(synced->staging, archive).and_then([&] {
+          return read_applied_state(*volume.get_store()->create_snapshot());
+        });
       },
       [this, state](const Result<consensus::AppliedState>& result) {
         if (!result) return handle_storage_error(result.error());
+        disk_repair_.finish_store_replacement(state.has_value());
         if (state) adopt_synced_store(*state);
         if (is_stopped()) return;
-        sync_start_time_.reset();
-        replica_->finish_sync(*result, environment_.get_time());
-        if (state) replica_->handle_store_durable(state->applied.index);
+        // A request of the replica that has waited for a repair ends with it. The replica can repeat it.
+        if (std::exchange(sync_start_time_, std::nullopt)) {
+          waiting_sync_request_.reset();
+          replica_->finish_sync(*result, environment_.get_time());
+        }
+        if (state) {
+          replica_->handle_applied(std::min(state->applied.index, returned_index_));
+          replica_->handle_store_durable(state->applied.index);
+        }
         handle_role_change();
       });
 }
@@ -91,7 +106,7 @@ void Node::complete_sync(std::optional<SyncedStore> synced) {
 void Node::adopt_synced_store(const StoreState& state) {
   store_state_ = state;
   submitted_index_ = flushed_index_ = state.applied.index;
-  const Duration elapsed = environment_.get_time() - *sync_start_time_;
+  const Duration elapsed = environment_.get_time() - sync_start_time_.value_or(disk_repair_.get_pause_time());
   ++counters_.sync_count;
   counters_.sync_bytes += state.digest.byte_count;
   counters_.sync_time += elapsed;
@@ -99,8 +114,6 @@ void Node::adopt_synced_store(const StoreState& state) {
   environment_.write_log(
       LogLevel::info, fmt::format("sync: installed the store at index {} after {:.3f} s",
                                   state.applied.index.value, std::chrono::duration<double>(elapsed).count()));
-  latency_.set_apply_blocked(false);
-  if (!is_halted_by_damage_) disk_verifier_.handle_replaced_store();
   cross_check_.record_local_state(state);
   review_cross_check();
   const Result<void> loaded = feature_gate_.load_state(*get_store()->create_snapshot())
@@ -110,7 +123,10 @@ void Node::adopt_synced_store(const StoreState& state) {
 }
 
 void Node::update_log_retention() {
-  replica_->retain_log(log_retention_.get_needed_index(environment_.get_time()),
+  // The log may hold the last readable copy of a damaged record.
+  replica_->retain_log(disk_repair_.is_store_damaged()
+                           ? consensus::LogIndex{}
+                           : log_retention_.get_needed_index(environment_.get_time()),
                        config_.sync.extends_log_limit ? store_state_.digest.byte_count : 0);
 }
 
@@ -132,8 +148,7 @@ void Node::send_announcements() {
         static_cast<std::uint32_t>(std::chrono::floor<std::chrono::milliseconds>(remaining).count()));
   }
   announcement.set_revoked_keys_digest(revocations_.get_digest());
-  announcement.set_has_leader(handled_status_.leader.has_value());
-  disk_verifier_.fill_announcement(announcement, announcement.can_provide() && !latency_.is_disk_stalled());
+  announcement.set_damage_id(disk_repair_.is_store_damaged() ? 1 : 0);
   const Message message = make_peer_message(config_.cluster_id, PeerMessageKind::announcement, announcement);
   for (const std::string& name : directory_->list_contacts()) environment_.send_to_monitor(name, message);
 }
@@ -157,12 +172,11 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
     revocations_.handle_digest(name, announcement.revoked_keys_digest());
   // A separately formed cluster must not provide a store.
   if (is_foreign) return;
-  if (is_waiting_for_repair()) peers_[name] = {announcement, environment_.get_time()};
   if (is_stopped()) return;
   handle_announced_report(name, announcement.rollback_report_id(),
                           std::chrono::milliseconds(announcement.rollback_remaining_ms()));
   peers_[name] = {announcement, environment_.get_time()};
-  if (directory_->is_member(name)) disk_verifier_.handle_announcement(name, announcement);
+  if (directory_->is_member(name)) disk_repair_.handle_announcement(sender, announcement);
   log_retention_.handle_announcement(name, announcement,
                                      environment_.get_time() + config_.sync.retention_timeout);
   if (announcement.can_provide()) requester_.handle_provider_announcement(name);

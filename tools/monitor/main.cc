@@ -16,6 +16,7 @@
 #include "common/file.h"
 #include "common/result.h"
 #include "monitor/directory_owner.h"
+#include "monitor/offline/archive_commands.h"
 #include "monitor/offline/backup.h"
 #include "monitor/offline/offline.h"
 #include "monitor/server/peer_groups.h"
@@ -41,6 +42,7 @@ struct Arguments {
   std::int64_t restore_time_us =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   std::uint64_t min_version = 0;
+  std::optional<std::uint64_t> archive;
   std::vector<std::string> monitors;
   DiskOwner owner;
   bool should_hash_values = false;
@@ -163,6 +165,24 @@ Result<void> run_reinstate(const Arguments& arguments) {
   });
 }
 
+Result<void> run_list_archives(const Arguments& arguments) {
+  return open_data_directory(arguments.data_directory, OpenMode::read_only).and_then([&](const auto& disk) {
+    return describe_archives(*disk).and_then(cli::write_standard_output);
+  });
+}
+
+Result<void> run_dump_log(const Arguments& arguments) {
+  return open_data_directory(arguments.data_directory, OpenMode::read_only).and_then([&](const auto& disk) {
+    return dump_archived_log(*disk, {*arguments.archive}, std::cout);
+  });
+}
+
+Result<void> run_delete_archive(const Arguments& arguments) {
+  return open_data_directory(arguments.data_directory, OpenMode::read_write).and_then([&](const auto& disk) {
+    return Volume::delete_archive(*disk, {*arguments.archive});
+  });
+}
+
 Result<void> run_backup(const Arguments& arguments) {
   return open_data_directory(arguments.data_directory, OpenMode::read_only)
       .and_then([&](const auto& disk) -> Result<void> {
@@ -229,12 +249,23 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
   CLI::App* backup =
       add_command("backup", "Export the disk of a stopped monitor; see also `seqlink backup`", run_backup);
   CLI::App* restore = add_command("restore", "Initialize a disk of a new cluster from a backup", run_restore);
-  CLI::App* reinstate =
-      add_command("reinstate", "Verify quarantined data, and use it again if it is intact", run_reinstate);
+  CLI::App* reinstate = add_command(
+      "reinstate", "Give up the writes that a damaged disk lacks, and keep the earlier ones", run_reinstate);
+  CLI::App* list_archives =
+      add_command("list-archives", "List the damaged or replaced data that a disk keeps", run_list_archives);
+  CLI::App* dump_log = add_command("dump-log", "Print the readable log entries of an archive", run_dump_log);
+  CLI::App* delete_archive =
+      add_command("delete-archive", "Delete an archive permanently", run_delete_archive);
+  for (CLI::App* command : {dump_log, delete_archive}) {
+    command->add_option("--archive", arguments.archive, "The archive's number, from list-archives")
+        ->transform(cli::make_decimal_validator())
+        ->required();
+  }
   for (CLI::App* command : {run, trust}) {
     command->add_option("--config", arguments.config_path, "The monitor's configuration file")->required();
   }
-  for (CLI::App* command : {init, dump, backup, restore, reinstate}) {
+  for (CLI::App* command :
+       {init, dump, backup, restore, reinstate, list_archives, dump_log, delete_archive}) {
     command->add_option("--data-directory", arguments.data_directory, "The monitor's data directory")
         ->required()
         ->check(cli::make_non_empty_validator());

@@ -2,13 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <random>
-
 #include "common/file.h"
 #include "common/result.h"
 #include "monitor/state/state_machine.h"
 #include "monitor/storage/encoding.h"
-#include "monitor/storage/history_start.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -88,47 +85,10 @@ Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output
   SEQLINK_RETURN_IF_ERROR(verify_digest(digest, state.digest));
   // The scan has not read the overwritten records.
   SEQLINK_RETURN_IF_ERROR(source->volume->get_store()->verify_files([] { return Result<void>{}; }));
-  SEQLINK_RETURN_IF_ERROR(source->volume->get_log().check_no_skipped_damage());
+  if (const std::string& damage = source->volume->get_initial_damage(); !damage.empty())
+    return make_error(ErrorCode::corrupt_data, damage);
   if (!(output << "end\n").flush()) return make_system_error("write the dump");
   return suffix;
-}
-
-Result<StoreState> reinstate_disk(Disk& disk) {
-  const Result<void> is_complete =
-      open_complete_volume(disk, std::nullopt, OpenMode::read_only).map([](const auto&) {});
-  if (is_complete)
-    return make_error(ErrorCode::not_found, "the disk is complete, so there is nothing to reinstate");
-  if (is_complete.error().code == ErrorCode::io_error) return tl::make_unexpected(is_complete.error());
-  StoreState state;
-  const auto verify_volume = [&](std::unique_ptr<Volume> volume) -> Result<void> {
-    Result<CompleteVolume> source = read_complete_volume(std::move(volume));
-    SEQLINK_RETURN_IF_ERROR(source);
-    SEQLINK_RETURN_IF_ERROR(source->volume->get_store()->verify_checksums());
-    SEQLINK_RETURN_IF_ERROR(replay_log(*source, ReplayLimit::committed));
-    state = source->state;
-    return compute_digest(*source->snapshot).and_then([&](const Digest& digest) {
-      return verify_digest(digest, state.digest);
-    });
-  };
-  // The mark comes first, so that no interruption leaves a live disk that continues its old history.
-  const auto accept_loss = [&](std::unique_ptr<Volume> volume) -> Result<void> {
-    const proto::Superblock superblock = volume->get_superblock();
-    const std::shared_ptr<Database> store = volume->get_store();
-    SEQLINK_RETURN_IF_ERROR(verify_volume(std::move(volume)));
-    return disk.open_log({superblock.log_database()}, OpenMode::read_write)
-        .and_then([&](const auto& log) -> Result<void> {
-          const std::shared_ptr<const Snapshot> snapshot = store->create_snapshot();
-          const Result<StoreState> flushed = read_store_state(*snapshot);
-          SEQLINK_RETURN_IF_ERROR(flushed);
-          SEQLINK_RETURN_IF_ERROR(log->reconcile_with_store(flushed->applied));
-          std::random_device random_device;
-          return accept_lost_writes(
-              superblock.monitor_name(), *log, *snapshot,
-              std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now()),
-              std::uniform_int_distribution<std::uint64_t>()(random_device));
-        });
-  };
-  return Volume::reinstate(disk, accept_loss).map([&] { return state; });
 }
 
 Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner) {

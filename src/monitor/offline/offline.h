@@ -19,10 +19,6 @@ enum class DumpDetail { summary, hashed_values, values };
 // Errors: not_found (no complete store), corrupt_data.
 [[nodiscard]] Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output);
 
-// Undoes a quarantine, if the old log and store pass a full verification. Returns the state of that store.
-// Errors: not_found (nothing is quarantined), corrupt_data.
-[[nodiscard]] Result<StoreState> reinstate_disk(Disk& disk);
-
 // States why the cross-check failed, and the risk of trust_disk. Errors: not_found if none has failed.
 [[nodiscard]] Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner);
 // Clears the mark of a failed cross-check.

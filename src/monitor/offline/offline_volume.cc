@@ -3,28 +3,14 @@
 #include <fmt/format.h>
 
 #include "common/result.h"
-#include "map/map_store.h"
 #include "monitor/offline/overlay_database.h"
-#include "monitor/state/state_machine.h"
+#include "monitor/state/log_replay.h"
 
 namespace seqlink::monitor {
 namespace {
 
 using consensus::Entry;
 using consensus::LogIndex;
-
-constexpr std::size_t kReplayBatchBytes = std::size_t{4} << 20;
-
-Result<void> visit_log(LogStorage& log, LogIndex after_index, LogIndex last_index,
-                       const std::function<Result<void>(std::vector<Entry>)>& visit_batch) {
-  while (after_index < last_index) {
-    auto entries = log.read_entries({after_index.get_next(), last_index}, kReplayBatchBytes);
-    SEQLINK_RETURN_IF_ERROR(entries);
-    after_index = entries->back().index;
-    SEQLINK_RETURN_IF_ERROR(visit_batch(std::move(*entries)));
-  }
-  return {};
-}
 
 // An entry is committed if it is settled, or has the term of an applied entry and no higher index: one leader
 // appended both. The index alone is no proof, because a monitor may apply an entry before it replaces a
@@ -54,8 +40,9 @@ Result<LogSuffix> find_log_suffix(const CompleteVolume& source) {
     }
     return {};
   };
-  SEQLINK_RETURN_IF_ERROR(visit_log(source.volume->get_log(), source.metadata.base.index,
-                                    source.metadata.last_index, classify_entries));
+  SEQLINK_RETURN_IF_ERROR(visit_log(source.volume->get_log(),
+                                    {source.metadata.base.index.get_next(), source.metadata.last_index},
+                                    classify_entries));
   // After a crash at the end of a sync, the log is that of the replaced store.
   if (!continues_store) suffix = {flushed.index, flushed.index, applied.index, 0, last_batch->is_exact};
   suffix.may_lack_applied_entries = source.metadata.may_apply_ahead && !last_batch->is_exact;
@@ -66,7 +53,13 @@ Result<LogSuffix> find_log_suffix(const CompleteVolume& source) {
 
 Result<CompleteVolume> open_complete_volume(Disk& disk, const std::optional<DiskOwner>& owner,
                                             OpenMode mode) {
-  return Volume::open(disk, owner, mode).and_then(read_complete_volume);
+  Result<CompleteVolume> source = Volume::open(disk, owner, mode).and_then(read_complete_volume);
+  if (!source || !source->metadata.is_abstaining) return source;
+  return make_error(
+      ErrorCode::corrupt_data,
+      "the disk may lack confirmed writes, until its peers repair it or `seqlink monitor recover` gives "
+      "them up: " +
+          source->volume->get_superblock().loss());
 }
 
 Result<CompleteVolume> read_complete_volume(std::unique_ptr<Volume> volume) {
@@ -109,27 +102,9 @@ Result<void> create_first_volume(Disk& disk, const DiskOwner& owner, const Volum
 Result<LogSuffix> replay_log(CompleteVolume& source, ReplayLimit limit) {
   Result<LogSuffix> suffix = find_log_suffix(source);
   SEQLINK_RETURN_IF_ERROR(suffix);
-  map::MapStore map_store;
-  SEQLINK_RETURN_IF_ERROR(map_store.load_map([&](const map::StoreVisitor& visit) {
-    return scan_family(*source.snapshot, Family::map, "", [&](std::string_view key, std::string_view value) {
-      visit(key, value);
-      return true;
-    });
-  }));
   const std::shared_ptr<Database> overlay = create_overlay_database(source.snapshot);
-  const auto apply_batch = [&](std::vector<Entry> entries) {
-    std::vector<CommittedEntry> batch;
-    for (Entry& entry : entries) {
-      CommittedEntry& committed = batch.emplace_back(CommittedEntry{.entry = std::move(entry)});
-      if (const auto command = match_command(committed.entry, CommandKind::map)) {
-        committed.map_writes = map_store.apply_command(*command);
-      }
-    }
-    return apply_entries(*overlay, batch).map([](const auto&) {});
-  };
   const LogIndex last_index = limit == ReplayLimit::committed ? suffix->commit_index : suffix->last_index;
-  SEQLINK_RETURN_IF_ERROR(
-      visit_log(source.volume->get_log(), source.state.applied.index, last_index, apply_batch));
+  SEQLINK_RETURN_IF_ERROR(replay_entries(source.volume->get_log(), *overlay, last_index));
   source.snapshot = overlay->create_snapshot();
   const Result<StoreState> state = read_store_state(*source.snapshot);
   SEQLINK_RETURN_IF_ERROR(state);

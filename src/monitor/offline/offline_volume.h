@@ -12,7 +12,8 @@ struct CompleteVolume {
   StoreState state;                          // Of `snapshot`.
 };
 
-// Errors: those of Volume::open, and not_found if the monitor has not recovered from an empty disk.
+// Errors: those of Volume::open, not_found if the monitor has not recovered from an empty disk, and
+// corrupt_data if the disk abstains.
 [[nodiscard]] Result<CompleteVolume> open_complete_volume(Disk& disk, const std::optional<DiskOwner>& owner,
                                                           OpenMode mode);
 [[nodiscard]] Result<CompleteVolume> read_complete_volume(std::unique_ptr<Volume> volume);

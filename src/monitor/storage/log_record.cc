@@ -67,11 +67,9 @@ std::vector<LogRecord> encode_log_write(const consensus::LogWrite& write, std::u
                                         SegmentOffset start, std::string& output,
                                         std::uint64_t directory_id) {
   std::string metadata = encode_log_metadata(write.metadata);
-  if (start.offset == 0) {
-    proto::LogMetadata identity;
-    identity.set_directory_id(directory_id);
-    identity.AppendToString(&metadata);
-  }
+  proto::LogMetadata identity;
+  identity.set_directory_id(directory_id);
+  identity.AppendToString(&metadata);
   SEQLINK_ASSERT(!metadata.empty());
   output.clear();
   std::vector<LogRecord> records;
@@ -123,6 +121,7 @@ std::optional<LogRecord> consume_log_record(std::string_view& input, SegmentOffs
                          .write_number = header->write_number,
                          .first_index = {header->first_index},
                          .entry_count = header->entry_count,
+                         .write_offset = header->write_offset,
                          .entries = body.substr(0, header->entries_bytes),
                          .metadata = body.substr(header->entries_bytes)};
   input.remove_prefix(record.byte_count);
@@ -130,12 +129,28 @@ std::optional<LogRecord> consume_log_record(std::string_view& input, SegmentOffs
   return record;
 }
 
-bool contains_later_write(std::string_view input, SegmentOffset start) {
-  const std::string marker = encode_marker(start.segment_number);
-  for (std::size_t found = input.find(marker); found != std::string_view::npos;
-       found = input.find(marker, found + 1)) {
-    const auto header = decode_header(input.substr(found), {start.segment_number, start.offset + found});
-    if (header && header->write_offset > start.offset) return true;
+std::vector<LogRecord> decode_log_write(std::string_view segment, SegmentOffset start) {
+  std::string_view input = segment.substr(start.offset);
+  std::vector<LogRecord> records;
+  for (SegmentOffset position = start; records.empty() || records.back().metadata.empty();) {
+    const std::optional<LogRecord> record = consume_log_record(input, position);
+    if (!record || record->write_offset != start.offset) return {};
+    records.push_back(*record);
+  }
+  return records;
+}
+
+std::optional<SegmentOffset> find_next_header(std::string_view segment, SegmentOffset position) {
+  const std::string marker = encode_marker(position.segment_number);
+  while ((position.offset = segment.find(marker, position.offset + 1)) != std::string_view::npos) {
+    if (decode_header(segment.substr(position.offset), position)) return position;
+  }
+  return std::nullopt;
+}
+
+bool contains_later_write(std::string_view segment, SegmentOffset start) {
+  for (auto found = find_next_header(segment, start); found; found = find_next_header(segment, *found)) {
+    if (decode_header(segment.substr(found->offset), *found)->write_offset > start.offset) return true;
   }
   return false;
 }

@@ -27,16 +27,17 @@ struct LogRecord {
   std::uint64_t write_number = 0;  // Consecutive over all segments.
   consensus::LogIndex first_index;
   std::uint32_t entry_count = 0;
-  std::string_view entries;   // See consume_log_entry.
-  std::string_view metadata;  // Not empty in exactly the last record of a write.
+  std::uint64_t write_offset = 0;  // Of the first record of the same write.
+  std::string_view entries;        // See consume_log_entry.
+  std::string_view metadata;       // Not empty in exactly the last record of a write.
 };
 
-// Replaces `output` with the records of `write`, and returns them without their views. Only the first write
-// of a segment stores `directory_id`.
+// Replaces `output` with the records of `write`, and returns them without their views. The metadata includes
+// `directory_id`.
 std::vector<LogRecord> encode_log_write(const consensus::LogWrite& write, std::uint64_t write_number,
                                         SegmentOffset start, std::string& output,
                                         std::uint64_t directory_id = 0);
-// `record` is the last one of a segment's first write.
+// `record` is the last one of a write. Format 5 stores the ID only in a segment's first write.
 [[nodiscard]] std::uint64_t decode_directory_id(const LogRecord& record);
 // An empty record, whose presence at `start` proves that everything before it was durable.
 [[nodiscard]] std::string encode_log_seal(SegmentOffset start);
@@ -45,8 +46,13 @@ std::vector<LogRecord> encode_log_write(const consensus::LogWrite& write, std::u
 // changes neither, if there is no valid record.
 [[nodiscard]] std::optional<LogRecord> consume_log_record(std::string_view& input, SegmentOffset& position);
 
-// Whether `input`, which starts at `start`, has the header of a write or seal that began after `start`.
-[[nodiscard]] bool contains_later_write(std::string_view input, SegmentOffset start);
+// The records of the complete write at `start` in the contents of a segment, or none.
+[[nodiscard]] std::vector<LogRecord> decode_log_write(std::string_view segment, SegmentOffset start);
+// The first offset above `position` at which `segment` has a valid header.
+[[nodiscard]] std::optional<SegmentOffset> find_next_header(std::string_view segment, SegmentOffset position);
+
+// Whether `segment` has the header of a write or seal that began after `start`.
+[[nodiscard]] bool contains_later_write(std::string_view segment, SegmentOffset start);
 
 struct LogEntryView {
   consensus::Term term;

@@ -4,13 +4,26 @@
 // read, and is overwritten before the bounds include its index again.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "consensus/storage.h"
 #include "monitor/storage/read_pacer.h"
 
 namespace seqlink::monitor {
+
+// What was missing or unreadable when a log was opened. The ranges ascend, and are within the log's bounds.
+struct LogDamage {
+  std::string description;
+  std::vector<consensus::IndexRange> missing_ranges;
+  // These entries are readable, but an unreadable write may have replaced them.
+  std::vector<consensus::IndexRange> unverified_ranges;
+  // A durable write follows the last readable one, so the metadata is outdated.
+  bool is_end_lost = false;
+  std::optional<consensus::LogIndex> recorded_last_index;  // From the record of the log's end, if it exists.
+};
 
 class LogStorage : public consensus::LogReader {
  public:
@@ -26,12 +39,11 @@ class LogStorage : public consensus::LogReader {
   [[nodiscard]] virtual bool has_directory_id() const { return false; }
   // Whether a write does not continue the one before it, as in a mix of two logs without directory IDs.
   [[nodiscard]] virtual bool has_unrelated_writes() const { return false; }
-  // Errors: corrupt_data if opening the log has skipped a damaged record.
-  [[nodiscard]] virtual Result<void> check_no_skipped_damage() const { return {}; }
-  // Call once after opening, with the store's durable position. Trims the log past any lost write whose
-  // entries the store holds. Errors: corrupt_data if the log has lost its end, and the store lacks those
-  // entries.
-  [[nodiscard]] virtual Result<void> reconcile_with_store(consensus::Position /*applied*/) { return {}; }
+  // A log that was opened with damage refuses every write. See plan_log_repair.
+  [[nodiscard]] virtual std::optional<LogDamage> get_damage() const = 0;
+  // Continues in a new file. Returns the base at which discard_trimmed_entries deletes all earlier files.
+  // Counts as a write.
+  [[nodiscard]] virtual Result<consensus::LogIndex> retire_files() = 0;
   // Reads every durable record that a start would read, past the page cache. Safe from any thread.
   [[nodiscard]] virtual Result<void> verify_files(const ReadPacer& /*pacer*/) const { return {}; }
 };

@@ -36,6 +36,8 @@ constexpr std::uint64_t kMaxFolioBytes = std::uint64_t{2} << 20;
 constexpr Duration kIdleInterval = std::chrono::milliseconds(200);
 // Holds the number and the last_index of the latest durable write with entries.
 constexpr const char* kLastWriteFileName = "LAST_WRITE";
+// Covers the random steps of four starts.
+constexpr std::uint64_t kMaxWriteIdStep = std::uint64_t{1} << 34;
 
 // Set in the ID of a log that has had one from its first segment. A log of an earlier format gets one without
 // it.
@@ -57,6 +59,13 @@ struct Segment {
   std::uint64_t number = 0;
   LogIndex highest_index;
 };
+
+// Removes the indexes outside `bounds`.
+void clip_ranges(std::vector<consensus::IndexRange>& ranges, consensus::IndexRange bounds) {
+  for (consensus::IndexRange& range : ranges)
+    range = {std::max(range.first, bounds.first), std::min(range.last, bounds.last)};
+  std::erase_if(ranges, [](const consensus::IndexRange& range) { return range.first > range.last; });
+}
 
 // By segment number: the complete writes, followed by the missing seal.
 using UnsealedSegments = std::map<std::uint64_t, std::string>;
@@ -85,12 +94,15 @@ class SegmentLog final : public LogStorage {
     std::ranges::sort(numbers);
     UnsealedSegments unsealed;
     for (const std::uint64_t number : numbers) SEQLINK_RETURN_IF_ERROR(load_segment(number, unsealed));
-    if (trailing_damage_) return tl::make_unexpected(*trailing_damage_);
     if (segments_.empty()) {
       return make_error(ErrorCode::corrupt_data, fmt::format("{} holds no valid write", directory_.string()));
     }
     end_.segment_number = numbers.back();
-    if (mode == OpenMode::read_only) return {};
+    SEQLINK_RETURN_IF_ERROR(check_last_write());
+    find_missing_entries();
+    if (!damage_.description.empty())
+      write_result_ = make_error(ErrorCode::corrupt_data, damage_.description);
+    if (mode == OpenMode::read_only || !write_result_) return {};
     // A write without a seal may be only in the page cache. If its fdatasync failed, Linux has marked those
     // pages clean, so only a new file is certain to make them durable.
     for (const auto& [number, contents] : unsealed)
@@ -104,13 +116,17 @@ class SegmentLog final : public LogStorage {
     return has_unrelated_segment_ || unrelated_last_index_ > metadata_.base.index;
   }
 
-  Result<void> check_no_skipped_damage() const override {
-    if (skipped_damage_) return tl::make_unexpected(*skipped_damage_);
-    return {};
+  std::optional<LogDamage> get_damage() const override {
+    return damage_.description.empty() ? std::nullopt : std::optional(damage_);
   }
 
-  Result<void> reconcile_with_store(consensus::Position applied) override {
-    return verify_last_write(applied.index).and_then([&] { return trim_missing_entries(applied); });
+  Result<LogIndex> retire_files() override {
+    std::unique_lock lock(mutex_);
+    last_retired_number_ = end_.segment_number;
+    const LogIndex highest_index = std::ranges::max(segments_, {}, &Segment::highest_index).highest_index;
+    const consensus::LogWrite write{.metadata = metadata_};
+    lock.unlock();
+    return write_log(write).map([&] { return highest_index; });
   }
 
   Result<consensus::LogMetadata> read_metadata() const override {
@@ -204,87 +220,114 @@ class SegmentLog final : public LogStorage {
                                   get_path(position.segment_number).string(), position.offset));
   }
 
-  Result<void> verify_last_write(LogIndex applied_index) const {
+  void describe_damage(std::string description) {
+    if (damage_.description.empty()) damage_.description = std::move(description);
+  }
+
+  Result<void> check_last_write() {
     const auto record = ProgressFile::read_record(directory_ / kLastWriteFileName);
     SEQLINK_RETURN_IF_ERROR(record);
     std::string_view fields = record->value;
-    const std::uint64_t write_number = consume_integer<std::uint64_t>(fields).value_or(0);
-    const LogIndex last_index{consume_integer<std::uint64_t>(fields).value_or(0)};
-    if (write_number <= write_number_ || last_index <= applied_index) return {};
-    return make_error(
-        ErrorCode::corrupt_data,
+    const auto write_number = consume_integer<std::uint64_t>(fields);
+    const auto last_index = consume_integer<std::uint64_t>(fields);
+    if (!write_number || !last_index) return {};
+    damage_.recorded_last_index = {*last_index};
+    if (*write_number <= write_number_) return {};
+    damage_.is_end_lost = true;
+    describe_damage(
         fmt::format("the end of the log is lost: {} ends at write {} with index {}, but its file {} "
                     "shows that write {} with index {} was durable",
                     directory_.string(), write_number_, metadata_.last_index.value, kLastWriteFileName,
-                    write_number, last_index.value));
-  }
-
-  // If the store lacks a missing entry too, the log stays as it is, and reading that entry fails.
-  Result<void> trim_missing_entries(consensus::Position applied) {
-    LogIndex missing_index = metadata_.last_index;
-    while (const auto extent = find_extent(missing_index)) missing_index = {extent->indexes.first.value - 1};
-    if (missing_index <= metadata_.base.index || missing_index > applied.index) return {};
-    if (applied.index == missing_index) {
-      // Later entries are known to follow the store's entry only if the missing one was committed.
-      if (metadata_.last_index == missing_index || metadata_.settled_index >= missing_index)
-        metadata_.base = applied;
-      return {};
-    }
-    if (applied.index <= metadata_.last_index) {
-      const Result<consensus::Position> position = read_position(applied.index);
-      SEQLINK_RETURN_IF_ERROR(position);
-      if (*position == applied)
-        return read_position(missing_index.get_next()).map([&](const auto& first) {
-          metadata_.base = first;
-        });
-    }
-    metadata_.base = applied;
-    metadata_.last_index = applied.index;
+                    *write_number, *last_index));
     return {};
   }
 
-  Result<consensus::Position> read_position(LogIndex index) {
-    return read_entries({index, index}, 1).map([](const auto& entries) {
-      return entries.front().get_position();
-    });
+  void find_missing_entries() {
+    LogIndex next_index{1};
+    for (const Extent& extent : extents_) {
+      if (extent.indexes.first > next_index)
+        damage_.missing_ranges.push_back({next_index, {extent.indexes.first.value - 1}});
+      next_index = extent.indexes.last.get_next();
+    }
+    damage_.missing_ranges.push_back({next_index, metadata_.last_index});
+    for (auto* ranges : {&damage_.missing_ranges, &damage_.unverified_ranges}) {
+      clip_ranges(*ranges, {metadata_.base.index.get_next(), metadata_.last_index});
+      if (ranges->empty()) continue;
+      describe_damage(fmt::format("{} lacks a write at the entries {} to {}", directory_.string(),
+                                  ranges->front().first.value, ranges->front().last.value));
+    }
   }
 
   Result<void> load_segment(std::uint64_t number, UnsealedSegments& unsealed) {
     const Result<std::string> contents = read_file(get_path(number));
     SEQLINK_RETURN_IF_ERROR(contents);
-    std::string_view input = *contents;
-    SegmentOffset position{number, 0};
-    SegmentOffset write_start = position;
-    SegmentOffset write_end = position;
-    std::vector<LogRecord> records;
-    while (const std::optional<LogRecord> record = consume_log_record(input, position)) {
-      records.push_back(*record);
-      if (record->metadata.empty()) continue;
-      const Result<consensus::LogMetadata> metadata = decode_log_metadata(record->metadata);
-      SEQLINK_RETURN_IF_ERROR(metadata);
-      if (write_end.offset == 0) {
-        SEQLINK_RETURN_IF_ERROR(adopt_directory_id(*record));
-        check_segment_continues_log(*record, *metadata);
+    const std::string_view segment = *contents;
+    SegmentOffset write_start{number, 0};
+    SegmentOffset write_end = write_start;
+    for (std::optional position = write_end; position;) {
+      const std::vector<LogRecord> records = decode_log_write(segment, *position);
+      const bool follows_damage = position->offset != write_end.offset;
+      if (records.empty() || (follows_damage && !is_own_write(records.back(), write_end))) {
+        position = find_next_header(segment, *position);
+        continue;
       }
-      // This write has later metadata than the damaged ones, so they are a gap. See reconcile_with_store.
-      if (trailing_damage_ && directory_id_ != 0) {
-        SEQLINK_LOG(warning, "skipping the rest of a log segment: {}", trailing_damage_->message);
-        skipped_damage_ = std::exchange(trailing_damage_, std::nullopt);
-      }
-      // A lost write may have replaced any entry that was not committed.
-      if (record->write_number != write_number_ + 1)
-        truncate_extents_after(metadata_.settled_index.value_or(LogIndex{}));
-      add_write(std::exchange(records, {}), *metadata);
-      write_start = std::exchange(write_end, position);
+      if (follows_damage) describe_damage(make_checksum_error(write_end).value().message);
+      SEQLINK_RETURN_IF_ERROR(load_write(records));
+      write_start = *position;
+      position = write_end = {number, records.back().start.offset + records.back().byte_count};
     }
-    if (contains_later_write(std::string_view(*contents).substr(write_end.offset), write_end)) {
-      trailing_damage_ = make_checksum_error(position).value();
+    const bool is_sealed = segment.substr(write_end.offset).starts_with(encode_log_seal(write_end));
+    if (!is_sealed && contains_later_write(segment, write_end)) {
+      damage_.is_end_lost = true;
+      describe_damage(make_checksum_error(write_end).value().message);
     }
     if (write_end.offset == 0) {
       spare_numbers_.push_back(number);
-    } else if (!contains_later_write(std::string_view(*contents).substr(write_start.offset), write_start)) {
+    } else if (!contains_later_write(segment, write_start)) {
       unsealed[number] = contents->substr(0, write_end.offset) + encode_log_seal(write_end);
     }
+    return {};
+  }
+
+  // The search for the next write also reads clients' values, which can contain the bytes of a record. No
+  // client knows the directory ID. A write of format 5 or earlier lacks it, but its write ID is as secret: it
+  // rises by 1 within a segment, and by a random step at a start.
+  [[nodiscard]] bool is_own_write(const LogRecord& record, SegmentOffset damage_start) const {
+    if (segments_.empty()) return true;
+    if (directory_id_ != 0 && decode_directory_id(record) == directory_id_) return true;
+    const std::uint64_t max_step = damage_start.offset == 0 ? kMaxWriteIdStep : record.start.offset;
+    const Result<consensus::LogMetadata> metadata = decode_log_metadata(record.metadata);
+    const std::uint64_t last_id = metadata_.write_id != 0 ? metadata_.write_id : metadata_.previous_write_id;
+    return metadata && (last_id == 0 || metadata->write_id - last_id <= max_step);
+  }
+
+  Result<void> load_write(const std::vector<LogRecord>& records) {
+    const LogRecord& record = records.back();
+    const Result<consensus::LogMetadata> metadata = decode_log_metadata(record.metadata);
+    SEQLINK_RETURN_IF_ERROR(metadata);
+    if (record.write_offset == 0) {
+      SEQLINK_RETURN_IF_ERROR(adopt_directory_id(record));
+      check_segment_continues_log(record, *metadata);
+    }
+    if (record.write_number != write_number_ + 1) SEQLINK_RETURN_IF_ERROR(record_lost_writes(metadata->term));
+    damage_.is_end_lost = false;
+    add_write(records, *metadata);
+    return {};
+  }
+
+  // A lost write may have replaced the entries that were not settled, but only for the leader of a later term
+  // than theirs. `next_term` is that of the next readable write. Until an entry is settled, the log ID can
+  // change.
+  Result<void> record_lost_writes(consensus::Term next_term) {
+    const LogIndex last_index = metadata_.last_index;
+    const LogIndex settled_index = metadata_.settled_index.value_or(LogIndex{});
+    truncate_extents_after(last_index);
+    if (settled_index != LogIndex{} && find_extent(last_index)) {
+      const auto entries = read_entries({last_index, last_index}, 1);
+      SEQLINK_RETURN_IF_ERROR(entries);
+      if (entries->front().term == next_term) return {};
+    }
+    damage_.unverified_ranges.push_back({settled_index.get_next(), last_index});
     return {};
   }
 
@@ -292,7 +335,7 @@ class SegmentLog final : public LogStorage {
     const std::uint64_t id = decode_directory_id(record);
     const std::uint64_t previous_id = std::exchange(directory_id_, id);
     const bool is_upgrade = previous_id == 0 && (id & kCreatedLogBit) == 0;
-    if (id == previous_id || is_upgrade || segments_.empty()) return {};
+    if (!std::exchange(has_read_directory_id_, true) || id == previous_id || is_upgrade) return {};
     return make_error(
         ErrorCode::already_exists,
         fmt::format("{} and {} belong to different disks, so one data directory was copied over "
@@ -324,7 +367,8 @@ class SegmentLog final : public LogStorage {
     metadata_ = metadata;
     durable_bytes_[records.back().start.segment_number] =
         records.back().start.offset + records.back().byte_count;
-    if (records.front().start.offset == 0) segments_.push_back({records.front().start.segment_number, {}});
+    if (segments_.empty() || segments_.back().number != records.front().start.segment_number)
+      segments_.push_back({records.front().start.segment_number, {}});
     for (const LogRecord& record : records) {
       if (record.entry_count == 0) continue;
       const LogIndex last_index{record.first_index.value + record.entry_count - 1};
@@ -352,6 +396,7 @@ class SegmentLog final : public LogStorage {
   void truncate_extents_after(LogIndex index) {
     while (!extents_.empty() && extents_.back().indexes.first > index) extents_.pop_back();
     if (!extents_.empty()) extents_.back().indexes.last = std::min(extents_.back().indexes.last, index);
+    clip_ranges(damage_.unverified_ranges, {{}, index});
   }
 
   [[nodiscard]] std::optional<Extent> find_extent(LogIndex index) const {
@@ -388,8 +433,9 @@ class SegmentLog final : public LogStorage {
   }
 
   Result<void> append_write(const consensus::LogWrite& write) {
-    if (file_ && write.entries.empty() && write.metadata == metadata_) return probe_disk();
-    if (!file_ || end_.offset >= segment_bytes_) SEQLINK_RETURN_IF_ERROR(start_segment());
+    const bool is_open = file_ && end_.segment_number > last_retired_number_;
+    if (is_open && write.entries.empty() && write.metadata == metadata_) return probe_disk();
+    if (!is_open || end_.offset >= segment_bytes_) SEQLINK_RETURN_IF_ERROR(start_segment());
     evict_large_folio_if_idle();
     const std::vector<LogRecord> records =
         encode_log_write(write, write_number_ + 1, end_, buffer_, directory_id_);
@@ -469,11 +515,12 @@ class SegmentLog final : public LogStorage {
     resize_file(get_path(end.segment_number), end.offset + encode_log_seal(end).size(), error);
   }
 
-  // Returns the oldest spare file if there are more than `kept_count`.
+  // Returns the oldest spare file if there are more than `kept_count`, or if it is retired.
   std::optional<fs::path> take_spare_above(std::size_t kept_count) {
     const std::lock_guard lock(mutex_);
-    if (spare_numbers_.size() <= kept_count) return std::nullopt;
+    if (spare_numbers_.empty()) return std::nullopt;
     const std::uint64_t number = spare_numbers_.front();
+    if (spare_numbers_.size() <= kept_count && number > last_retired_number_) return std::nullopt;
     spare_numbers_.pop_front();
     durable_bytes_.erase(number);
     return get_path(number);
@@ -510,9 +557,9 @@ class SegmentLog final : public LogStorage {
   Result<void> write_result_;
   std::uint64_t directory_id_ = 0;
   bool has_unrelated_segment_ = false;
-  LogIndex unrelated_last_index_;         // Of the segments that their successors do not continue.
-  std::optional<Error> trailing_damage_;  // While loading: damage that no write of format 5 follows yet.
-  std::optional<Error> skipped_damage_;
+  LogIndex unrelated_last_index_;  // Of the segments that their successors do not continue.
+  bool has_read_directory_id_ = false;
+  LogDamage damage_;  // Without a description if there is none.
   ProgressFile last_write_file_;
   Result<void> last_write_result_;
   std::uint64_t write_number_ = 0;
@@ -531,6 +578,7 @@ class SegmentLog final : public LogStorage {
   std::deque<Extent> extents_;               // Ascending and disjoint.
   std::deque<Segment> segments_;             // Those with a durable write, ascending.
   std::deque<std::uint64_t> spare_numbers_;  // Files to reuse.
+  std::uint64_t last_retired_number_ = 0;
   // By segment number: where the complete writes end. It includes the spare files, which a start reads too.
   std::map<std::uint64_t, std::uint64_t> durable_bytes_;
 };

@@ -3,20 +3,22 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <limits>
 #include <random>
 
 #include "common/log.h"
 #include "common/result.h"
+#include "monitor/repair/archive.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
 namespace {
 
-constexpr std::uint32_t kDiskFormatVersion = 5;
+constexpr std::uint32_t kDiskFormatVersion = 6;
 // The number is raised at the first start, so that an earlier release refuses what this one adds.
 constexpr std::uint32_t kOldestDiskFormatVersion = 2;
 constexpr std::uint32_t kFirstVersionWithDirectoryId = 5;
+// In earlier formats, the databases numbered below the log form the only archive.
+constexpr std::uint32_t kFirstVersionWithArchives = 6;
 
 Result<proto::Superblock> decode_superblock(const Result<std::optional<std::string>>& contents) {
   SEQLINK_RETURN_IF_ERROR(contents);
@@ -35,7 +37,82 @@ Result<proto::Superblock> decode_superblock(const Result<std::optional<std::stri
   return std::move(*superblock);
 }
 
-Result<proto::Superblock> read_superblock(Disk& disk) { return decode_superblock(disk.read_superblock()); }
+bool is_unreadable(const Result<proto::Superblock>& superblock) {
+  return !superblock && (superblock.error().code == ErrorCode::corrupt_data ||
+                         superblock.error().code == ErrorCode::not_found);
+}
+
+proto::Superblock make_superblock(const DiskOwner& owner) {
+  proto::Superblock superblock;
+  superblock.set_version(kDiskFormatVersion);
+  superblock.set_cluster_id(owner.cluster_id);
+  superblock.set_monitor_name(owner.monitor_name);
+  return superblock;
+}
+
+// Errors: `cause` if no database is readable either.
+Result<proto::Superblock> reconstruct_superblock(Disk& disk, const DiskOwner& owner, const Error& cause) {
+  const Result<ReadableDatabases> readable =
+      disk.list_databases().and_then([&](const auto& ids) { return find_readable_databases(disk, ids); });
+  SEQLINK_RETURN_IF_ERROR(readable);
+  if (readable->is_empty()) return tl::make_unexpected(cause);
+  proto::Superblock superblock = make_superblock(owner);
+  return choose_database_id(disk, superblock).map([&](DatabaseId missing_id) {
+    superblock.set_log_database(readable->log_id.value_or(missing_id).value);
+    superblock.set_store_database(readable->store_id.value_or(missing_id).value);
+    return superblock;
+  });
+}
+
+// The databases that are neither live nor in an archive.
+Result<std::vector<DatabaseId>> list_unnamed_databases(Disk& disk, const proto::Superblock& superblock) {
+  return disk.list_databases().map([&](std::vector<DatabaseId> ids) {
+    std::erase(ids, DatabaseId{superblock.log_database()});
+    std::erase(ids, DatabaseId{superblock.store_database()});
+    for (const proto::Archive& archive : superblock.archives()) {
+      for (const DatabaseId id : list_archived_databases(archive)) std::erase(ids, id);
+    }
+    return ids;
+  });
+}
+
+Result<void> add_archive(Disk& disk, proto::Superblock& superblock, const std::vector<DatabaseId>& ids,
+                         const std::string& reason) {
+  if (ids.empty()) return {};
+  return make_archive(disk, ids, reason).map([&](const proto::Archive& archive) {
+    *superblock.add_archives() = archive;
+  });
+}
+
+Result<proto::Superblock> read_superblock(Disk& disk) {
+  Result<proto::Superblock> superblock = decode_superblock(disk.read_superblock());
+  if (is_unreadable(superblock)) {
+    Result<proto::Superblock> copy = decode_superblock(disk.read_superblock_copy());
+    if (!is_unreadable(copy)) superblock = std::move(copy);
+  }
+  if (!superblock || superblock->version() >= kFirstVersionWithArchives || superblock->is_first_volume())
+    return superblock;
+  auto ids = list_unnamed_databases(disk, *superblock);
+  SEQLINK_RETURN_IF_ERROR(ids);
+  std::erase_if(*ids, [&](DatabaseId id) { return id.value > superblock->log_database(); });
+  SEQLINK_RETURN_IF_ERROR(add_archive(disk, *superblock, *ids, "an earlier release quarantined it"));
+  return superblock;
+}
+
+// Call before the superblock drops the archive. Otherwise a start beside damage could archive them again.
+Result<void> remove_archived_databases(Disk& disk, const proto::Archive& archive) {
+  for (const DatabaseId id : list_archived_databases(archive))
+    SEQLINK_RETURN_IF_ERROR(disk.remove_database(id));
+  return {};
+}
+
+// Returns its index in the superblock.
+Result<int> find_archive(const proto::Superblock& superblock, DatabaseId name) {
+  for (int index = 0; index < superblock.archives_size(); ++index) {
+    if (list_archived_databases(superblock.archives(index)).front() == name) return index;
+  }
+  return make_error(ErrorCode::not_found, fmt::format("the disk has no archive {}", name.value));
+}
 
 Result<void> write_superblock(Disk& disk, const proto::Superblock& superblock) {
   const std::string body = superblock.SerializeAsString();
@@ -48,10 +125,9 @@ Result<void> write_superblock(Disk& disk, const proto::Superblock& superblock) {
 // A new disk that was copied over an old one shares the directory with data that must not be deleted. Once
 // the disk has run, a database with a higher number can also be what a crash left of a sync.
 Result<void> check_no_other_database(Disk& disk, const proto::Superblock& superblock) {
-  const auto ids = disk.list_databases();
+  const auto ids = list_unnamed_databases(disk, superblock);
   SEQLINK_RETURN_IF_ERROR(ids);
   for (const DatabaseId id : *ids) {
-    if (id.value == superblock.log_database() || id.value == superblock.store_database()) continue;
     if (id.value > superblock.log_database() && !superblock.is_unused()) continue;
     return make_error(
         ErrorCode::already_exists,
@@ -107,6 +183,8 @@ Result<void> check_overwritten_store(Disk& disk, const proto::Superblock& superb
 
 // The store must hold exactly the records of its applied position, and the log must continue from there.
 Result<void> verify_store_is_complete(const std::unique_ptr<Volume>& volume) {
+  if (!volume->get_initial_damage().empty())
+    return make_error(ErrorCode::corrupt_data, volume->get_initial_damage());
   const Result<consensus::LogMetadata> metadata = volume->get_log().read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
   const std::shared_ptr<const Snapshot> snapshot = volume->get_store()->create_snapshot();
@@ -119,39 +197,27 @@ Result<void> verify_store_is_complete(const std::unique_ptr<Volume>& volume) {
                                                          to_string(*digest), to_string(state->digest)));
 }
 
-bool is_store_behind_log(Volume& volume) {
-  const Result<consensus::LogMetadata> metadata = volume.get_log().read_metadata();
-  const Result<StoreState> state = read_store_state(*volume.get_store()->create_snapshot());
-  return metadata && state && state->applied.index < metadata->base.index;
-}
-
-// The databases that the superblock names may be the missing ones, which the operator can copy back.
-Result<DatabaseId> choose_log_id(Disk& disk) {
-  const auto ids = disk.list_databases();
-  SEQLINK_RETURN_IF_ERROR(ids);
-  DatabaseId highest_id = ids->empty() ? DatabaseId{} : std::ranges::max(*ids);
-  const Result<proto::Superblock> superblock = read_superblock(disk);
-  if (superblock) {
-    highest_id = std::max(highest_id, {superblock->store_database()});
-  } else if (ids->size() == 1) {
-    highest_id = highest_id.get_next();  // It may be a log without its store.
-  }
-  return highest_id.get_next();
-}
-
 }  // namespace
 
-Volume::Volume(Disk& disk, proto::Superblock superblock, std::unique_ptr<LogStorage> log,
-               std::shared_ptr<Database> store)
+Volume::Volume(Disk& disk, proto::Superblock superblock, LiveDatabases databases, DatabaseId next_database_id)
     : disk_(disk),
-      log_(std::move(log)),
+      log_(std::move(databases.log)),
+      initial_damage_(std::move(databases.damage)),
       superblock_(std::move(superblock)),
-      store_(std::move(store)),
-      last_database_id_{superblock_.store_database()} {}
+      store_(std::move(databases.store)),
+      next_database_id_(next_database_id) {}
 
-Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<DiskOwner>& owner,
-                                             OpenMode mode) {
+Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<DiskOwner>& owner, OpenMode mode,
+                                             RepairOptions options) {
+  const Result<proto::Superblock> stored = decode_superblock(disk.read_superblock());
   Result<proto::Superblock> superblock = read_superblock(disk);
+  // The databases may be those of another monitor, or of an archive, so they keep their data but not their
+  // vote.
+  if (is_unreadable(superblock) && owner) {
+    options.unknown_loss =
+        Error{ErrorCode::corrupt_data, "the superblock and its copy are missing or damaged"};
+    superblock = reconstruct_superblock(disk, *owner, superblock.error());
+  }
   SEQLINK_RETURN_IF_ERROR(superblock);
   if (owner &&
       (superblock->cluster_id() != owner->cluster_id || superblock->monitor_name() != owner->monitor_name)) {
@@ -161,27 +227,58 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
                                   owner->cluster_id));
   }
   if (mode != OpenMode::read_only) SEQLINK_RETURN_IF_ERROR(repair_overwritten_files(disk, *superblock));
-  if (!superblock->damage().empty()) {
-    return make_error(ErrorCode::corrupt_data, "the disk is marked as damaged: " + superblock->damage());
+  if (mode != OpenMode::read_only) {
+    // RocksDB deletes the files that it does not know, so this check comes before it opens.
+    if (superblock->is_first_volume()) SEQLINK_RETURN_IF_ERROR(check_no_other_database(disk, *superblock));
+    SEQLINK_RETURN_IF_ERROR(resolve_unnamed_databases(disk, *superblock, options.unknown_loss.has_value()));
   }
-  if (mode == OpenMode::read_only) return open_databases(disk, *superblock, mode);
-  // RocksDB deletes the files that it does not know, so this check comes before it opens.
-  if (superblock->is_first_volume()) SEQLINK_RETURN_IF_ERROR(check_no_other_database(disk, *superblock));
-  SEQLINK_RETURN_IF_ERROR(remove_leftover_stores(disk, *superblock));
-  auto opened = open_databases(disk, *superblock, mode);
+  auto opened = open_databases(disk, *superblock, mode, options);
   SEQLINK_RETURN_IF_ERROR(opened);
   std::unique_ptr<Volume> volume = std::move(*opened);
-  if (superblock->is_unused()) {
-    SEQLINK_RETURN_IF_ERROR(
-        volume->update_superblock([](proto::Superblock& used) { used.clear_is_unused(); }));
-  }
-  if (superblock->version() < kDiskFormatVersion) {
-    SEQLINK_RETURN_IF_ERROR(volume->update_superblock([](proto::Superblock& upgraded) {
-      if (upgraded.version() == kOldestDiskFormatVersion) upgraded.set_is_upgraded(true);
-      upgraded.set_version(kDiskFormatVersion);
-    }));
-  }
+  if (!stored && volume->initial_damage_.empty())
+    volume->initial_damage_ = "the superblock is missing or damaged";
+  if (mode == OpenMode::read_only) return volume;
+
+  proto::Superblock& updated = volume->superblock_;
+  updated.clear_is_unused();
+  if (updated.log_database() != superblock->log_database()) updated.clear_is_first_volume();
+  if (updated.version() == kOldestDiskFormatVersion) updated.set_is_upgraded(true);
+  updated.set_version(kDiskFormatVersion);
+  // After a crash between the two writes, the copy can name a store that this start has deleted.
+  const auto is_current = [&](const Result<proto::Superblock>& each) {
+    return each && each->SerializeAsString() == updated.SerializeAsString();
+  };
+  if (!is_current(stored) || !is_current(decode_superblock(disk.read_superblock_copy())))
+    SEQLINK_RETURN_IF_ERROR(volume->rewrite_superblock());
   return volume;
+}
+
+Result<proto::Archive> Volume::read_archive(Disk& disk, DatabaseId name) {
+  return read_superblock(disk).and_then([name](const proto::Superblock& superblock) {
+    return find_archive(superblock, name).map([&](int index) { return superblock.archives(index); });
+  });
+}
+
+Result<void> Volume::delete_archive(Disk& disk, DatabaseId name) {
+  Result<proto::Superblock> superblock = read_superblock(disk);
+  SEQLINK_RETURN_IF_ERROR(superblock);
+  const Result<int> index = find_archive(*superblock, name);
+  SEQLINK_RETURN_IF_ERROR(index);
+  SEQLINK_RETURN_IF_ERROR(remove_archived_databases(disk, superblock->archives(*index)));
+  superblock->mutable_archives()->DeleteSubrange(*index, 1);
+  return write_superblock(disk, *superblock);
+}
+
+Result<std::unique_ptr<Volume>> Volume::open_archive(Disk& disk, DatabaseId name) {
+  Result<proto::Superblock> superblock = read_superblock(disk);
+  SEQLINK_RETURN_IF_ERROR(superblock);
+  const Result<int> index = find_archive(*superblock, name);
+  SEQLINK_RETURN_IF_ERROR(index);
+  const auto readable = find_readable_databases(disk, list_archived_databases(superblock->archives(*index)));
+  SEQLINK_RETURN_IF_ERROR(readable);
+  superblock->set_log_database(readable->log_id.value_or(DatabaseId{}).value);
+  superblock->set_store_database(readable->store_id.value_or(DatabaseId{}).value);
+  return open_databases(disk, *superblock, OpenMode::read_only);
 }
 
 // A copy of this disk from before its first start replaces the superblock and the store's choice of a
@@ -221,42 +318,41 @@ Result<void> Volume::repair_overwritten_files(Disk& disk, proto::Superblock& sup
   return {};
 }
 
-// These are what a crash left of a staging store, or of the store that one replaced. They go before anything
-// is written, because the disk may be full, but only if the live databases open, because reinstate can use
-// them.
-Result<void> Volume::remove_leftover_stores(Disk& disk, const proto::Superblock& superblock) {
-  const auto is_leftover = [&](std::uint64_t id) {
-    return id > superblock.log_database() && id != superblock.store_database();
-  };
-  const auto ids = disk.list_databases();
+// These are what a crash left of a sync or a repair. They go before anything is written, because the disk may
+// be full. Beside damaged live databases, a readable one may be the last copy of its records.
+Result<void> Volume::resolve_unnamed_databases(Disk& disk, proto::Superblock& superblock,
+                                               bool is_superblock_lost) {
+  const auto ids = list_unnamed_databases(disk, superblock);
   SEQLINK_RETURN_IF_ERROR(ids);
-  if (std::ranges::none_of(*ids, is_leftover, &DatabaseId::value)) return {};
-  return open_databases(disk, superblock, OpenMode::read_only).and_then([&](const auto& volume) {
-    return volume->remove_databases(is_leftover);
-  });
+  if (ids->empty()) return {};
+  if (is_superblock_lost) return add_archive(disk, superblock, *ids, "the superblock was lost");
+  const auto volume = open_databases(disk, superblock, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(volume);
+  for (const DatabaseId id : *ids) {
+    const Result<bool> is_redundant =
+        (*volume)->initial_damage_.empty()
+            ? true
+            : find_readable_databases(disk, {id}).map(&ReadableDatabases::is_empty);
+    SEQLINK_RETURN_IF_ERROR(is_redundant);
+    SEQLINK_RETURN_IF_ERROR(*is_redundant
+                                ? disk.remove_database(id)
+                                : add_archive(disk, superblock, {id}, "a crash left it beside damage"));
+  }
+  return {};
 }
 
-Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, const proto::Superblock& superblock,
-                                                       OpenMode mode) {
+Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, proto::Superblock superblock,
+                                                       OpenMode mode, const RepairOptions& options) {
   auto log = disk.open_log({superblock.log_database()}, mode);
-  SEQLINK_RETURN_IF_ERROR(log);
-  const Result<consensus::LogMetadata> metadata = (*log)->read_metadata();
-  SEQLINK_RETURN_IF_ERROR(metadata);
-  SEQLINK_RETURN_IF_ERROR(check_no_other_log(superblock, **log, *metadata));
-  SEQLINK_RETURN_IF_ERROR(check_overwritten_store(disk, superblock, *metadata, mode));
-  // With an outdated manifest, a read-write open deletes the later tables, which a trimmed log cannot replay.
-  if (mode != OpenMode::read_only && metadata->base.index != consensus::LogIndex{})
-    SEQLINK_RETURN_IF_ERROR(check_store_reaches_log(read_closed_store_state(disk, superblock), *metadata));
-  auto store = disk.open_database({superblock.store_database()}, mode);
-  SEQLINK_RETURN_IF_ERROR(store);
-  const Result<StoreState> state = read_store_state(*(*store)->create_snapshot());
-  SEQLINK_RETURN_IF_ERROR(state);
-  SEQLINK_RETURN_IF_ERROR((*log)->reconcile_with_store(state->applied));
-  // A leader may have applied any entry of its term.
-  const consensus::LogIndex replay_end{metadata->may_apply_ahead ? std::numeric_limits<std::uint64_t>::max()
-                                                                 : metadata->last_index.value};
-  (*store)->start_replay({metadata->term, replay_end});
-  return std::unique_ptr<Volume>(new Volume(disk, superblock, std::move(*log), std::move(*store)));
+  if (const auto metadata = log.and_then([](const auto& opened) { return opened->read_metadata(); })) {
+    SEQLINK_RETURN_IF_ERROR(check_no_other_log(superblock, **log, *metadata));
+    SEQLINK_RETURN_IF_ERROR(check_overwritten_store(disk, superblock, *metadata, mode));
+  }
+  Result<LiveDatabases> databases = open_live_databases(disk, superblock, std::move(log), mode, options);
+  SEQLINK_RETURN_IF_ERROR(databases);
+  return choose_database_id(disk, superblock).map([&](DatabaseId next_id) {
+    return std::unique_ptr<Volume>(new Volume(disk, std::move(superblock), std::move(*databases), next_id));
+  });
 }
 
 Result<consensus::LogMetadata> Volume::read_log_metadata() const {
@@ -276,8 +372,9 @@ Result<void> Volume::verify_log_of_only_voter(consensus::LogIndex store_index,
   const Result<LastBatch> last_batch = get_store()->read_last_batch();
   SEQLINK_RETURN_IF_ERROR(last_batch);
   // The only voter applies no entry before its own log holds it.
-  const consensus::LogIndex applied_index = decode_applied_position(last_batch->metadata).index;
-  if (applied_index > std::max(store_index, metadata->last_index)) {
+  const auto [applied_term, applied_index] = decode_applied_position(last_batch->metadata);
+  if (applied_index > std::max(store_index, metadata->last_index) &&
+      get_history_id(applied_term) >= get_history_id(metadata->term)) {
     return make_error(
         ErrorCode::corrupt_data,
         fmt::format("the end of the log is lost: it ends at index {}, but the file LAST_BATCH shows "
@@ -293,70 +390,90 @@ Result<void> Volume::verify_log_of_only_voter(consensus::LogIndex store_index,
                   metadata->last_index.value));
 }
 
-Result<void> Volume::verify_files(const ReadPacer& pacer) const {
-  SEQLINK_RETURN_IF_ERROR(decode_superblock(disk_.read_uncached_superblock(pacer)));
-  SEQLINK_RETURN_IF_ERROR(log_->verify_files(pacer));
+Result<VolumeDamage> Volume::verify_files(const ReadPacer& pacer) const {
+  const auto record_damage = [](const Result<void>& result, std::optional<Error>& damage) -> Result<void> {
+    if (result || result.error().code != ErrorCode::corrupt_data) return result;
+    damage = result.error();
+    return {};
+  };
+  VolumeDamage damage;
+  SEQLINK_RETURN_IF_ERROR(record_damage(
+      decode_superblock(disk_.read_uncached_superblock(pacer)).map([](const auto&) {}), damage.superblock));
+  SEQLINK_RETURN_IF_ERROR(record_damage(log_->verify_files(pacer), damage.log));
   while (true) {
     const std::shared_ptr<Database> store = get_store();
-    Result<void> result = store->verify_files(pacer);
-    if (store == get_store()) return result;  // Otherwise a sync has replaced it.
+    const Result<void> result = store->verify_files(pacer);
+    // Otherwise a sync has replaced it.
+    if (store == get_store()) return record_damage(result, damage.store).map([&] { return damage; });
   }
 }
 
-Result<void> Volume::reinstate(Disk& disk, const Verifier& verify) {
-  Result<proto::Superblock> superblock = read_superblock(disk);
+Result<void> Volume::restore_latest_archive(Disk& disk) {
+  const Result<proto::Superblock> superblock = read_superblock(disk);
   SEQLINK_RETURN_IF_ERROR(superblock);
-  auto ids = disk.list_databases();
-  SEQLINK_RETURN_IF_ERROR(ids);
-  std::erase_if(*ids, [&](DatabaseId id) { return id.value >= superblock->log_database(); });
-  std::ranges::sort(*ids);
-  if (ids->empty() && !superblock->damage().empty())
-    *ids = {{superblock->log_database()}, {superblock->store_database()}};
-  superblock->clear_damage();
-  // The log has the lowest number. Any other store than the live one is a leftover of a sync, which passes
-  // the verification only if it is a valid store for that log too.
-  std::optional<Error> first_error;
-  for (std::size_t index = 1; index < ids->size(); ++index) {
-    superblock->set_log_database(ids->front().value);
-    superblock->set_store_database((*ids)[index].value);
-    const auto open_volume = [&] { return open_databases(disk, *superblock, OpenMode::read_only); };
-    bool may_have_outdated_manifest = false;
-    Result<void> result = open_volume().and_then([&](std::unique_ptr<Volume> volume) {
-      may_have_outdated_manifest = is_store_behind_log(*volume);
-      return verify(std::move(volume));
-    });
-    bool is_store_unreadable = false;  // CURRENT may name a manifest that is missing or incomplete.
-    if (!result && !may_have_outdated_manifest && disk.has_current_file((*ids)[index])) {
-      const Result<StoreState> state = read_closed_store_state(disk, *superblock);
-      is_store_unreadable = !state && state.error().code == ErrorCode::corrupt_data;
-    }
-    if (may_have_outdated_manifest || is_store_unreadable) {
-      const Result<void> selected = disk.select_manifest(
-          (*ids)[index], [&] { return open_volume().and_then(verify_store_is_complete); });
-      if (selected) {
-        result = open_volume().and_then(verify);
-      } else if (may_have_outdated_manifest || selected.error().code != ErrorCode::corrupt_data) {
-        result = selected;
-      }
-    }
-    if (result) return write_superblock(disk, *superblock);
-    if (!first_error) first_error = result.error();
+  if (superblock->archives().empty()) return {};
+  proto::Superblock restored = *superblock;
+  std::vector<DatabaseId> ids = list_archived_databases(*restored.archives().rbegin());
+  restored.mutable_archives()->RemoveLast();
+  const Result<ReadableDatabases> readable = find_readable_databases(disk, ids);
+  SEQLINK_RETURN_IF_ERROR(readable);
+  if (readable->log_id) {
+    std::ranges::replace(ids, *readable->log_id, DatabaseId{restored.log_database()});
+    restored.set_log_database(readable->log_id->value);
   }
-  return tl::make_unexpected(
-      first_error.value_or(Error{ErrorCode::not_found, "the disk holds no quarantined data"}));
+  if (readable->store_id) {
+    std::ranges::replace(ids, *readable->store_id, DatabaseId{restored.store_database()});
+    restored.set_store_database(readable->store_id->value);
+  }
+  const auto describe_usable_data = [&](const proto::Superblock& each) -> Result<proto::Archive> {
+    const auto volume = open_databases(disk, each, OpenMode::read_only);
+    SEQLINK_RETURN_IF_ERROR(volume);
+    return read_applied_state(*(*volume)->get_store()->create_snapshot()).and_then([&](const auto& applied) {
+      return describe_archive(&(*volume)->get_log(), applied, "");
+    });
+  };
+  const Result<proto::Archive> live = describe_usable_data(*superblock);
+  SEQLINK_RETURN_IF_ERROR(live);
+  const Result<proto::Archive> candidate = describe_usable_data(restored);
+  SEQLINK_RETURN_IF_ERROR(candidate);
+  if (candidate->last_index() <= live->last_index() || candidate->last_term() < live->last_term() ||
+      (!live->history().empty() && candidate->history() != live->history())) {
+    return {};
+  }
+  SEQLINK_RETURN_IF_ERROR(add_archive(disk, restored, ids, "`seqlink-monitor reinstate` replaced it"));
+  restored.set_version(kDiskFormatVersion);
+  const RepairOptions options{.unknown_loss =
+                                  Error{ErrorCode::corrupt_data, "its data comes from an archive"}};
+  return open_databases(disk, restored, OpenMode::read_write, options).and_then([](const auto& volume) {
+    return volume->rewrite_superblock();
+  });
+}
+
+Result<std::unique_ptr<Volume>> Volume::archive_and_create(Disk& disk, const DiskOwner& owner,
+                                                           const std::string& reason) {
+  const Result<proto::Superblock> previous = read_superblock(disk);
+  if (!is_unreadable(previous)) SEQLINK_RETURN_IF_ERROR(previous);
+  proto::Superblock superblock = make_superblock(owner);
+  if (previous) *superblock.mutable_archives() = previous->archives();
+  const auto ids = list_unnamed_databases(disk, superblock);
+  SEQLINK_RETURN_IF_ERROR(ids);
+  SEQLINK_RETURN_IF_ERROR(add_archive(disk, superblock, *ids, reason));
+  return choose_database_id(disk, previous.value_or(superblock)).and_then([&](DatabaseId log_id) {
+    return create_databases(disk, std::move(superblock), {}, log_id);
+  });
 }
 
 Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owner,
                                                const Initializer& initialize, bool is_upgraded,
                                                DatabaseId min_log_id) {
-  const Result<DatabaseId> unused_id = choose_log_id(disk);
-  SEQLINK_RETURN_IF_ERROR(unused_id);
-  const DatabaseId log_id = std::max(min_log_id, *unused_id);
-  proto::Superblock superblock;
-  superblock.set_version(kDiskFormatVersion);
-  superblock.set_cluster_id(owner.cluster_id);
-  superblock.set_monitor_name(owner.monitor_name);
+  if (!initialize) return archive_and_create(disk, owner, "the monitor started again with an empty log");
+  proto::Superblock superblock = make_superblock(owner);
   superblock.set_is_upgraded(is_upgraded);
+  return create_databases(disk, std::move(superblock), initialize, std::max(min_log_id, DatabaseId{1}));
+}
+
+Result<std::unique_ptr<Volume>> Volume::create_databases(Disk& disk, proto::Superblock superblock,
+                                                         const Initializer& initialize, DatabaseId log_id) {
   superblock.set_is_unused(initialize != nullptr);
   superblock.set_is_first_volume(initialize != nullptr);
   superblock.set_log_database(log_id.value);
@@ -365,8 +482,6 @@ Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owne
   SEQLINK_RETURN_IF_ERROR(log);
   auto store = disk.open_database(log_id.get_next(), OpenMode::create);
   SEQLINK_RETURN_IF_ERROR(store);
-  // An unused disk can be copied over its later state, so its LAST_BATCH must not count as exact.
-  if (initialize) (*store)->start_replay({{UINT64_MAX}, {UINT64_MAX}});
   Result<consensus::LogMetadata> metadata = initialize ? initialize(*store) : consensus::LogMetadata{};
   SEQLINK_RETURN_IF_ERROR(metadata);
   if (initialize) {
@@ -379,8 +494,9 @@ Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owne
   // directory ID then differs.
   if (!initialize) log = disk.open_log(log_id, OpenMode::read_write);
   SEQLINK_RETURN_IF_ERROR(log);
-  std::unique_ptr<Volume> volume(new Volume(disk, superblock, std::move(*log), std::move(*store)));
-  SEQLINK_RETURN_IF_ERROR(volume->update_superblock([](proto::Superblock&) {}));
+  std::unique_ptr<Volume> volume(
+      new Volume(disk, superblock, {std::move(*log), std::move(*store)}, log_id.get_next().get_next()));
+  SEQLINK_RETURN_IF_ERROR(volume->rewrite_superblock());
   return volume;
 }
 
@@ -394,9 +510,17 @@ proto::Superblock Volume::get_superblock() const {
   return superblock_;
 }
 
+std::vector<DatabaseId> Volume::list_archive_names() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<DatabaseId> names;
+  for (const proto::Archive& archive : superblock_.archives())
+    names.push_back(list_archived_databases(archive).front());
+  return names;
+}
+
 Result<NumberedDatabase> Volume::create_staging_store() {
   std::unique_lock lock(mutex_);
-  const DatabaseId id = last_database_id_ = last_database_id_.get_next();
+  const DatabaseId id = std::exchange(next_database_id_, next_database_id_.get_next());
   lock.unlock();
   auto database = disk_.open_database(id, OpenMode::create);
   if (database) return NumberedDatabase{id, std::move(*database)};
@@ -404,23 +528,43 @@ Result<NumberedDatabase> Volume::create_staging_store() {
   return tl::make_unexpected(database.error());
 }
 
-Result<void> Volume::switch_store(const NumberedDatabase& staging) {
+Result<void> Volume::switch_store(const NumberedDatabase& staging,
+                                  const std::optional<proto::Archive>& archive) {
   const DatabaseId old_id{get_superblock().store_database()};
-  SEQLINK_RETURN_IF_ERROR(update_superblock(
-      [&](proto::Superblock& superblock) { superblock.set_store_database(staging.id.value); }));
+  SEQLINK_RETURN_IF_ERROR(update_superblock([&](proto::Superblock& superblock) {
+    superblock.set_store_database(staging.id.value);
+    if (archive) (*superblock.add_archives() = *archive).add_store_databases(old_id.value);
+  }));
   std::unique_lock lock(mutex_);
   const std::shared_ptr<Database> old_store = std::exchange(store_, staging.database);
   lock.unlock();
-  return disk_.remove_database(old_id);
+  return archive ? Result<void>{} : disk_.remove_database(old_id);
 }
 
-Result<void> Volume::remove_set_aside_databases() {
-  return remove_databases(
-      [log_id = get_superblock().log_database()](std::uint64_t id) { return id < log_id; });
+Result<std::vector<DatabaseId>> Volume::delete_superseded_archives(const StoreState& state) {
+  const proto::Superblock superblock = get_superblock();
+  std::vector<DatabaseId> names;
+  for (const proto::Archive& archive : superblock.archives()) {
+    const Result<bool> is_superseded = is_archive_superseded(disk_, archive, state);
+    SEQLINK_RETURN_IF_ERROR(is_superseded);
+    if (!*is_superseded) continue;
+    // A leader's store can hold entries that its log lacks.
+    if (names.empty()) SEQLINK_RETURN_IF_ERROR(get_store()->sync_writes());
+    const DatabaseId name = names.emplace_back(list_archived_databases(archive).front());
+    SEQLINK_RETURN_IF_ERROR(remove_archived_databases(disk_, archive));
+    SEQLINK_RETURN_IF_ERROR(update_superblock([name](proto::Superblock& current) {
+      current.mutable_archives()->DeleteSubrange(find_archive(current, name).value(), 1);
+    }));
+  }
+  return names;
 }
 
-Result<void> Volume::mark_damaged(const std::string& reason) {
-  return update_superblock([&](proto::Superblock& superblock) { superblock.set_damage(reason); });
+Result<void> Volume::rewrite_superblock() {
+  return update_superblock([](proto::Superblock&) {});
+}
+
+Result<void> Volume::store_loss(const std::string& reason) {
+  return update_superblock([&](proto::Superblock& superblock) { superblock.set_loss(reason); });
 }
 
 Result<void> Volume::store_quarantine_markers(const std::vector<std::uint64_t>& write_markers) {
@@ -445,15 +589,6 @@ Result<void> Volume::update_superblock(const std::function<void(proto::Superbloc
   SEQLINK_RETURN_IF_ERROR(write_superblock(disk_, superblock));
   const std::lock_guard lock(mutex_);
   superblock_ = std::move(superblock);
-  return {};
-}
-
-Result<void> Volume::remove_databases(const std::function<bool(std::uint64_t id)>& should_remove) {
-  const auto ids = disk_.list_databases();
-  SEQLINK_RETURN_IF_ERROR(ids);
-  for (const DatabaseId id : *ids) {
-    if (should_remove(id.value)) SEQLINK_RETURN_IF_ERROR(disk_.remove_database(id));
-  }
   return {};
 }
 

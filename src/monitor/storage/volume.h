@@ -1,12 +1,14 @@
-// The layout of a monitor's Disk: a superblock that names the live log and the live store.
+// The layout of a monitor's Disk: a superblock that names the live log, the live store and the archives.
 //
 // Invariant: the superblock names only complete, durable databases. Replacing it is the atomic switch of a
-// sync, so a crash leaves the old store or the new one. Safe from any thread; the functions block.
+// sync or a repair, so a crash leaves the old databases or the new ones. Safe from any thread; the functions
+// block.
 #pragma once
 
 #include <mutex>
 
 #include "monitor/monitor.pb.h"
+#include "monitor/repair/live_databases.h"
 #include "monitor/storage/log_storage.h"
 #include "monitor/storage/store.h"
 
@@ -29,26 +31,41 @@ struct NumberedDatabase {
   return marker > last_id && marker - last_id < std::uint64_t{1} << 42;
 }
 
+// What a verification has found in each component.
+struct VolumeDamage {
+  std::optional<Error> superblock;
+  std::optional<Error> log;
+  std::optional<Error> store;
+};
+
 class Volume {
  public:
-  // Errors: not_found (no superblock), corrupt_data (also if marked as damaged), invalid_argument (another
-  // format version, or an owner other than `owner`), already_exists (the disk was copied over an earlier
-  // monitor's files).
+  // Repairs the damage that it meets. Errors: not_found (no superblock and no data), corrupt_data (nothing is
+  // readable, or the store failed during the repair), invalid_argument (another format version, or an owner
+  // other than `owner`), already_exists (the disk was copied over an earlier monitor's files).
   [[nodiscard]] static Result<std::unique_ptr<Volume>> open(Disk& disk, const std::optional<DiskOwner>& owner,
-                                                            OpenMode mode);
+                                                            OpenMode mode, RepairOptions options = {});
+  // Errors: not_found.
+  [[nodiscard]] static Result<proto::Archive> read_archive(Disk& disk, DatabaseId name);
+  // Opens an archive read-only, as far as its log continues its store. Errors: not_found.
+  [[nodiscard]] static Result<std::unique_ptr<Volume>> open_archive(Disk& disk, DatabaseId name);
+  // For a closed disk, which may be full. Errors: not_found.
+  [[nodiscard]] static Result<void> delete_archive(Disk& disk, DatabaseId name);
 
   // Fills a new store, and returns the metadata of the new log.
   using Initializer = std::function<Result<consensus::LogMetadata>(const std::shared_ptr<Database>& store)>;
-  // Starts a new log and store, empty and not initialized by default. Existing databases are set aside.
+  // Starts a new log and store, empty and not initialized by default. Existing databases are archived.
   [[nodiscard]] static Result<std::unique_ptr<Volume>> create(Disk& disk, const DiskOwner& owner,
                                                               const Initializer& initialize = {},
                                                               bool is_upgraded = false,
                                                               DatabaseId min_log_id = {});
 
-  // Makes the quarantined or damage-marked log and store live again, if they pass `verify`. Errors: not_found
-  // (there are none), and those of `verify`.
-  using Verifier = std::function<Result<void>(std::unique_ptr<Volume>)>;
-  [[nodiscard]] static Result<void> reinstate(Disk& disk, const Verifier& verify);
+  // Like create, and records `reason` in the archive.
+  [[nodiscard]] static Result<std::unique_ptr<Volume>> archive_and_create(Disk& disk, const DiskOwner& owner,
+                                                                          const std::string& reason);
+  // If the latest archive holds more of the same history than the live databases, makes it live again, and
+  // archives what it replaces. The disk then abstains.
+  [[nodiscard]] static Result<void> restore_latest_archive(Disk& disk);
 
   // A disk of an earlier release can lack a write ID. Each copy of it gets the same one, so that the write
   // marker shows whether another copy has run.
@@ -57,44 +74,56 @@ class Volume {
   // stale. Errors: corrupt_data.
   [[nodiscard]] Result<void> verify_log_of_only_voter(consensus::LogIndex store_index,
                                                       std::uint64_t write_marker) const;
-  // Reads the superblock, the log and the store from the device. Errors: corrupt_data if one is damaged.
-  [[nodiscard]] Result<void> verify_files(const ReadPacer& pacer) const;
+  // Reads the superblock, the log and the store from the device.
+  [[nodiscard]] Result<VolumeDamage> verify_files(const ReadPacer& pacer) const;
 
+  // The damage that `open` met, or "".
+  [[nodiscard]] const std::string& get_initial_damage() const { return initial_damage_; }
   [[nodiscard]] LogStorage& get_log() { return *log_; }
   [[nodiscard]] std::shared_ptr<Database> get_store() const;
   [[nodiscard]] proto::Superblock get_superblock() const;
+  [[nodiscard]] std::vector<DatabaseId> list_archive_names() const;
 
   [[nodiscard]] Result<NumberedDatabase> create_staging_store();
   [[nodiscard]] Result<void> remove_staging_store(DatabaseId id) { return disk_.remove_database(id); }
-  // Makes `staging`, which must be durable, the live store, and deletes the old one once it is closed.
-  [[nodiscard]] Result<void> switch_store(const NumberedDatabase& staging);
-  [[nodiscard]] Result<void> remove_set_aside_databases();
+  // Makes `staging`, which must be durable, the live store. The old one joins `archive`, or is deleted once
+  // it is closed.
+  [[nodiscard]] Result<void> switch_store(const NumberedDatabase& staging,
+                                          const std::optional<proto::Archive>& archive = std::nullopt);
+  // See is_archive_superseded. Returns their names.
+  [[nodiscard]] Result<std::vector<DatabaseId>> delete_superseded_archives(const StoreState& state);
 
-  // The next start treats the disk as empty.
-  [[nodiscard]] Result<void> mark_damaged(const std::string& reason);
+  [[nodiscard]] Result<void> rewrite_superblock();
+  // Records why the disk lacks writes, for the status. An empty `reason` clears it.
+  [[nodiscard]] Result<void> store_loss(const std::string& reason);
   // An empty `reason` clears the mark.
   [[nodiscard]] Result<void> mark_diverged(const std::string& reason);
   [[nodiscard]] Result<void> store_quarantine_markers(const std::vector<std::uint64_t>& write_markers);
   [[nodiscard]] Result<void> store_rollback_report_time(std::int64_t time_us);
 
  private:
-  Volume(Disk& disk, proto::Superblock superblock, std::unique_ptr<LogStorage> log,
-         std::shared_ptr<Database> store);
+  Volume(Disk& disk, proto::Superblock superblock, LiveDatabases databases, DatabaseId next_database_id);
   [[nodiscard]] static Result<std::unique_ptr<Volume>> open_databases(Disk& disk,
-                                                                      const proto::Superblock& superblock,
-                                                                      OpenMode mode);
+                                                                      proto::Superblock superblock,
+                                                                      OpenMode mode,
+                                                                      const RepairOptions& options = {});
+  [[nodiscard]] static Result<std::unique_ptr<Volume>> create_databases(Disk& disk,
+                                                                        proto::Superblock superblock,
+                                                                        const Initializer& initialize,
+                                                                        DatabaseId log_id);
   [[nodiscard]] static Result<void> repair_overwritten_files(Disk& disk, proto::Superblock& superblock);
-  [[nodiscard]] static Result<void> remove_leftover_stores(Disk& disk, const proto::Superblock& superblock);
+  [[nodiscard]] static Result<void> resolve_unnamed_databases(Disk& disk, proto::Superblock& superblock,
+                                                              bool is_superblock_lost);
   [[nodiscard]] Result<void> update_superblock(const std::function<void(proto::Superblock&)>& update);
-  [[nodiscard]] Result<void> remove_databases(const std::function<bool(std::uint64_t id)>& should_remove);
 
   Disk& disk_;
   std::unique_ptr<LogStorage> log_;
+  std::string initial_damage_;
   std::mutex write_mutex_;    // Serializes superblock writes. Taken before mutex_.
   mutable std::mutex mutex_;  // Guards the members below, and is never held during I/O.
   proto::Superblock superblock_;
   std::shared_ptr<Database> store_;
-  DatabaseId last_database_id_;
+  DatabaseId next_database_id_;
 };
 
 }  // namespace seqlink::monitor

@@ -1,6 +1,5 @@
 """Corrupt blocks in the stores of several monitors."""
 
-import json
 import shutil
 import subprocess
 
@@ -41,6 +40,15 @@ class Cluster:
         result = self.run_command("kv", "put", key, "--file", value_path, "--timeout=30")
         assert result.returncode == 0, result.stderr
 
+    def trim_logs(self):
+        """Afterwards no log can rebuild a store. Needs `retained_log_mib = 1`."""
+
+        def write_and_check():
+            self.put_value("large", "x" * (1 << 19))
+            return all("trimmed the log" in monitor.read_errors() for monitor in self.monitors)
+
+        wait_until(write_and_check)
+
     def get_value(self, key):
         return self.run_command("kv", "get", key, "--timeout=30").stdout.strip()
 
@@ -51,7 +59,8 @@ class Cluster:
         return self.directory / f"monitor.{index}/data"
 
     def corrupt_value(self, index, text=b"payload-", extension="blob"):
-        (path,) = find_volume(self.stop_monitor(index)).glob(f"db-*/*.{extension}")
+        paths = find_volume(self.stop_monitor(index)).glob(f"db-*/*.{extension}")
+        (path,) = [path for path in paths if text in path.read_bytes()]
         contents = path.read_bytes()
         path.write_bytes(contents.replace(text, text.capitalize(), 1))
         assert path.read_bytes() != contents
@@ -97,7 +106,8 @@ def test_value_survives_the_corruption_of_each_disk_in_turn(process_group, tmp_p
 
 
 def test_monitors_with_different_damaged_blocks_keep_serving_the_other_keys(process_group, tmp_path):
-    cluster = Cluster(process_group, tmp_path / "cluster")
+    cluster = Cluster(process_group, tmp_path / "cluster", settings="retained_log_mib = 1")
+    cluster.trim_logs()
     for key in ("first", "second", "third", "intact"):
         assert cluster.run_command("kv", "put", key, f"{key}-" * 1000, "--timeout=100").returncode == 0
     cluster.wait_until_healthy()
@@ -115,32 +125,28 @@ def test_monitors_with_different_damaged_blocks_keep_serving_the_other_keys(proc
     assert cluster.monitors == monitors
 
 
-def test_majority_with_a_damaged_table_survives_compactions_reads_and_writes(process_group, tmp_path):
+def test_monitors_with_the_same_damaged_block_survive_compactions_and_writes(process_group, tmp_path):
     cluster = Cluster(process_group, tmp_path / "cluster", settings="retained_log_mib = 1")
+    cluster.trim_logs()
     values = {f"key{index}": f"value{index}-" * 500 for index in range(8)}  # Two for each block of a table.
     for key, value in values.items():
         cluster.put_value(key, value)
     cluster.wait_until_healthy()
-    for index in (0, 1):
+    for index in range(3):
         cluster.corrupt_value(index, b"value4-", "sst")
-    wait_until(lambda: cluster.run_command("status").stdout.count("its disk is damaged") == 2)
+    wait_until(lambda: cluster.run_command("status").stdout.count("its disk is damaged") == 3)
     monitors = list(cluster.monitors)
 
     def write_until_compactions_fail():
         cluster.put_value("large", "x" * (1 << 20))  # Causes a flush.
-        return all("compaction error" in monitor.read_errors().lower() for monitor in monitors[:2])
+        return all("compaction error" in monitor.read_errors().lower() for monitor in monitors)
 
     wait_until(write_until_compactions_fail)
     cluster.put_value("large", "x" * (1 << 20))
-    assert cluster.get_value("key4") == values["key4"]
-    values["key4"] = "new"
-    cluster.put_value("key4", "new")
+    assert cluster.run_command("kv", "put", "key4", "new", "--timeout=1").returncode != 0
     cluster.put_value("later", "value")
+    assert cluster.get_value("key0") == values["key0"]
     assert cluster.monitors == monitors
-
-    shutil.rmtree(cluster.stop_monitor(0))
-    cluster.wait_until_healthy()
-    assert {key: cluster.get_value(key) for key in values} == values
 
 
 def test_dump_reports_a_damaged_overwritten_value(process_group, tmp_path):
@@ -165,29 +171,25 @@ def test_dump_accepts_a_manifest_whose_last_write_is_incomplete(process_group, t
     run_program(SEQLINK_MONITOR, "dump", "--summary", "--data-directory", data_directory)
 
 
-def start_pair_with_damage(process_group, directory):
-    cluster = Cluster(process_group, directory, 2)
+@pytest.mark.parametrize("monitor_count", [2, 3])
+def test_one_intact_store_repairs_the_others_without_a_restart(process_group, tmp_path, monitor_count):
+    cluster = Cluster(process_group, tmp_path / "cluster", monitor_count, "retained_log_mib = 1")
     cluster.put_value("key", VALUE)
+    cluster.trim_logs()
     cluster.wait_until_healthy()
-    cluster.corrupt_value(0)
-    wait_until(lambda: "its disk is damaged" in cluster.run_command("status").stdout)
-    return cluster
-
-
-def test_damaged_one_of_two_monitors_is_removed_wiped_and_added(process_group, tmp_path):
-    cluster = start_pair_with_damage(process_group, tmp_path / "cluster")
-    wait_until(lambda: "seqlink monitor remove monitor.0" in cluster.run_command("status").stdout)
-    address = json.loads(cluster.run_command("status", "--json").stdout)["monitors"][0]["address"]
-    assert cluster.run_command("monitor", "remove", "monitor.0", "--timeout=100").returncode == 0
-    shutil.rmtree(cluster.stop_monitor(0))
-    result = cluster.run_command("monitor", "add", "monitor.0", address, "--wait=100", "--timeout=100")
-    assert result.returncode == 0, result.stderr
+    for index in range(1, monitor_count):
+        cluster.corrupt_value(index)
+    cluster.run_command("status")
+    monitors = list(cluster.monitors)
     cluster.wait_until_healthy()
+    assert cluster.monitors == monitors
+    assert all("installed the store" in monitor.read_errors() for monitor in monitors[1:])
     assert cluster.get_value("key") == VALUE
 
 
 def test_wiped_one_of_two_monitors_is_recovered(process_group, tmp_path):
-    cluster = start_pair_with_damage(process_group, tmp_path / "cluster")
+    cluster = Cluster(process_group, tmp_path / "cluster", 2)
+    cluster.put_value("key", VALUE)
     cluster.put_value("last", "value")
     shutil.rmtree(cluster.stop_monitor(0))
 

@@ -18,9 +18,15 @@ struct MemoryDisk::DatabaseState {
 
 namespace {
 
-Result<void> check_space(bool is_full) {
-  if (is_full) return make_error(ErrorCode::io_error, "write to memory disk: No space left on device");
+Result<void> count_write(MemoryDisk::Faults& faults) {
+  if (faults.remaining_write_count == 0U) return make_error(ErrorCode::io_error, "the process has crashed");
+  if (faults.remaining_write_count) --*faults.remaining_write_count;
   return {};
+}
+
+Result<void> check_space(MemoryDisk::Faults& faults) {
+  if (faults.is_full) return make_error(ErrorCode::io_error, "write to memory disk: No space left on device");
+  return count_write(faults);
 }
 
 tl::unexpected<Error> make_checksum_error() {
@@ -107,7 +113,7 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
   }
 
   Result<void> write_batch(const WriteBatch& batch, Durability durability) override {
-    SEQLINK_RETURN_IF_ERROR(check_space(faults_->is_full));
+    SEQLINK_RETURN_IF_ERROR(check_space(*faults_));
     if (state_->current.use_count() > 1) state_->current = std::make_shared<Contents>(*state_->current);
     apply_batch(*state_->current, batch);
     state_->unsynced.push_back(batch);
@@ -115,7 +121,7 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
   }
 
   Result<void> sync_writes() override {
-    SEQLINK_RETURN_IF_ERROR(check_space(faults_->is_full));
+    SEQLINK_RETURN_IF_ERROR(check_space(*faults_));
     const std::optional<bool> is_failed_sync_kept = std::exchange(faults_->is_failed_sync_kept, std::nullopt);
     if (is_failed_sync_kept.value_or(true)) {
       for (const WriteBatch& batch : state_->unsynced) apply_batch(state_->durable, batch);
@@ -135,10 +141,15 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
   }
 
   void discard_records_below(std::string_view end_key) {
-    for (auto* records : {&state_->durable.records, &state_->current->records}) {
-      records->erase(records->begin(), records->lower_bound(end_key));
+    for (Contents* contents : {&state_->durable, state_->current.get()}) {
+      contents->records.erase(contents->records.begin(), contents->records.lower_bound(end_key));
+      contents->damaged_keys.erase(contents->damaged_keys.begin(),
+                                   contents->damaged_keys.lower_bound(end_key));
+      contents->is_corrupt &= !contents->records.empty();
     }
   }
+
+  [[nodiscard]] const Contents& get_contents() const { return *state_->current; }
 
   std::unique_ptr<BulkLoader> create_bulk_loader() override {
     return std::make_unique<MemoryBulkLoader>(shared_from_this());
@@ -149,10 +160,37 @@ class MemoryDatabase final : public Database, public std::enable_shared_from_thi
   std::shared_ptr<MemoryDisk::Faults> faults_;
 };
 
+std::optional<LogDamage> find_log_damage(const Contents& contents) {
+  const auto metadata = decode_log_metadata(contents.metadata).value_or(consensus::LogMetadata{});
+  LogDamage damage{.description = make_checksum_error().value().message, .is_end_lost = contents.is_end_lost};
+  auto& ranges = damage.missing_ranges;
+  consensus::LogIndex next_index = metadata.base.index.get_next();
+  for (const auto& [key, value] : contents.records) {
+    std::string_view encoded = key;
+    const consensus::LogIndex index{consume_integer<std::uint64_t>(encoded).value_or(0)};
+    if (index < next_index || index > metadata.last_index || contents.is_corrupt ||
+        contents.damaged_keys.contains(key))
+      continue;
+    if (index > next_index) ranges.push_back({next_index, {index.value - 1}});
+    next_index = index.get_next();
+  }
+  if (next_index <= metadata.last_index) ranges.push_back({next_index, metadata.last_index});
+  if (ranges.empty() && !contents.is_corrupt && !contents.is_end_lost && contents.damaged_keys.empty())
+    return std::nullopt;
+  return damage;
+}
+
 // One record for each entry, keyed by its index.
 class MemoryLog final : public LogStorage {
  public:
-  explicit MemoryLog(std::shared_ptr<MemoryDatabase> database) : database_(std::move(database)) {}
+  explicit MemoryLog(std::shared_ptr<MemoryDatabase> database)
+      : database_(std::move(database)), damage_(find_log_damage(database_->get_contents())) {}
+
+  std::optional<LogDamage> get_damage() const override { return damage_; }
+  Result<void> verify_files(const ReadPacer& pacer) const override { return database_->verify_files(pacer); }
+  Result<consensus::LogIndex> retire_files() override {
+    return read_metadata().map([](const consensus::LogMetadata& metadata) { return metadata.last_index; });
+  }
 
   Result<consensus::LogMetadata> read_metadata() const override {
     return database_->create_snapshot()->read_metadata().and_then(decode_log_metadata);
@@ -173,6 +211,7 @@ class MemoryLog final : public LogStorage {
   }
 
   Result<void> write_log(const consensus::LogWrite& write) override {
+    SEQLINK_ASSERT(!damage_);
     WriteBatch batch{.metadata = encode_log_metadata(write.metadata)};
     for (const consensus::Entry& entry : write.entries) {
       batch.mutations.push_back({encode_integer(entry.index.value),
@@ -188,6 +227,7 @@ class MemoryLog final : public LogStorage {
 
  private:
   std::shared_ptr<MemoryDatabase> database_;
+  const std::optional<LogDamage> damage_;
 };
 
 }  // namespace
@@ -196,6 +236,7 @@ MemoryDisk::MemoryDisk(const MemoryDiskImage& image) { load_image(image); }
 
 void MemoryDisk::load_image(const MemoryDiskImage& image) {
   superblock_ = image.superblock;
+  superblock_copy_ = image.superblock_copy;
   databases_.clear();
   for (const auto& [id, contents] : image.databases) {
     databases_[id] = std::make_shared<DatabaseState>(
@@ -204,7 +245,7 @@ void MemoryDisk::load_image(const MemoryDiskImage& image) {
 }
 
 MemoryDiskImage MemoryDisk::get_durable_image() const {
-  MemoryDiskImage image{.superblock = superblock_};
+  MemoryDiskImage image{.superblock = superblock_, .superblock_copy = superblock_copy_};
   for (const auto& [id, state] : databases_) image.databases[id] = state->durable;
   return image;
 }
@@ -225,13 +266,18 @@ void MemoryDisk::damage_record(DatabaseId id, const std::string& key) {
 void MemoryDisk::crash() {
   faults_->is_failed_sync_kept.reset();
   faults_->has_sync_failed = false;
+  faults_->remaining_write_count.reset();
   load_image(get_durable_image());
 }
 
 Result<void> MemoryDisk::write_superblock(std::string_view contents) {
-  SEQLINK_RETURN_IF_ERROR(check_space(faults_->is_full));
+  SEQLINK_RETURN_IF_ERROR(check_space(*faults_));
   superblock_ = contents;
   return {};
+}
+
+Result<void> MemoryDisk::write_superblock_copy(std::string_view contents) {
+  return check_space(*faults_).map([&] { superblock_copy_ = contents; });
 }
 
 Result<std::vector<DatabaseId>> MemoryDisk::list_databases() {
@@ -241,29 +287,41 @@ Result<std::vector<DatabaseId>> MemoryDisk::list_databases() {
   return ids;
 }
 
+Result<std::shared_ptr<MemoryDisk::DatabaseState>> MemoryDisk::open_state(DatabaseId id, OpenMode mode,
+                                                                          bool is_log) {
+  if (mode == OpenMode::create) {
+    SEQLINK_RETURN_IF_ERROR(check_space(*faults_));
+    SEQLINK_ASSERT(!databases_.contains(id), "database {}", id.value);
+    const Contents contents{.is_log = is_log};
+    databases_[id] = std::make_shared<DatabaseState>(
+        DatabaseState{.durable = contents, .current = std::make_shared<Contents>(contents)});
+  }
+  const auto found = databases_.find(id);
+  if (found == databases_.end() || found->second->durable.is_log != is_log) {
+    return make_error(ErrorCode::corrupt_data, fmt::format("database {} is missing", id.value));
+  }
+  const Contents& contents = found->second->durable;
+  if (contents.is_unopenable || (is_log && mode != OpenMode::create && contents.metadata.empty()))
+    return make_checksum_error();
+  return found->second;
+}
+
 Result<std::unique_ptr<LogStorage>> MemoryDisk::open_log(DatabaseId id, OpenMode mode) {
-  const auto database = open_database(id, mode);
-  SEQLINK_RETURN_IF_ERROR(database);
-  return std::make_unique<MemoryLog>(std::static_pointer_cast<MemoryDatabase>(*database));
+  const auto state = open_state(id, mode, /*is_log=*/true);
+  SEQLINK_RETURN_IF_ERROR(state);
+  return std::make_unique<MemoryLog>(std::make_shared<MemoryDatabase>(*state, faults_));
 }
 
 Result<std::shared_ptr<Database>> MemoryDisk::open_database(DatabaseId id, OpenMode mode) {
-  if (mode == OpenMode::create) {
-    SEQLINK_RETURN_IF_ERROR(check_space(faults_->is_full));
-    SEQLINK_ASSERT(!databases_.contains(id), "database {}", id.value);
-    databases_[id] = std::make_shared<DatabaseState>();
-    databases_[id]->current = std::make_shared<Contents>();
-  }
-  const auto found = databases_.find(id);
-  if (found == databases_.end()) {
-    return make_error(ErrorCode::corrupt_data, fmt::format("database {} is missing", id.value));
-  }
-  return std::make_shared<MemoryDatabase>(found->second, faults_);
+  const auto state = open_state(id, mode, /*is_log=*/false);
+  SEQLINK_RETURN_IF_ERROR(state);
+  // As in RocksDB, every write to a read-only store fails.
+  return std::make_shared<MemoryDatabase>(
+      *state, mode == OpenMode::read_only ? std::make_shared<Faults>(Faults{.is_full = true}) : faults_);
 }
 
 Result<void> MemoryDisk::remove_database(DatabaseId id) {
-  databases_.erase(id);
-  return {};
+  return count_write(*faults_).map([&] { databases_.erase(id); });
 }
 
 }  // namespace seqlink::monitor

@@ -17,9 +17,13 @@ struct MemoryDiskImage {
     bool is_corrupt = false;         // Reading a record fails its checksum.
     bool has_latent_damage = false;  // Only a verification, or a scan from the first record, fails.
     std::set<std::string, std::less<>> damaged_keys;  // Reading one of these records fails its checksum.
+    bool is_log = false;         // Its records are entries, with the encoded index as the key.
+    bool is_unopenable = false;  // As after damage in a store's manifest, or in every write of a log.
+    bool is_end_lost = false;    // Of a log: the contents precede a write that was durable.
   };
 
   std::optional<std::string> superblock;
+  std::optional<std::string> superblock_copy;
   std::map<DatabaseId, Contents> databases;
 };
 
@@ -28,6 +32,7 @@ class MemoryDisk final : public Disk {
   struct DatabaseState;
   struct Faults {
     bool is_full = false;
+    std::optional<std::size_t> remaining_write_count;  // Later writes and deletions fail.
     bool is_open_denied = false;
     std::optional<bool> is_failed_sync_kept;  // Set if the next sync fails.
     bool has_sync_failed = false;             // Since the last crash.
@@ -40,6 +45,8 @@ class MemoryDisk final : public Disk {
   void crash();
   // While the disk is full, every write fails with io_error.
   void set_full(bool is_full) { faults_->is_full = is_full; }
+  // Until the next crash, only this many writes and deletions succeed, as if the process ended at the next.
+  void limit_write_count(std::optional<std::size_t> count) { faults_->remaining_write_count = count; }
   // While this is set, each verification fails with io_error.
   void set_open_denied(bool is_denied) { faults_->is_open_denied = is_denied; }
   // Only the next sync before a crash fails. Its writes stay readable until the crash, as in the page cache.
@@ -53,6 +60,8 @@ class MemoryDisk final : public Disk {
 
   Result<std::optional<std::string>> read_superblock() override { return superblock_; }
   Result<void> write_superblock(std::string_view contents) override;
+  Result<std::optional<std::string>> read_superblock_copy() override { return superblock_copy_; }
+  Result<void> write_superblock_copy(std::string_view contents) override;
   Result<std::vector<DatabaseId>> list_databases() override;
   Result<std::unique_ptr<LogStorage>> open_log(DatabaseId id, OpenMode mode) override;
   Result<std::shared_ptr<Database>> open_database(DatabaseId id, OpenMode mode) override;
@@ -60,8 +69,10 @@ class MemoryDisk final : public Disk {
 
  private:
   void load_image(const MemoryDiskImage& image);
+  Result<std::shared_ptr<DatabaseState>> open_state(DatabaseId id, OpenMode mode, bool is_log);
 
   std::optional<std::string> superblock_;
+  std::optional<std::string> superblock_copy_;
   std::map<DatabaseId, std::shared_ptr<DatabaseState>> databases_;
   std::shared_ptr<Faults> faults_ = std::make_shared<Faults>();
 };

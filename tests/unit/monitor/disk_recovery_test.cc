@@ -148,13 +148,6 @@ TEST_F(OverwrittenDiskTest, RepairKeepsTheVoteAndTheDivergence) {
   EXPECT_EQ(read_applied_index(), 4U);
 }
 
-TEST_F(OverwrittenDiskTest, RepairKeepsTheDamageMark) {
-  require_value(volume->mark_damaged("checksum"));
-  const Result<void> result = overwrite_and_open_volume();
-  ASSERT_FALSE(result);
-  EXPECT_EQ(result.error().message, "the disk is marked as damaged: checksum");
-}
-
 TEST_F(OverwrittenDiskTest, DiskWithADamagedSuperblockCopyIsRefusedEvenIfItsLogIsUntrimmed) {
   metadata.base = {};
   write_log_through(7);
@@ -202,7 +195,7 @@ TEST_F(OverwrittenDiskTest, StoreWithAWrongDigestIsRefused) {
   }
 }
 
-TEST_F(DiskRecoveryTest, DumpReportsTheDamagedSegmentThatAStartAndABackupSkip) {
+TEST_F(DiskRecoveryTest, DumpReportsTheDamagedSegmentThatABackupSkipsAndAStartRepairs) {
   write_log_through(2);
   const fs::path damaged_path = list_segments().back();
   flush_through(2);
@@ -212,12 +205,14 @@ TEST_F(DiskRecoveryTest, DumpReportsTheDamagedSegmentThatAStartAndABackupSkip) {
   std::string contents = require_value(read_file(damaged_path));
   contents.at(contents.find(make_write(2, "2", "").SerializeAsString())) ^= 1;
   require_value(write_file_atomically(damaged_path, contents));
-  restart_volume();
   EXPECT_EQ(require_value(take_backup()), 3U);
   std::ostringstream output;
   const Result<LogSuffix> result = dump_store(*disk, DumpDetail::summary, output);
   ASSERT_FALSE(result);
   EXPECT_NE(result.error().message.find("checksum mismatch"), std::string::npos);
+  restart_volume();
+  EXPECT_EQ(require_value(take_backup()), 3U);
+  EXPECT_TRUE(dump_store(*disk, DumpDetail::summary, output));
 }
 
 TEST_F(DiskRecoveryTest, GapIsHarmlessExactlyIfTheStoreHoldsItsEntries) {
@@ -242,13 +237,6 @@ TEST_F(DiskRecoveryTest, LostWriteWithoutEntriesKeepsTheSettledOnes) {
   lose_write(3);
   write_log_through(5, 5);
   EXPECT_EQ(require_value(take_backup()), 5);
-}
-
-TEST_F(DiskRecoveryTest, EntriesAfterAGapAreNotAttachedToTheStoreOfAnotherLeader) {
-  lose_write(2);
-  write_log_through(4);
-  flush_through(2);
-  EXPECT_EQ(get_error_code(take_backup(ReplayLimit::whole_log)), ErrorCode::corrupt_data);
 }
 
 // The old file stands for pages that no fdatasync will write.

@@ -65,9 +65,18 @@ class FileVerificationTest : public TemporaryDirectoryTest {
     throw std::runtime_error("no file name contains " + std::string(name_part));
   }
 
+  [[nodiscard]] Result<void> verify_files(const ReadPacer& pacer) const {
+    return volume->verify_files(pacer).and_then([](const VolumeDamage& damage) -> Result<void> {
+      for (const std::optional<Error>& error : {damage.superblock, damage.log, damage.store}) {
+        if (error) return tl::make_unexpected(*error);
+      }
+      return {};
+    });
+  }
+
   [[nodiscard]] bool detects_flipped_bits(const fs::path& path, std::size_t offset, int mask) const {
     flip_bits(path, offset, mask);
-    const Result<void> result = volume->verify_files(skip_pause);
+    const Result<void> result = verify_files(skip_pause);
     flip_bits(path, offset, mask);
     return is_damage(result);
   }
@@ -86,11 +95,11 @@ TEST_F(FileVerificationTest, DetectsDamageOfEachFileThatAStartOrAReadNeeds) {
     for (std::size_t offset = 0; offset < end_offset;
          offset += offset < 64 || offset + 128 > end_offset ? 3 : 61)
       EXPECT_TRUE(detects_flipped_bits(path, offset, 1)) << path << " at offset " << offset;
-    require_value(volume->verify_files(skip_pause));
+    require_value(verify_files(skip_pause));
     fs::resize_file(path, contents.size() - 1);
-    EXPECT_TRUE(is_damage(volume->verify_files(skip_pause))) << "truncated " << path;
+    EXPECT_TRUE(is_damage(verify_files(skip_pause))) << "truncated " << path;
     fs::remove(path);
-    EXPECT_TRUE(is_damage(volume->verify_files(skip_pause))) << "removed " << path;
+    EXPECT_TRUE(is_damage(verify_files(skip_pause))) << "removed " << path;
     require_value(write_file_atomically(path, contents));
   }
 }
@@ -137,7 +146,7 @@ TEST_F(FileVerificationTest, CancellationAtAnyReadIsNoDamage) {
   write_table(2, 1 << 20);
   for (int allowed_count = 0;; ++allowed_count) {
     int read_count = 0;
-    const Result<void> result = volume->verify_files([&] {
+    const Result<void> result = verify_files([&] {
       return ++read_count > allowed_count ? make_error(ErrorCode::unavailable, "cancelled") : Result<void>{};
     });
     ASSERT_FALSE(is_damage(result)) << result.error().message;
@@ -152,15 +161,15 @@ TEST_F(FileVerificationTest, LackOfMemoryAtAnyReadIsNoDamage) {
   VerificationThread thread;
   for (int allowed_count = 0;; ++allowed_count) {
     std::promise<Result<void>> promise;
-    const auto verify_files = [&](const ReadPacer&) {
+    const auto verify_without_memory = [&](const ReadPacer&) {
       int read_count = 0;
-      return volume->verify_files([&] {
+      return verify_files([&] {
         if (++read_count > allowed_count) throw std::bad_alloc();
         return Result<void>{};
       });
     };
     std::future<Result<void>> future = promise.get_future();
-    thread.start_verification(VerificationPriority::urgent, verify_files,
+    thread.start_verification(VerificationPriority::urgent, verify_without_memory,
                               [shared = std::make_shared<decltype(promise)>(std::move(promise))](
                                   const Result<void>& result) { shared->set_value(result); });
     const Result<void> result = future.get();
@@ -176,7 +185,7 @@ TEST_F(FileVerificationTest, BlockSizeInTheFooterAboveTheFileSizeIsDamage) {
   // The metaindex block is at offset 0, and has 2^56 - 1 bytes.
   contents.replace(contents.size() - 52, 11, std::string("\0\xff\xff\xff\xff\xff\xff\xff\x7f\0\1", 11));
   require_value(write_file_atomically(path, contents));
-  EXPECT_TRUE(is_damage(volume->verify_files(skip_pause)));
+  EXPECT_TRUE(is_damage(verify_files(skip_pause)));
 }
 
 TEST_F(FileVerificationTest, StoreAcceptsWritesAfterACompactionHasMetDamage) {
@@ -185,7 +194,7 @@ TEST_F(FileVerificationTest, StoreAcceptsWritesAfterACompactionHasMetDamage) {
   flip_bits(path, file_size(path) / 2, 1);
   // RocksDB stops writes at 36 files in level 0.
   for (int count = 0; count < 40; ++count) write_table(2, 10);
-  EXPECT_TRUE(is_damage(volume->verify_files(skip_pause)));
+  EXPECT_TRUE(is_damage(verify_files(skip_pause)));
   EXPECT_EQ(require_value(volume->get_store()->create_snapshot()->read_value("key" + encode_integer(99))),
             std::string(1000, 'v'));
 }

@@ -78,7 +78,7 @@ TEST(NodeTest, FullDiskStopsMonitorAndConfirmsNothing) {
   EXPECT_EQ(cluster.execute_request(cluster.wait_for_leader(), make_get(2, "key3")).entries_size(), 1);
 }
 
-TEST(NodeTest, CorruptDiskIsSetAsideUntilRecoveryCompletes) {
+TEST(NodeTest, CorruptLogIsArchivedUntilRecoveryCompletes) {
   NodeCluster cluster;
   cluster.write_keys(50);
   cluster.run_for(6s);
@@ -86,7 +86,7 @@ TEST(NodeTest, CorruptDiskIsSetAsideUntilRecoveryCompletes) {
   image.databases.begin()->second.is_corrupt = true;
   cluster.start_monitor(0, image);
   EXPECT_THAT(cluster.get_log(0), HasSubstr("checksum mismatch"));
-  EXPECT_EQ(require_value(cluster.get_disk(0).list_databases()).size(), 4);
+  EXPECT_EQ(require_value(cluster.get_disk(0).list_databases()).size(), 3);
   cluster.wait_for_convergence();
   cluster.run_for(1s);
   EXPECT_EQ(require_value(cluster.get_disk(0).list_databases()).size(), 2);

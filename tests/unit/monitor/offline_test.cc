@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "common/file.h"
+#include "monitor/offline/archive_commands.h"
 #include "monitor/offline/backup.h"
 #include "monitor/storage/last_batch_file.h"
 #include "monitor/storage/rocksdb_disk.h"
@@ -190,21 +191,15 @@ TEST_F(KilledDiskTest, BackupOmitsEntriesThatALaterLeaderMayHaveReplaced) {
   EXPECT_EQ(list_restored_keys(ReplayLimit::committed), "62 1 31;63 2 32;");
 }
 
-TEST_F(KilledDiskTest, ReinstateUndoesADamageMarkAndAQuarantineOnlyOfIntactData) {
-  const std::string expected_dump = require_value(dump_to_string(*disk));
+TEST_F(KilledDiskTest, ReinstateMakesAnArchiveLiveButNoVoter) {
   EXPECT_EQ(get_error_code(reinstate_disk(*disk)), ErrorCode::not_found);
-  require_value(require_value(Volume::open(*disk, kOwner, OpenMode::read_write))->mark_damaged("reason"));
-  require_value(reinstate_disk(*disk));
-  EXPECT_EQ(require_value(dump_to_string(*disk)), expected_dump);
+  const StoreState expected =
+      require_value(write_backup(*disk, directory / "backup", ReplayLimit::whole_log)).state;
 
-  std::filesystem::rename(directory / "db-2/CURRENT", directory / "saved");
   require_value(Volume::create(*disk, kOwner));
-  EXPECT_EQ(get_error_code(reinstate_disk(*disk)), ErrorCode::corrupt_data);
   EXPECT_EQ(get_error_code(dump_to_string(*disk)), ErrorCode::not_found);
-  std::filesystem::rename(directory / "saved", directory / "db-2/CURRENT");
-  require_value(reinstate_disk(*disk));
-  require_value(Volume::open(*disk, kOwner, OpenMode::read_write));
-  EXPECT_EQ(require_value(dump_to_string(*disk)), expected_dump);
+  EXPECT_EQ(require_value(reinstate_disk(*disk)), expected);
+  EXPECT_THAT(dump_to_string(*disk).error().message, HasSubstr("may lack confirmed writes"));
 }
 
 TEST_F(KilledDiskTest, RestoredDiskCopiedOverTheOldOneNeitherUsesNorDeletesOldFiles) {

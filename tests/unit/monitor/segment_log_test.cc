@@ -86,6 +86,8 @@ class SegmentLogTest : public TemporaryDirectoryTest {
     auto opened = open_segment_log(directory / "log", mode, segment_bytes);
     SEQLINK_RETURN_IF_ERROR(opened);
     log = std::move(*opened);
+    if (const auto damage = log->get_damage())
+      return make_error(ErrorCode::corrupt_data, damage->description);
     return read_contents();
   }
 
@@ -153,8 +155,10 @@ TEST_F(SegmentLogTest, PowerLossDuringAWriteKeepsAllOfItOrNone) {
     require_value(log->discard_trimmed_entries(expected.metadata.base.index));
     const LogContents previous = expected;
     const auto earlier_segments = read_segments();
+    const std::string last_write_record = require_value(read_file(directory / "log/LAST_WRITE"));
     write_random_change();
     tear_latest_write(earlier_segments);
+    std::ofstream(directory / "log/LAST_WRITE") << last_write_record;  // It is written after the fdatasync.
     const LogContents recovered = require_value(reopen_log());
     ASSERT_TRUE(recovered == previous || recovered == expected) << "step " << step;
     lost_count += recovered == previous ? 1 : 0;

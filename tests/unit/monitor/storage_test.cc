@@ -157,7 +157,9 @@ TEST_F(RocksDiskTest, FlippedByteInLogIsCorruptionAndNotTruncation) {
   const fs::path path = find_largest_file("db-1", ".log");
   const std::string contents = require_value(read_file(path));
   flip_byte(path, contents.find("eeee", contents.rfind("eeee") / 2));
-  EXPECT_EQ(get_error_code(reopen_volume()), ErrorCode::corrupt_data);
+  require_value(reopen_volume());
+  EXPECT_THAT(volume->get_initial_damage(), HasSubstr("checksum mismatch"));
+  EXPECT_TRUE(require_value(volume->get_log().read_metadata()).is_abstaining);
 }
 
 TEST_F(RocksDiskTest, FlippedByteInStoreFailsTheRead) {
@@ -221,12 +223,15 @@ TEST_F(RocksDiskTest, MissingPartsAreCorruption) {
   apply_request(*volume->get_store(), make_write(1, "key", "value"));
   require_value(volume->get_store()->sync_writes());
   volume.reset();
-  fs::remove(find_largest_file("db-2", ".sst"));
-  EXPECT_EQ(get_error_code(reopen_volume()), ErrorCode::corrupt_data);
-  fs::remove_all(directory / "db-1");
-  EXPECT_EQ(get_error_code(reopen_volume()), ErrorCode::corrupt_data);
+  const auto describe_damage = [this] {
+    return require_value(Volume::open(*disk, kOwner, OpenMode::read_only))->get_initial_damage();
+  };
   flip_byte(directory / "superblock", 12);
-  EXPECT_THAT(reopen_volume().error().message, HasSubstr("superblock fails its checksum"));
+  EXPECT_THAT(describe_damage(), HasSubstr("superblock"));
+  fs::remove(find_largest_file("db-2", ".sst"));
+  EXPECT_THAT(describe_damage(), HasSubstr("db-2"));
+  fs::remove_all(directory / "db-1");
+  EXPECT_THAT(describe_damage(), HasSubstr("db-1"));
 }
 
 TEST_F(RocksDiskTest, FailedStatOfATableIsNotCorruption) {

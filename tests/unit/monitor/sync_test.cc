@@ -387,7 +387,7 @@ TEST(SyncFaultTest, FullDiskDuringSyncIsReportedAndSyncResumesWithSpace) {
   scenario.cluster.wait_for_convergence();
 }
 
-TEST(SyncFaultTest, ProviderWithCorruptStoreStopsAndBothMonitorsRecover) {
+TEST(SyncFaultTest, ProviderWithCorruptStoreRefusesAndBothMonitorsRecover) {
   SyncScenario scenario(Requester::empty_disk);
   NodeCluster& cluster = scenario.cluster;
   // More than the provider reads ahead of its first chunk.
@@ -396,9 +396,8 @@ TEST(SyncFaultTest, ProviderWithCorruptStoreStopsAndBothMonitorsRecover) {
   cluster.start_monitor(scenario.requester);
   const std::size_t provider = scenario.wait_for_first_chunk();
   cluster.get_disk(provider).corrupt_database({2});
-  cluster.run_until([&] { return cluster.get_node(provider).is_stopped(); });
-  cluster.start_monitor(provider);
-  EXPECT_THAT(cluster.get_log(provider), HasSubstr("marked as damaged"));
+  cluster.run_until([&] { return cluster.get_node(provider).get_counters().sync_count > 0; });
+  EXPECT_THAT(cluster.get_log(scenario.requester), HasSubstr("store is damaged"));
   cluster.wait_for_convergence();
 }
 

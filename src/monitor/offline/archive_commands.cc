@@ -1,0 +1,105 @@
+#include "monitor/offline/archive_commands.h"
+
+#include <fmt/format.h>
+
+#include <random>
+#include <span>
+
+#include "common/file.h"
+#include "common/result.h"
+#include "monitor/repair/archive.h"
+#include "monitor/repair/log_repair.h"
+#include "monitor/state/log_replay.h"
+#include "monitor/storage/history_start.h"
+
+namespace seqlink::monitor {
+namespace {
+
+Result<void> check_disk_is_incomplete(Disk& disk) {
+  const auto volume = Volume::open(disk, std::nullopt, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(volume);
+  const Result<consensus::LogMetadata> metadata = (*volume)->get_log().read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  if (!metadata->is_initialized || metadata->is_abstaining) return {};
+  return make_error(ErrorCode::not_found, "the disk is complete, so there is nothing to reinstate");
+}
+
+Result<StoreState> verify_readable_prefix(Disk& disk) {
+  Result<CompleteVolume> source =
+      Volume::open(disk, std::nullopt, OpenMode::read_only).and_then(read_complete_volume);
+  SEQLINK_RETURN_IF_ERROR(source);
+  const consensus::LogMetadata& metadata = source->metadata;
+  const auto committed = decode_committed_state(metadata).value_or(consensus::AppliedState{});
+  if (metadata.last_index.value == 0 && source->state.applied.index.value == 0 &&
+      committed.log_id != consensus::LogId{} &&
+      committed.membership.value_or(metadata.initial_membership).members.size() == 1) {
+    return make_error(ErrorCode::corrupt_data, "no prefix of the writes is readable, so restore a backup: " +
+                                                   source->volume->get_superblock().loss());
+  }
+  SEQLINK_RETURN_IF_ERROR(source->volume->get_store()->verify_checksums());
+  SEQLINK_RETURN_IF_ERROR(replay_log(*source, ReplayLimit::whole_log));
+  const Result<Digest> digest = compute_digest(*source->snapshot);
+  SEQLINK_RETURN_IF_ERROR(digest);
+  return verify_digest(*digest, source->state.digest).map([&] { return source->state; });
+}
+
+}  // namespace
+
+Result<StoreState> reinstate_disk(Disk& disk) {
+  SEQLINK_RETURN_IF_ERROR(check_disk_is_incomplete(disk));
+  SEQLINK_RETURN_IF_ERROR(Volume::restore_latest_archive(disk));
+  Result<StoreState> state = verify_readable_prefix(disk);
+  SEQLINK_RETURN_IF_ERROR(state);
+  const auto volume =
+      Volume::open(disk, std::nullopt, OpenMode::read_write, {.may_leave_store_behind = false});
+  SEQLINK_RETURN_IF_ERROR(volume);
+  std::random_device random_device;
+  SEQLINK_RETURN_IF_ERROR(
+      accept_lost_writes((*volume)->get_superblock().monitor_name(), (*volume)->get_log(),
+                         *(*volume)->get_store()->create_snapshot(),
+                         std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now()),
+                         std::uniform_int_distribution<std::uint64_t>()(random_device)));
+  return state;
+}
+
+Result<std::string> describe_archives(Disk& disk) {
+  const auto volume = Volume::open(disk, std::nullopt, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(volume);
+  const proto::Superblock superblock = (*volume)->get_superblock();
+  std::string text;
+  for (const proto::Archive& archive : superblock.archives()) {
+    const std::vector<DatabaseId> ids = list_archived_databases(archive);
+    text += fmt::format("archive {}:", ids.front().value);
+    for (const DatabaseId id : ids) text += fmt::format(" db-{},", id.value);
+    text += fmt::format(" last_term {}, last_index {}, reason {:?}\n", archive.last_term(),
+                        archive.last_index(), archive.reason());
+  }
+  return text;
+}
+
+Result<void> dump_archived_log(Disk& disk, DatabaseId name, std::ostream& output) {
+  const Result<proto::Archive> archive = Volume::read_archive(disk, name);
+  SEQLINK_RETURN_IF_ERROR(archive);
+  if (archive->log_database() == 0)
+    return make_error(ErrorCode::not_found, fmt::format("archive {} holds no log", name.value));
+  const auto log = disk.open_log({archive->log_database()}, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(log);
+  const Result<consensus::LogMetadata> metadata = (*log)->read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  output << fmt::format("seqlink-log 1\nsettled_index {}\n",
+                        metadata->settled_index.value_or(metadata->base.index).value);
+  for (const consensus::IndexRange& range : list_readable_ranges(**log, *metadata)) {
+    SEQLINK_RETURN_IF_ERROR(visit_log(**log, range, [&](const auto& entries) -> Result<void> {
+      for (const consensus::Entry& entry : entries) {
+        if (entry.data.empty()) continue;
+        output << fmt::format("entry {} {} {:02x}\n", entry.index.value, entry.term.value,
+                              fmt::join(std::as_bytes(std::span(entry.data.get_text())), ""));
+      }
+      return {};
+    }));
+  }
+  if (!(output << "end\n").flush()) return make_system_error("write the dump");
+  return {};
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,122 @@
+#include "monitor/repair/archive.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/result.h"
+#include "monitor/repair/log_repair.h"
+
+namespace seqlink::monitor {
+namespace {
+
+// Equal to no history, so only an operator deletes such an archive. One without any entry has the history "".
+constexpr const char* kUnknownHistory = "unknown";
+
+std::string describe_history(consensus::LogId log_id, consensus::Term term) {
+  return fmt::format("{:016x}/{}", log_id.value, consensus::get_history_id(term));
+}
+
+Result<std::optional<consensus::LogId>> read_log_id(LogStorage& log, const consensus::LogMetadata& metadata) {
+  if (const auto committed = decode_committed_state(metadata)) return committed->log_id;
+  const std::vector<consensus::IndexRange> ranges = list_readable_ranges(log, metadata);
+  if (ranges.empty() || ranges.front().first.value != 1) return std::nullopt;
+  return log.read_entries(ranges.front(), 1).map([](const auto& entries) {
+    return std::optional(decode_log_id(entries.front()));
+  });
+}
+
+}  // namespace
+
+std::vector<DatabaseId> list_archived_databases(const proto::Archive& archive) {
+  std::vector<DatabaseId> ids;
+  if (archive.log_database() != 0) ids.push_back({archive.log_database()});
+  for (const std::uint64_t id : archive.store_databases()) ids.push_back({id});
+  return ids;
+}
+
+Result<consensus::AppliedState> read_closed_store(Disk& disk, DatabaseId id) {
+  return disk.open_database(id, OpenMode::read_only).and_then([](const auto& store) {
+    return read_applied_state(*store->create_snapshot());
+  });
+}
+
+bool ReadableDatabases::is_empty() const {
+  if (store || !log) return !store;
+  const Result<consensus::LogMetadata> metadata = log->read_metadata();
+  return metadata && list_readable_ranges(*log, *metadata).empty();
+}
+
+Result<ReadableDatabases> find_readable_databases(Disk& disk, std::vector<DatabaseId> ids) {
+  std::ranges::sort(ids);
+  ReadableDatabases readable;
+  for (const DatabaseId id : ids) {
+    auto log = disk.open_log(id, OpenMode::read_only);
+    if (log) {
+      readable.log_id = id;
+      readable.log = std::move(*log);
+      continue;
+    }
+    if (log.error().code != ErrorCode::corrupt_data) return tl::make_unexpected(log.error());
+    const Result<consensus::AppliedState> store = read_closed_store(disk, id);
+    if (!store && store.error().code != ErrorCode::corrupt_data) return tl::make_unexpected(store.error());
+    if (store && store->position > readable.store.value_or(consensus::AppliedState{}).position) {
+      readable.store_id = id;
+      readable.store = *store;
+    }
+  }
+  return readable;
+}
+
+Result<proto::Archive> describe_archive(LogStorage* log, const std::optional<consensus::AppliedState>& store,
+                                        const std::string& reason) {
+  consensus::Position last = store ? store->position : consensus::Position{};
+  Result<std::optional<consensus::LogId>> log_id;
+  if (last != consensus::Position{}) log_id = store->log_id;
+  if (log != nullptr) {
+    const Result<consensus::LogMetadata> metadata = log->read_metadata();
+    SEQLINK_RETURN_IF_ERROR(metadata);
+    if (!*log_id) log_id = read_log_id(*log, *metadata);
+    SEQLINK_RETURN_IF_ERROR(log_id);
+    last = std::max(last, metadata->base);
+    if (const auto ranges = list_readable_ranges(*log, *metadata); !ranges.empty()) {
+      const auto entries = log->read_entries({ranges.back().last, ranges.back().last}, 1);
+      SEQLINK_RETURN_IF_ERROR(entries);
+      last = std::max(last, entries->front().get_position());
+    }
+  }
+  proto::Archive archive;
+  archive.set_reason(reason);
+  archive.set_last_term(last.term.value);
+  archive.set_last_index(last.index.value);
+  if (last != consensus::Position{} || (log == nullptr && !store))
+    archive.set_history(*log_id ? describe_history(**log_id, last.term) : kUnknownHistory);
+  return archive;
+}
+
+Result<proto::Archive> make_archive(Disk& disk, const std::vector<DatabaseId>& ids,
+                                    const std::string& reason) {
+  const Result<ReadableDatabases> readable = find_readable_databases(disk, ids);
+  SEQLINK_RETURN_IF_ERROR(readable);
+  return describe_archive(readable->log.get(), readable->store, reason).map([&](proto::Archive archive) {
+    archive.set_log_database(readable->log_id.value_or(DatabaseId{}).value);
+    for (const DatabaseId id : ids) {
+      if (id != readable->log_id) archive.add_store_databases(id.value);
+    }
+    std::sort(archive.mutable_store_databases()->begin(), archive.mutable_store_databases()->end());
+    return archive;
+  });
+}
+
+Result<bool> is_archive_superseded(Disk& disk, const proto::Archive& archive, const StoreState& state) {
+  if (archive.history() == describe_history(state.log_id, state.applied.term))
+    return state.applied >= consensus::Position{{archive.last_term()}, {archive.last_index()}};
+  // An operator may have copied a missing database back since.
+  const std::vector<DatabaseId> ids = list_archived_databases(archive);
+  if (archive.history().empty()) return find_readable_databases(disk, ids).map(&ReadableDatabases::is_empty);
+  return disk.list_databases().map([&](const std::vector<DatabaseId>& existing_ids) {
+    return std::ranges::find_first_of(ids, existing_ids) == ids.end();
+  });
+}
+
+}  // namespace seqlink::monitor

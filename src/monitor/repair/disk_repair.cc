@@ -1,0 +1,261 @@
+#include "monitor/repair/disk_repair.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/result.h"
+#include "monitor/repair/archive.h"
+#include "monitor/state/log_replay.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using consensus::LogIndex;
+using Successor = DiskRepairHost::Successor;
+
+// Several announcement intervals.
+constexpr Duration kOfferLifetime = std::chrono::seconds(1);
+constexpr Duration kStoreRetryInterval = std::chrono::seconds(2);
+constexpr Duration kFirstResignationDelay = std::chrono::seconds(3);
+constexpr int kMaxResignationDoublings = 10;
+constexpr Duration kArchiveCheckInterval = std::chrono::seconds(10);
+
+Result<SyncedStore> build_store_from_log(Volume& volume, LogIndex last_index) {
+  const Result<NumberedDatabase> staging = volume.create_staging_store();
+  SEQLINK_RETURN_IF_ERROR(staging);
+  Database& store = *staging->database;
+  const Result<StoreState> state = replay_entries(volume.get_log(), store, last_index)
+                                       .and_then([&] { return store.sync_writes(); })
+                                       .and_then([&] { return read_store_state(*store.create_snapshot()); });
+  if (state) return SyncedStore{*staging, *state};
+  SEQLINK_RETURN_IF_ERROR(volume.remove_staging_store(staging->id));
+  return tl::make_unexpected(state.error());
+}
+
+}  // namespace
+
+void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& progress) {
+  verifier_.handle_tick();
+  std::erase_if(offers_,
+                [now = environment_.get_time()](const auto& item) { return now >= item.second.expiry_time; });
+  const VolumeDamage& damage = verifier_.get_damage();
+  const bool is_damaged = damage.superblock || damage.log || is_store_damaged();
+  has_found_damage_ |= is_damaged;
+  if (damage.superblock) repair_superblock();
+  repair_store(replica, progress);
+  repair_log(replica, progress);
+  const consensus::ReplicaStatus status = replica.get_status();
+  if (status.role == consensus::Role::recovering) return;
+  if (!std::exchange(loss_, "").empty()) {
+    environment_.run_task(
+        Lane::maintenance, [&volume = volume_] { return volume.store_loss(""); },
+        [this](const Result<void>& result) {
+          if (!result) host_.handle_storage_error(result.error());
+        });
+  }
+  if (!is_damaged && !is_unverified()) delete_superseded_archives(status, progress.state);
+}
+
+void DiskRepair::handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement) {
+  // This disk may now be the last intact one, and damage often has a common cause.
+  if (announcement.damage_id() == 0) {
+    damaged_peers_.erase(sender);
+  } else if (damaged_peers_.insert(sender).second) {
+    verifier_.start_verification(VerificationPriority::urgent);
+  }
+  offers_.erase(sender);
+  if (!announcement.can_provide()) return;
+  offers_[sender] = {decode_store_state(announcement.state()).applied, announcement.damage_id() != 0,
+                     environment_.get_time() + kOfferLifetime};
+}
+
+void DiskRepair::handle_failed_transfer(const Error& error) {
+  has_failed_transfer_ = true;
+  handle_failed_read(error);
+}
+
+void DiskRepair::handle_failed_apply(const Error& error) {
+  store_condition_ = StoreCondition::blocked;
+  apply_error_ = error.message;
+  handle_failed_read(error);
+}
+
+bool DiskRepair::has_intact_peer() const {
+  return std::ranges::any_of(offers_, [](const auto& item) { return !item.second.is_damaged; });
+}
+
+std::string DiskRepair::describe_damage() const {
+  if (is_store_behind_log()) return volume_.get_initial_damage();
+  if (is_apply_blocked()) return apply_error_;
+  return loss_.empty() ? verifier_.describe_damage() : loss_;
+}
+
+void DiskRepair::repair_superblock() {
+  if (std::exchange(is_writing_superblock_, true)) return;
+  environment_.run_task(
+      Lane::maintenance, [&volume = volume_] { return volume.rewrite_superblock(); },
+      [this](const Result<void>& result) {
+        is_writing_superblock_ = false;
+        if (!result) return host_.handle_storage_error(result.error());
+        environment_.write_log(LogLevel::warning, "repair: wrote the superblock again");
+        verifier_.handle_replaced_component(&VolumeDamage::superblock);
+      });
+}
+
+void DiskRepair::repair_store(const consensus::Replica& replica, const StoreProgress& progress) {
+  const TimePoint now = environment_.get_time();
+  if (store_step_ == StoreStep::idle && should_replace_store(replica, progress.submitted_index)) {
+    store_step_ = StoreStep::choosing_source;
+    pause_time_ = now;
+  }
+  if (store_step_ != StoreStep::choosing_source) return;
+  if (now >= pause_time_ + kOfferLifetime) return finish_store_replacement(false);
+  if (progress.is_busy) return;
+  if (get_rebuild_limit() >= progress.submitted_index) return rebuild_store(progress.submitted_index);
+  const consensus::ReplicaStatus status = replica.get_status();
+  const std::optional<consensus::MonitorId> provider = choose_provider(status, progress.submitted_index);
+  if (!provider) return;
+  store_step_ = StoreStep::copying;
+  last_provider_ = provider;
+  environment_.write_log(LogLevel::warning, fmt::format("repair: copying a store at index {} or later",
+                                                        progress.submitted_index.value));
+  host_.copy_store({.provider = *provider,
+                    .minimum_index = progress.submitted_index,
+                    .term = status.term,
+                    .forks = replica.get_membership().forks,
+                    .log_id = status.log_identity.id});
+}
+
+bool DiskRepair::should_replace_store(const consensus::Replica& replica, LogIndex minimum_index) {
+  if (!is_store_damaged()) return false;
+  host_.resign_for_damage(Successor::intact_voter);
+  const consensus::ReplicaStatus status = replica.get_status();
+  const bool is_leader = status.role == consensus::Role::leader;
+  const TimePoint now = environment_.get_time();
+  // The log of another damaged monitor may reach further back, to the store of a lagging one.
+  if (!is_leader || !is_apply_blocked()) {
+    resignation_time_.reset();
+  } else if (!resignation_time_) {
+    resignation_time_ =
+        now + kFirstResignationDelay * (1 << std::min(resignation_count_++, kMaxResignationDoublings));
+  } else if (now >= *resignation_time_) {
+    host_.resign_for_damage(Successor::any_voter);
+  }
+  if (now < next_attempt_time_) return false;
+  if (get_rebuild_limit()) return true;
+  // A copy can take minutes, and no other voter could serve the clients meanwhile.
+  if (is_leader && !is_apply_blocked()) return false;
+  // Under load, an announcement reaches minimum_index only after the pause.
+  const bool has_applying_peer = std::ranges::any_of(offers_, [&](const auto& item) {
+    return !item.second.is_damaged && item.second.applied.term == status.term;
+  });
+  return (has_applying_peer && !is_apply_blocked()) || choose_provider(status, minimum_index);
+}
+
+// The last index to which this monitor's own log can rebuild a store, if it is whole.
+std::optional<LogIndex> DiskRepair::get_rebuild_limit() const {
+  const Result<consensus::LogMetadata> metadata = volume_.get_log().read_metadata();
+  if (!metadata || metadata->base.index != LogIndex{} || verifier_.get_damage().log) return std::nullopt;
+  return metadata->settled_index;
+}
+
+std::optional<consensus::MonitorId> DiskRepair::choose_provider(const consensus::ReplicaStatus& status,
+                                                                LogIndex minimum_index) const {
+  std::vector<consensus::MonitorId> ids;
+  for (const auto& [id, offer] : offers_) {
+    if (offer.applied.index >= minimum_index &&
+        get_history_id(offer.applied.term) == get_history_id(status.last_position.term))
+      ids.push_back(id);
+  }
+  if (ids.empty()) return std::nullopt;
+  // The damage of a provider may be only in overwritten records.
+  return std::ranges::max(ids, {}, [&](consensus::MonitorId id) {
+    return std::tuple(!offers_.at(id).is_damaged, id != last_provider_, id != status.leader);
+  });
+}
+
+void DiskRepair::rebuild_store(LogIndex last_index) {
+  store_step_ = StoreStep::copying;
+  environment_.write_log(
+      LogLevel::warning,
+      fmt::format("repair: rebuilding the store from the log through index {}", last_index.value));
+  environment_.run_task(
+      Lane::stage, [&volume = volume_, last_index] { return build_store_from_log(volume, last_index); },
+      [this](Result<SyncedStore> store) {
+        if (store) return host_.complete_sync(std::move(*store));
+        environment_.write_log(LogLevel::warning,
+                               "repair: rebuilding the store failed: " + store.error().message);
+        finish_store_replacement(false);
+      });
+}
+
+std::optional<proto::Archive> DiskRepair::plan_store_archive(const consensus::ReplicaStatus& status) const {
+  if (!is_store_damaged()) return std::nullopt;
+  const consensus::AppliedState bound{.position = status.last_position, .log_id = status.log_identity.id};
+  return describe_archive(nullptr, bound, describe_damage()).value();
+}
+
+void DiskRepair::finish_store_replacement(bool is_replaced) {
+  if (std::exchange(store_step_, StoreStep::idle) != StoreStep::idle)
+    next_attempt_time_ = environment_.get_time() + kStoreRetryInterval;
+  if (!is_replaced) return;
+  store_condition_ = StoreCondition::applying;
+  has_failed_transfer_ = false;
+  resignation_count_ = 0;
+  verifier_.handle_replaced_component(&VolumeDamage::store);
+}
+
+void DiskRepair::repair_log(consensus::Replica& replica, const StoreProgress& progress) {
+  if (log_step_ == LogStep::idle && verifier_.get_damage().log) {
+    // The store's unflushed batches may be the last copy of the damaged entries.
+    host_.flush_store();
+    log_step_ = LogStep::running_task;
+    return environment_.run_task(
+        Lane::log, [&log = volume_.get_log()] { return log.retire_files(); },
+        [this](const Result<LogIndex>& index) {
+          if (!index) return host_.handle_storage_error(index.error());
+          trim_index_ = *index;
+          log_step_ = LogStep::trimming;
+        });
+  }
+  if (log_step_ != LogStep::trimming || progress.state.applied.index < trim_index_) return;
+  if (progress.flushed_index < trim_index_) return host_.flush_store();
+  // The log's readable entries may be the last copy of a damaged record.
+  if (is_store_damaged() || is_unverified()) return;
+  replica.trim_log_through(trim_index_);
+  const LogIndex base_index = volume_.get_log().read_metadata().value_or(consensus::LogMetadata{}).base.index;
+  if (base_index < trim_index_) return;
+  log_step_ = LogStep::running_task;
+  environment_.run_task(
+      Lane::maintenance,
+      [&log = volume_.get_log(), base_index] { return log.discard_trimmed_entries(base_index); },
+      [this](const Result<void>& result) {
+        if (!result) return host_.handle_storage_error(result.error());
+        log_step_ = LogStep::idle;
+        environment_.write_log(LogLevel::warning,
+                               "repair: deleted the damaged files of the log, whose entries the store holds");
+        verifier_.handle_replaced_component(&VolumeDamage::log);
+      });
+}
+
+void DiskRepair::delete_superseded_archives(const consensus::ReplicaStatus& status, const StoreState& state) {
+  if (!status.leader || state.applied.term != status.term || environment_.get_time() < next_archive_time_ ||
+      volume_.list_archive_names().empty()) {
+    return;
+  }
+  next_archive_time_ = TimePoint::max();
+  environment_.run_task(
+      Lane::maintenance, [&volume = volume_, state] { return volume.delete_superseded_archives(state); },
+      [this](const Result<std::vector<DatabaseId>>& names) {
+        if (!names) return host_.handle_storage_error(names.error());
+        next_archive_time_ = environment_.get_time() + kArchiveCheckInterval;
+        for (const DatabaseId name : *names) {
+          environment_.write_log(
+              LogLevel::info,
+              fmt::format("deleted archive {}, because its history has committed past it", name.value));
+        }
+      });
+}
+
+}  // namespace seqlink::monitor

@@ -1,0 +1,50 @@
+// Schedules the verifications of this monitor's files, and keeps what they and failed reads have found. A
+// verification runs after the start, periodically, and after a failed read, a repair or a peer's damage.
+// Owned by the node's thread.
+#pragma once
+
+#include "monitor/environment.h"
+#include "monitor/storage/volume.h"
+
+namespace seqlink::monitor {
+
+class DiskVerifier {
+ public:
+  using Component = std::optional<Error> VolumeDamage::*;
+
+  // `interval` separates the end of a verification from the start of the next periodic one.
+  DiskVerifier(Duration interval, Volume& volume, Environment& environment)
+      : interval_(interval), volume_(volume), environment_(environment) {}
+
+  void handle_tick();
+  // Counts as damage of the store until it is replaced, because it may be only in a cache, which no
+  // verification reads. If a verification finds only the log damaged, that explains the read instead.
+  void handle_failed_read(const Error& error);
+  void handle_replaced_component(Component component);
+  // Replaces a running verification.
+  void start_verification(VerificationPriority priority);
+
+  // Whether no verification has had a result since the start or a repair, or the last one could not read the
+  // files.
+  [[nodiscard]] bool is_unverified() const { return is_unverified_; }
+  [[nodiscard]] const VolumeDamage& get_damage() const { return damage_; }
+  // Empty if there is none.
+  [[nodiscard]] std::string describe_damage() const;
+
+ private:
+  void record_result(VolumeDamage damage, Duration elapsed);
+
+  const Duration interval_;
+  Volume& volume_;
+  Environment& environment_;
+
+  std::uint64_t verification_number_ = 0;
+  bool is_running_ = false;
+  TimePoint next_start_time_;
+
+  bool is_unverified_ = true;
+  bool has_failed_read_ = false;
+  VolumeDamage damage_;
+};
+
+}  // namespace seqlink::monitor
