@@ -200,7 +200,9 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
   }
   const Result<PeerMessageKind> kind = decode_peer_header(config_.cluster_id, message);
   SEQLINK_RETURN_IF_ERROR(kind);
-  SEQLINK_RETURN_IF_ERROR(feature_gate_.admit_peer(name, decode_supported_version(message)));
+  const Result<void> admitted = feature_gate_.admit_peer(name, decode_supported_version(message));
+  // A probe can show that this monitor has formed a second cluster, beside one that is not upgraded yet.
+  if (*kind != PeerMessageKind::peer_probe) SEQLINK_RETURN_IF_ERROR(admitted);
   // A stopped node still refuses syncs, and its transport still needs the revoked keys.
   if (is_stopped() && *kind != PeerMessageKind::sync_request && *kind != PeerMessageKind::announcement &&
       *kind != PeerMessageKind::revoked_keys) {
