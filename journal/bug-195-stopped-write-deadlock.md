@@ -16,3 +16,4 @@ always ends. The only remaining stop is that for full memtables, which a flush e
 | Store the damage, and open without compactions (argued) | It misses a backlog that exists when the damage is first met |
 
 **Test.** `FileVerificationTest.DamagedStoreWithManyTablesAcceptsWritesAfterARestart`.
+Its first form also passed without the fix, because RocksDB merged the small tables while the first compaction ran. It now waits for that to fail.

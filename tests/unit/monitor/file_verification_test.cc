@@ -201,9 +201,11 @@ TEST_F(FileVerificationTest, StoreAcceptsWritesAfterACompactionHasMetDamage) {
 
 TEST_F(FileVerificationTest, DamagedStoreWithManyTablesAcceptsWritesAfterARestart) {
   // The compaction reads this table for longer than the first write takes to start.
-  write_table(30000, 1000);
+  write_table(500000, 10);
   const fs::path path = find_file(".sst");
   flip_bits(path, file_size(path) / 10 * 9, 1);
+  for (int count = 0; count < 8; ++count) write_table(2, 10);
+  ASSERT_TRUE(test::wait_until([&] { return volume->get_store()->get_compaction_damage().has_value(); }));
   for (int count = 0; count < 40; ++count) write_table(2, 10);
   volume.reset();
   const auto store = require_value(RocksDatabase::open(path.parent_path(), OpenMode::read_write, nullptr));
