@@ -38,3 +38,4 @@ as stalled for lack of an update. Each daemon still receives 760 kB, so the comp
 tried there finished in 60 s; the adopted one was not tried.
 
 A daemon whose monitor fails in the first seconds after a slow answer waits up to 16 s before it tries another, not 2 s. Its peers vouch for it meanwhile.
+Without peers it can be marked down: see [bug 262](bug-262-outage-raises-the-monitor-timeout.md), whose fix is later than the measurements above.

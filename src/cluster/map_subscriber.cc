@@ -73,7 +73,10 @@ void MapSubscriber::handle_heartbeat(const std::string& monitor_name, const map:
   }
   contacted_monitors_[monitor_name].heartbeat_time_ms = heartbeat.time_ms();
   if (const auto send_time = std::exchange(unanswered_since_, std::nullopt)) {
-    const Duration timeout = std::max(selector_.get_silence_timeout() * 3 / 4, 2 * (now - *send_time));
+    // One late answer after a timely one is the end of an outage, and says nothing about the monitors' load.
+    const Duration delay = now - *send_time;
+    const Duration repeated_delay = std::min(delay, std::exchange(last_answer_delay_, delay));
+    const Duration timeout = std::max(selector_.get_silence_timeout() * 3 / 4, 2 * repeated_delay);
     selector_.set_silence_timeout(std::clamp(timeout, kMonitorTimeouts.silence, kMaxSilenceTimeout));
   }
   // Completing the change would cost another handshake, and another copy of the update.
