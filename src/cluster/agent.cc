@@ -19,6 +19,9 @@ constexpr Duration kRecoveryBackoffLifetime = std::chrono::seconds(120);
 
 // The leader must know of a queued peer before that peer reports its path as slow.
 constexpr Duration kMinQueuedTime = std::chrono::seconds(3);
+// That report outlasts the wait by the delay of an ack, and of the peer's next status.
+constexpr Duration kQueuedPeerLifetime = std::chrono::seconds(5);
+static_assert(map::kHeardThreshold + map::kStatusInterval + map::kForwardInterval < kQueuedPeerLifetime);
 
 constexpr Duration kMinReachPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxReachPollInterval = std::chrono::milliseconds(250);
@@ -325,10 +328,10 @@ void Agent::measure_health(TimePoint now) {
     host_.set_closely_observed(peer->name, is_observed);
 
   const Duration delivery_stall = stall_tracker_.measure_stall(sessions, now);
-  queued_peers_.clear();
+  std::erase_if(queued_peers_, [&](const auto& peer) { return now - peer.second >= kQueuedPeerLifetime; });
   for (const SessionStatus& session : sessions) {
     if (session.delivery_stall >= kMinQueuedTime && map_.find_entry(session.peer_name) != nullptr)
-      queued_peers_.push_back(session.peer_name);
+      queued_peers_[session.peer_name] = now;
   }
   stall_cause_.reset();
   if (metrics.dispatch_stall >= config_.stall_threshold) {
@@ -349,7 +352,7 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
     observer_.add_reports(status, now);
     status.set_is_overloaded(overload_detector_.is_overloaded(now));
     status.set_is_on_time(!overload_detector_.is_starved(now));
-    for (const std::string& name : queued_peers_) status.add_queued_peers(name);
+    for (const auto& [name, time] : queued_peers_) status.add_queued_peers(name);
     status.set_is_stalled(stall_cause_.has_value());
     status.set_stall_cause(stall_cause_.value_or(map::proto::HANDLER));
   }

@@ -139,7 +139,7 @@ class Agent {
   TimePoint last_urgent_status_time_;
   TimePoint urgent_status_time_ = TimePoint::max();
   std::optional<map::proto::StallCause> stall_cause_;  // As of the last measure_health.
-  std::vector<std::string> queued_peers_;              // Likewise.
+  std::map<std::string, TimePoint> queued_peers_;      // When each last waited in the queue.
   std::set<std::string, std::less<>> connected_monitors_;
   OverloadDetector overload_detector_;
   DeliveryStallTracker stall_tracker_;

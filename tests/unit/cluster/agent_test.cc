@@ -30,17 +30,20 @@ class AgentStatusTest : public testing::Test, public AgentHost {
 
   TimePoint now;
   map::DaemonMap daemon_map;
+  std::vector<SessionStatus> sessions;
+  map::proto::DaemonStatus last_status;
   std::optional<Agent> agent;
 
  private:
-  void send_to_monitor(const std::string& monitor_name, const Message& /*message*/) override {
+  void send_to_monitor(const std::string& monitor_name, const Message& message) override {
     recipients_.push_back(monitor_name);
+    last_status = map::decode_map_message(message.payload.get_text()).value().status();
   }
   void close_monitor_session(const std::string& /*monitor_name*/) override {}
   [[nodiscard]] const map::DaemonMap& get_map() const override { return daemon_map; }
   Result<MapChanges> apply_map_update(const map::proto::MapUpdate& /*update*/) override { return {}; }
   [[nodiscard]] std::vector<SessionStatus> list_sessions(bool /*include_round_trip_time*/) const override {
-    return {};
+    return sessions;
   }
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override { return {}; }
   void set_closely_observed(const std::string& /*name*/, bool /*is_observed*/) override {}
@@ -102,6 +105,31 @@ TEST_F(AgentStatusTest, MonitorThatLagsCausesAWarningAndNoClaimOfLostData) {
   const std::string log = testing::internal::GetCapturedStderr();
   EXPECT_THAT(log, testing::HasSubstr("daemon.0 has map epoch 9, and monitor.0 still reports epoch 8"));
   EXPECT_THAT(log, testing::Not(testing::ContainsRegex("lost|error")));
+}
+
+TEST_F(AgentStatusTest, PeerStaysQueuedUntilItsReportOfASlowPathCanHaveEnded) {
+  map::proto::MapUpdate update;
+  update.set_epoch(1);
+  for (const char* name : {"daemon.0", "daemon.1"}) {
+    update.add_records(map::encode_record({{.name = name,
+                                            .host = "host.0",
+                                            .address = {"192.0.2.1", 7000},
+                                            .incarnation = {1},
+                                            .state = DaemonState::up,
+                                            .state_epoch = {1}},
+                                           0,
+                                           MapEpoch{1}}));
+  }
+  ASSERT_TRUE(daemon_map.apply_update(update));
+  sessions = {{.peer_name = "daemon.1", .delivery_stall = std::chrono::seconds(12)}};
+  for (int status_index = 0; status_index < 5; ++status_index) {
+    list_next_status_recipients();
+    EXPECT_THAT(last_status.queued_peers(), ElementsAre("daemon.1")) << "status_index " << status_index;
+    sessions[0].delivery_stall = {};  // The worker has reached that session.
+  }
+  list_next_status_recipients();
+  list_next_status_recipients();
+  EXPECT_THAT(last_status.queued_peers(), testing::IsEmpty());
 }
 
 }  // namespace
