@@ -30,7 +30,8 @@ is named in the receiver's status, and the leader ignores that one report.
 **Two mistakes of the first version,** found by rereading it. One flag excused every slow path to a daemon with a backlog, which would have hidden a real network fault.
 And a stuck request's age restarted whenever a deferred message paused its channel during a sample.
 
-**Result.** With the same load, the daemon was `up` in all six samples over 24 s, and `seqlink status` exited with 0. The script of bug 35 shows its hung worker after 10.2 s.
+**Result.** With the same load, the daemon was `up` in all six samples over 24 s, and `seqlink status` exited with 0. The same holds for 100 sessions and a FIFO worker, where 0.4.0 is `stalled` from the third sample on.
+The script of bug 35 shows its hung worker after 10.2 s.
 
 **Limits.** The library sees only the order of dispatches and confirmations:
 

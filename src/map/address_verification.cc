@@ -22,7 +22,7 @@ void FailureDetector::read_address_checks(const proto::DaemonStatus& message, Da
     const ProbeTimes& sender_times = observations_[sender_index].timers.probe_times.at(address_index);
     if (check.has_answered()) {
       (index == sender_index ? times.own_answer_time : times.same_host_answer_time) = clock_;
-    } else if (!message.is_late() &&
+    } else if (is_current_about(message, observations_[*index]) &&
                clock_ - sender_times.get_other_daemon_answer_time() < kVerificationLifetime) {
       // Daemons reach the sender in that network, so it does not isolate them from each other by design.
       times.failed_check_time = clock_;

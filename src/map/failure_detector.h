@@ -170,6 +170,8 @@ class FailureDetector {
   void follow_map();
   void update_observation(const MapEntry& entry);
   void read_reports(const proto::DaemonStatus& message, DaemonIndex sender_index);
+  // Whether a failed probe in `message` concerns the present state and address of `neighbor`.
+  [[nodiscard]] static bool is_current_about(const proto::DaemonStatus& message, const Observation& neighbor);
   void read_neighbor_reports(const proto::DaemonStatus& message, Status& status);
   [[nodiscard]] bool is_unheard(const Observation& observation) const;
   // Also true if only late statuses arrive, as when the monitors' packets do not reach the daemon.

@@ -200,6 +200,11 @@ void FailureDetector::read_reports(const proto::DaemonStatus& message, DaemonInd
   }
 }
 
+bool FailureDetector::is_current_about(const proto::DaemonStatus& message, const Observation& neighbor) {
+  return !message.is_late() &&
+         MapEpoch{message.map_epoch()} >= std::max(neighbor.timers.epoch, neighbor.address_epoch);
+}
+
 void FailureDetector::read_neighbor_reports(const proto::DaemonStatus& message, Status& status) {
   status.neighbors.clear();
   for (const proto::NeighborReport& report : message.neighbor_reports()) {
@@ -216,8 +221,7 @@ void FailureDetector::read_neighbor_reports(const proto::DaemonStatus& message, 
           clock_ - neighbor.other_process_time >= map_.get_settings().status_timeout)
         timers.answer_time = clock_;
     }
-    if (message.is_late() || MapEpoch{message.map_epoch()} < std::max(timers.epoch, neighbor.address_epoch))
-      continue;
+    if (!is_current_about(message, neighbor)) continue;
     if (report.result() == proto::NeighborReport::FAILED) times.failure_time = clock_;
     if (report.result() == proto::NeighborReport::NO_ANSWER) times.no_answer_time = clock_;
   }

@@ -87,6 +87,22 @@ TEST_F(FailureDetectorTest, QueueOfADaemonExplainsOnlyTheSlowPathsOfTheSendersIn
   EXPECT_THAT(run_for(5s), testing::Contains(testing::Field(&Verdict::stall_cause, StallCause::network)));
 }
 
+TEST_F(FailureDetectorTest, FailedCheckOutweighsTheOwnAnswerOnlyIfItsSenderHasACurrentMap) {
+  add_daemons(2);
+  for (const auto& [sender, subject] : {std::pair(0, 0), std::pair(0, 1), std::pair(1, 0)}) {
+    statuses[sender].set_checks_own_addresses(true);
+    proto::AddressCheck& check = *statuses[sender].add_address_checks();
+    check.set_name(make_name(subject));
+    check.set_has_answered(sender == 0);
+  }
+  statuses[1].set_map_epoch(0);
+  run_for(2 * kVerificationLifetime);
+  EXPECT_THAT(detector.list_unverified_daemons(), testing::IsEmpty());
+  statuses[1].set_map_epoch(1);
+  run_for(kEvaluationInterval);
+  EXPECT_THAT(detector.list_unverified_daemons(), testing::ElementsAre(make_name(0)));
+}
+
 class NeighborAnswerTest : public FailureDetectorTest {
  protected:
   // The last daemon sends no more statuses, and answers a neighbor.
