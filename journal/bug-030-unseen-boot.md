@@ -50,5 +50,8 @@ The first remainder was real, and no restart would do the same: a process that w
 The margin exists for a dead predecessor whose only status was slow. So it no longer applies once the entry's process has sent a timely status over 6 s after the other's start, which proves that both
 have run together. The estimated starts then decide alone, and they are wrong by only the fastest status's time in transit. Test: `ProcessThatWasLongCutOffDoesNotRetireOneThatStartedASecondLater`.
 
+A tester, a model, then showed that a cut of under 6 s still let the earlier process win, in 3 of 7 runs (bug 264). A boot that looks older now waits for that proof, until 8.5 s after its start,
+while the entry is up at another address (`ProcessThatWasBrieflyCutOffDoesNotRetireOneThatStartedASecondLater`).
+
 The second remainder is a limit. A new leader gets the boot of a process that started long ago, and no status from the entry's process. That one may be a later replacement that is paused, or a predecessor that
 lost power. The leader has the same map and messages in both cases, because ages from different terms share no clock. In the second case the boot must succeed.

@@ -51,7 +51,7 @@ A cluster with such firewalls on one subnet now needs `rack` labels.
 
 **Wrong at first.** The simulator's new check, that a daemon which answers every host is never unverified, failed 5 of 2,000 seeds and a scripted case. A neighbor's failure counted for 10 s
 after that neighbor had died, also from a late status, and the 10 s did not restart when the daemons returned from a partition. Of 16,000 further seeds, 502154 then failed:
-a neighbor with an outdated map had probed the port from before a rebind.
+a neighbor with an outdated map had probed the port from before a rebind. Ignoring outdated maps did not fix it, because that result outlives the map. A failure must now last for 4 s.
 
 **Cost.** One connection to itself every 6 s for each address. With a `client_address` and racks, each address has up to four probers in place of three.
 

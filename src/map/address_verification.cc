@@ -13,6 +13,10 @@ constexpr std::size_t kMaxUnverifiedCount = 1000;
 
 }  // namespace
 
+void FailureDetector::ProbeTimes::record_failure(Duration time) {
+  if (time - std::exchange(last_failure_time, time) >= kReportLifetime) first_failure_time = time;
+}
+
 void FailureDetector::read_address_checks(const proto::DaemonStatus& message, DaemonIndex sender_index) {
   for (const proto::AddressCheck& check : message.address_checks()) {
     const auto index = peer_keys_.find_index(get_peer_key(check.name()));
@@ -25,7 +29,7 @@ void FailureDetector::read_address_checks(const proto::DaemonStatus& message, Da
     } else if (is_current_about(message, observations_[*index]) &&
                clock_ - sender_times.get_other_daemon_answer_time() < kVerificationLifetime) {
       // Daemons reach the sender in that network, so it does not isolate them from each other by design.
-      times.failed_check_time = clock_;
+      times.record_failure(clock_);
     }
   }
 }
@@ -33,10 +37,11 @@ void FailureDetector::read_address_checks(const proto::DaemonStatus& message, Da
 // A daemon's own probe passes no firewall, so it suffices only while no other daemon has expected an answer.
 bool FailureDetector::is_verified(const ProbeTimes& times) const {
   const auto is_recent = [&](Duration time) { return clock_ - time < kVerificationLifetime; };
+  // A neighbor that returns from an outage reports its old failure until its next probe has ended.
+  const bool has_lasting_failure = clock_ - times.last_failure_time < kReportLifetime &&
+                                   times.last_failure_time - times.first_failure_time >= kAddressQueryTime;
   return is_recent(times.get_other_daemon_answer_time()) ||
-         (is_recent(times.own_answer_time) &&
-          clock_ - std::max({times.failure_time, times.no_answer_time, times.failed_check_time}) >=
-              kReportLifetime);
+         (is_recent(times.own_answer_time) && !has_lasting_failure);
 }
 
 std::vector<std::string> FailureDetector::list_unverified_daemons() const {

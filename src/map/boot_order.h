@@ -35,10 +35,10 @@ class BootOrder {
     if (entry == nullptr || status.boot_nonce() == entry->boot_nonce) return Rank::not_older;
 
     const auto current = std::ranges::find(boots, entry->boot_nonce + entry->incarnation.value, &Boot::id);
-    if (current == boots.end()) {
-      // The entry is from an earlier term. A process that has its address has ended it.
-      const bool may_run = entry->state == DaemonState::up &&
-                           (status.ip() != entry->address.ip || status.port() != entry->address.port);
+    // A process that has the entry's address has ended the entry's process.
+    const bool may_run = entry->state == DaemonState::up &&
+                         (status.ip() != entry->address.ip || status.port() != entry->address.port);
+    if (current == boots.end()) {  // The entry is from an earlier term.
       const bool may_be_older = start_time + kMaxEchoAge < term_start_time_;
       return may_run && may_be_older && now - term_start_time_ < kReportCollectionTime ? Rank::undecided
                                                                                        : Rank::not_older;
@@ -46,6 +46,10 @@ class BootOrder {
     // The margin keeps a dead predecessor, whose estimate is too late, from outranking its successor. A
     // process that has run beside the sender needs none.
     const bool has_run_concurrently = current->timely_status_time > start_time + kMaxTimelyStatusAge;
+    const bool may_still_prove_it = may_run && now < start_time + kReportCollectionTime + kMaxTimelyStatusAge;
+    if (!has_run_concurrently && may_still_prove_it && start_time < current->start_time &&
+        start_time + kMaxEchoAge >= current->start_time)
+      return Rank::undecided;
     if (start_time + (has_run_concurrently ? Duration() : kMaxEchoAge) >= current->start_time)
       return Rank::not_older;
     if (current->timely_status_time) return Rank::older;

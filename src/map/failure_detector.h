@@ -97,8 +97,11 @@ class FailureDetector {
     // The same for each kind of AddressCheck.
     Duration own_answer_time = kNever;
     Duration same_host_answer_time = kNever;
-    Duration failed_check_time = kNever;
+    // Of the latest series of reported failures of any kind.
+    Duration first_failure_time = kNever;
+    Duration last_failure_time = kNever;
 
+    void record_failure(Duration time);
     [[nodiscard]] Duration get_other_daemon_answer_time() const {
       return std::max(success_time, same_host_answer_time);
     }

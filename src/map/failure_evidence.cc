@@ -224,6 +224,7 @@ void FailureDetector::read_neighbor_reports(const proto::DaemonStatus& message, 
     if (!is_current_about(message, neighbor)) continue;
     if (report.result() == proto::NeighborReport::FAILED) times.failure_time = clock_;
     if (report.result() == proto::NeighborReport::NO_ANSWER) times.no_answer_time = clock_;
+    if (report.result() != proto::NeighborReport::REACHED) times.record_failure(clock_);
   }
 }
 

@@ -259,6 +259,19 @@ TEST_F(BootTest, ProcessThatWasLongCutOffDoesNotRetireOneThatStartedASecondLater
   EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::boot));
 }
 
+TEST_F(BootTest, ProcessThatWasBrieflyCutOffDoesNotRetireOneThatStartedASecondLater) {
+  now += std::chrono::seconds(1);
+  Process replacement(2000, 3, now, 7001);
+  for (int count = 0; count < 30; ++count) {
+    for (Process* process : {&replacement, &old_process}) {
+      handle_status(process->take_next_status());
+      process->receive_map(leader_map);
+      expect_owner(3);
+    }
+  }
+  EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::boot));
+}
+
 TEST_F(BootTest, OlderBootThatFollowsTheCommitOfALaterOneAtOnceDoesNotRetireIt) {
   now += std::chrono::seconds(7);
   Process replacement(2000, 3, now);

@@ -87,7 +87,7 @@ TEST_F(FailureDetectorTest, QueueOfADaemonExplainsOnlyTheSlowPathsOfTheSendersIn
   EXPECT_THAT(run_for(5s), testing::Contains(testing::Field(&Verdict::stall_cause, StallCause::network)));
 }
 
-TEST_F(FailureDetectorTest, FailedCheckOutweighsTheOwnAnswerOnlyIfItsSenderHasACurrentMap) {
+TEST_F(FailureDetectorTest, FailedCheckOutweighsTheOwnAnswerOnlyIfItLastsAndItsSenderHasACurrentMap) {
   add_daemons(2);
   for (const auto& [sender, subject] : {std::pair(0, 0), std::pair(0, 1), std::pair(1, 0)}) {
     statuses[sender].set_checks_own_addresses(true);
@@ -99,6 +99,8 @@ TEST_F(FailureDetectorTest, FailedCheckOutweighsTheOwnAnswerOnlyIfItsSenderHasAC
   run_for(2 * kVerificationLifetime);
   EXPECT_THAT(detector.list_unverified_daemons(), testing::IsEmpty());
   statuses[1].set_map_epoch(1);
+  run_for(kAddressQueryTime);
+  EXPECT_THAT(detector.list_unverified_daemons(), testing::IsEmpty());
   run_for(kEvaluationInterval);
   EXPECT_THAT(detector.list_unverified_daemons(), testing::ElementsAre(make_name(0)));
 }
