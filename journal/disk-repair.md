@@ -41,3 +41,19 @@ not complete. If a log has several holes, the entries between them are only arch
 | A failed or torn log write, and the space after a seal | Never acknowledged. A log with any damage is not written at all |
 | Entries that conflict with a leader's | Uncommitted, within one history |
 | A staging store after a failed sync; the databases of a failed or interrupted `init` or `restore` | Copies of a peer's store or of a backup |
+
+## What the simulator found
+
+`monitor_simulator --subject damage` damages any number of disks beside lagging monitors, and ends each start at a random write.
+
+- **An archive was deleted with the last copy of a write** (seed 252, bug 222). Both superblocks were lost, and a crash had left an empty new log beside the old one. The archive of both was described by the log with
+  the higher number, so it looked empty. The most recent log now counts, and each database of an archive is judged by itself before the deletion.
+- **The repair is not complete** (seed 48, bug 223, open). The only intact store is behind its own log, and the missing entry is only in logs whose stores have a damaged record. Those stores are ahead, so they accept no
+  earlier one, and a monitor takes no entry below its own base. Nothing is lost: after `reinstate`, which the status advises, the monitor abstains and copies the entries. `DamagedLogKnownIssueTest` shows both halves, and
+  the simulator does not require an automatic repair in this case.
+
+## A write that first meets the damage of every store
+
+This remains open ([bug 148](bug-148-majority-quarantines-itself.md)), for trimmed logs. Two more options were rejected on paper. Letting the monitors agree that the entry fails is unsafe, because a stale disk with an intact
+block can return and apply it. Applying it with an unknown result needs no agreement, but makes the digest, the retry record and the watches' history unknown too. A check on another thread before each proposal was not built.
+It would not cover changes of the map.

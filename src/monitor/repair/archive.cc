@@ -26,6 +26,22 @@ Result<std::optional<consensus::LogId>> read_log_id(LogStorage& log, const conse
   });
 }
 
+// Zero if no entry is readable.
+Result<consensus::Position> read_last_position(LogStorage& log) {
+  const Result<consensus::LogMetadata> metadata = log.read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  const std::vector<consensus::IndexRange> ranges = list_readable_ranges(log, *metadata);
+  if (ranges.empty()) return consensus::Position{};
+  return log.read_entries({ranges.back().last, ranges.back().last}, 1).map([](const auto& entries) {
+    return entries.front().get_position();
+  });
+}
+
+bool has_committed_past(const StoreState& state, const proto::Archive& archive) {
+  return archive.history() == describe_history(state.log_id, state.applied.term) &&
+         state.applied >= consensus::Position{{archive.last_term()}, {archive.last_index()}};
+}
+
 }  // namespace
 
 std::vector<DatabaseId> list_archived_databases(const proto::Archive& archive) {
@@ -50,9 +66,14 @@ bool ReadableDatabases::is_empty() const {
 Result<ReadableDatabases> find_readable_databases(Disk& disk, std::vector<DatabaseId> ids) {
   std::ranges::sort(ids);
   ReadableDatabases readable;
+  consensus::Position log_position;
   for (const DatabaseId id : ids) {
     auto log = disk.open_log(id, OpenMode::read_only);
     if (log) {
+      const Result<consensus::Position> position = read_last_position(**log);
+      SEQLINK_RETURN_IF_ERROR(position);
+      if (*position < log_position) continue;
+      log_position = *position;
       readable.log_id = id;
       readable.log = std::move(*log);
       continue;
@@ -78,12 +99,9 @@ Result<proto::Archive> describe_archive(LogStorage* log, const std::optional<con
     SEQLINK_RETURN_IF_ERROR(metadata);
     if (!*log_id) log_id = read_log_id(*log, *metadata);
     SEQLINK_RETURN_IF_ERROR(log_id);
-    last = std::max(last, metadata->base);
-    if (const auto ranges = list_readable_ranges(*log, *metadata); !ranges.empty()) {
-      const auto entries = log->read_entries({ranges.back().last, ranges.back().last}, 1);
-      SEQLINK_RETURN_IF_ERROR(entries);
-      last = std::max(last, entries->front().get_position());
-    }
+    const Result<consensus::Position> position = read_last_position(*log);
+    SEQLINK_RETURN_IF_ERROR(position);
+    last = std::max({last, metadata->base, *position});
   }
   proto::Archive archive;
   archive.set_reason(reason);
@@ -109,14 +127,25 @@ Result<proto::Archive> make_archive(Disk& disk, const std::vector<DatabaseId>& i
 }
 
 Result<bool> is_archive_superseded(Disk& disk, const proto::Archive& archive, const StoreState& state) {
-  if (archive.history() == describe_history(state.log_id, state.applied.term))
-    return state.applied >= consensus::Position{{archive.last_term()}, {archive.last_index()}};
-  // An operator may have copied a missing database back since.
   const std::vector<DatabaseId> ids = list_archived_databases(archive);
-  if (archive.history().empty()) return find_readable_databases(disk, ids).map(&ReadableDatabases::is_empty);
-  return disk.list_databases().map([&](const std::vector<DatabaseId>& existing_ids) {
-    return std::ranges::find_first_of(ids, existing_ids) == ids.end();
-  });
+  if (!archive.history().empty() && !has_committed_past(state, archive)) {
+    return disk.list_databases().map([&](const std::vector<DatabaseId>& existing_ids) {
+      return std::ranges::find_first_of(ids, existing_ids) == ids.end();
+    });
+  }
+  // The record describes only the most recent database, and an operator may have copied a missing one back.
+  for (const DatabaseId id : ids) {
+    const Result<ReadableDatabases> readable = find_readable_databases(disk, {id});
+    SEQLINK_RETURN_IF_ERROR(readable);
+    if (readable->is_empty()) continue;
+    Result<proto::Archive> part = describe_archive(readable->log.get(), readable->store, "");
+    SEQLINK_RETURN_IF_ERROR(part);
+    // A trimmed log of format 5 does not hold its ID, which the record has from the store.
+    if (part->history() == kUnknownHistory && id.value == archive.log_database())
+      part->set_history(archive.history());
+    if (!has_committed_past(state, *part)) return false;
+  }
+  return true;
 }
 
 }  // namespace seqlink::monitor

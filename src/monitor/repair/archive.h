@@ -15,7 +15,7 @@ namespace seqlink::monitor {
 // Errors: corrupt_data if `id` is no readable store.
 [[nodiscard]] Result<consensus::AppliedState> read_closed_store(Disk& disk, DatabaseId id);
 
-// Of some databases, the latest readable log and the most recent readable store that is not empty.
+// Of some databases, the most recent readable log, and the most recent readable store that is not empty.
 struct ReadableDatabases {
   std::optional<DatabaseId> log_id;
   std::unique_ptr<LogStorage> log;
