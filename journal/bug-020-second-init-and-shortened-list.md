@@ -43,3 +43,10 @@ Assume that the disks of a cluster of 0.1.0 must open, with the list that their 
 
 A disk of 0.1.0 holds the cluster ID, its own name, the term, the vote as an index, the entries and the store. None depends on the number of monitors, so disks 0 and 1 hold the same records in both runs. They now start with a
 list of those two, which the operator confirms, and no other process runs. They must serve in run 1, so they serve in run 2, without the second write. No later release can add to what 0.1.0 wrote. The omitted disks are not changed.
+
+## No second cluster under an existing ID
+
+The second case was undecidable only because `init` accepted an ID. In 0.5.0, `init` and `restore` draw it, and a monitor refuses a disk whose ID differs from its configuration file's.
+`test_no_command_forms_a_second_cluster_under_an_existing_id` replaces the expected failure.
+
+One exception remains. The machines of `seqlink bench` derive their disposable cluster's ID from its authority without any message, so `init` accepts an ID that starts with `bench-`. No drawn ID does.

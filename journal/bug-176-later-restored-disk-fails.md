@@ -18,3 +18,10 @@ A restored log starts at an index that comes from the clock. An unused one match
 ## Test
 
 `test_restore_known_issue.py` is the expected failure.
+
+## Fixed in 0.5.0
+
+`restore` writes one disk under a cluster ID that it draws, and the other monitors start empty ([the design](one-source-per-history.md)). No two restored disks belong to one cluster, so the log state
+for unused restores is deleted. `test_monitor_that_misses_the_first_start_joins_later` replaces the expected failure.
+
+Disks that 0.4.0 restored at different times, and that have never run, no longer match under 0.5.0. Start them once with 0.4.0, or restore again.

@@ -1,13 +1,9 @@
-// The identity of a log, which separates two clusters that were initialized with the same ID and member list.
+// The identity of a log, which separates two clusters that have started from copies of one unused disk.
 // Stateless.
 //
 // The leader of an empty log draws the ID, and puts it in entry 1. It accepts no proposal until that entry is
 // committed. So a disk that holds a client's write knows its ID to be committed, and ignores every monitor
 // with another. A log whose ID is not committed holds no write, and may be discarded.
-//
-// A restore derives the ID from its backup and its first index, which comes from the clock. The disks of one
-// cluster may be restored at different times, so a restored log without entries also matches every later
-// restore of that backup. Its position is below theirs, so it counts as a stale disk, and syncs from them.
 #pragma once
 
 #include "consensus/types.h"
@@ -20,24 +16,19 @@ using LogId = Counter<struct LogIdTag>;
 // The first byte of the entry that holds the ID. No other entry may start with it.
 inline constexpr char kLogIdTag = 'I';
 
-// `restored` is a committed ID with no entry after the restore.
-enum class LogState : std::uint8_t { empty, uncommitted, committed, restored };
+enum class LogState : std::uint8_t { empty, uncommitted, committed };
 
 struct LogIdentity {
   LogState state = LogState::empty;
   LogId id;
 
-  [[nodiscard]] bool is_committed() const { return state >= LogState::committed; }
+  [[nodiscard]] bool is_committed() const { return state == LogState::committed; }
   // Whether this log cannot be a prefix of one with the ID `other`.
-  [[nodiscard]] bool differs_from(LogId other) const;
+  [[nodiscard]] bool differs_from(LogId other) const { return state != LogState::empty && id != other; }
   [[nodiscard]] bool conflicts_with(const LogIdentity& other) const {
-    return is_committed() && other.is_committed() && differs_from(other.id) && other.differs_from(id);
+    return is_committed() && other.is_committed() && id != other.id;
   }
 };
-
-[[nodiscard]] LogId make_restored_log_id(std::uint64_t backup_digest, LogIndex first_index);
-// The identity of a log that ends at `last_index`. Precondition: `id` is committed.
-[[nodiscard]] LogIdentity make_committed_identity(LogId id, LogIndex last_index);
 
 [[nodiscard]] Payload encode_log_id(LogId id);
 [[nodiscard]] inline bool is_log_id_entry(const Entry& entry) {

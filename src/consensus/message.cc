@@ -120,10 +120,9 @@ Result<void> decode_extension(std::string_view initial_list, PeerMessage& messag
     return make_decode_error(
         "the sender runs release 0.3.0 or earlier; upgrade every monitor to 0.4.0 before a later release");
   }
-  message.log_identity.state = static_cast<LogState>(initial_list.back());
-  if (initial_list[initial_list.size() - 2] != kLogStateTag ||
-      message.log_identity.state > LogState::restored)
-    return make_decode_error("unknown log state");
+  // Release 0.4.0 has one more state, for a restored log without entries.
+  message.log_identity.state = std::min(static_cast<LogState>(initial_list.back()), LogState::committed);
+  if (initial_list[initial_list.size() - 2] != kLogStateTag) return make_decode_error("unknown log state");
   message.padded_term = {extension.padded_term()};
   message.is_abstaining = extension.is_abstaining();
   message.recovery_id = {extension.recovery_id()};

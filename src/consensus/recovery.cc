@@ -35,7 +35,7 @@ Reply describe_monitor(const State& state) {
       .padded_term = metadata.padded_term,
       // A sync can still change the log.
       .recovery_id = state.recovery_command && !state.is_syncing() ? state.recovery_command->id : HistoryId{},
-      .first_candidate = metadata.first_candidate};
+      .first_candidate = metadata.is_abstaining ? std::nullopt : metadata.first_candidate};
 }
 
 // A learner can be the only holder of an entry that removes this monitor. It cannot win an election to commit
@@ -96,7 +96,8 @@ std::vector<MonitorId> Recovery::get_awaited_monitors() const {
   const MemberLists* lists = replies_.contains(id) ? select_member_lists(replies_, id) : nullptr;
   for (const auto& [peer, member] : (lists != nullptr ? lists->latest : state_.get_membership()).members) {
     if (peer == id || !member.is_voter) continue;
-    if (!replies_.contains(peer) || !replies_.at(peer).is_initialized) awaited.push_back(peer);
+    if (!replies_.contains(peer) || (!replies_.at(peer).is_initialized && !is_first_start(replies_)))
+      awaited.push_back(peer);
   }
   return awaited.empty() && lists != nullptr ? list_possible_voters(replies_) : awaited;
 }
@@ -371,7 +372,7 @@ std::optional<LogId> Recovery::select_log_id() const {
   for (const auto& [id, reply] : replies_) {
     if (!reply.log_identity.is_committed()) continue;
     // A log whose ID is not committed counts for any, because its monitor may need the same replies to
-    // discard it. A later restore does not count for an earlier one, which it would never adopt.
+    // discard it.
     Replies compatible = replies_;
     std::erase_if(compatible, [candidate = reply.log_identity](const auto& item) {
       return item.second.log_identity.is_committed() && item.second.log_identity.differs_from(candidate.id);
@@ -390,8 +391,7 @@ bool Recovery::adopt_cluster() {
   if (!log_id &&
       std::ranges::any_of(replies_, [](const auto& item) { return item.second.log_identity.is_committed(); }))
     return false;
-  // A restored log may yet take the ID of a later restore.
-  if (log_id && state_.get_log_identity().state != LogState::restored) {
+  if (log_id) {
     std::erase_if(replies_, [&](const auto& item) {
       const LogIdentity& peer = item.second.log_identity;
       return item.first != state_.config.id && peer.differs_from(*log_id) &&

@@ -19,7 +19,8 @@ std::map<MonitorId, const Reply*> select_voter_replies(const Replies& replies, c
   return selected;
 }
 
-// Whether the first candidate has not stood for election, and no monitor is ahead of it.
+}  // namespace
+
 bool is_first_start(const Replies& replies) {
   return std::ranges::any_of(replies, [&replies](const auto& source) {
     return source.second.first_candidate == source.first &&
@@ -28,8 +29,6 @@ bool is_first_start(const Replies& replies) {
            });
   });
 }
-
-}  // namespace
 
 const MemberLists* select_member_lists(const Replies& replies, MonitorId own_id) {
   const Reply* selected = nullptr;

@@ -13,6 +13,9 @@ namespace seqlink::consensus {
 // clusters. Precondition: `replies` includes that of `own_id`.
 [[nodiscard]] const MemberLists* select_member_lists(const Replies& replies, MonitorId own_id);
 
+// Whether the first candidate has not stood for election, and no monitor is ahead of it.
+[[nodiscard]] bool is_first_start(const Replies& replies);
+
 // Also true at the first start of a cluster, which has no committed entry.
 [[nodiscard]] bool has_recovery_quorum(const Replies& replies, const Config& config);
 

@@ -354,11 +354,12 @@ class RaftReplica final : public Replica {
     return state_.get_metadata().first_candidate.value_or(id) == id;
   }
 
-  // `init` of release 0.4.0 wrote disks that count before their first recovery. A disk stores its generation
-  // before it recovers, so this one has replaced the disk that the sender knows.
+  // A disk stores its generation before it recovers. So a disk from `init` or `restore` without one has
+  // replaced the disk that the sender knows.
   [[nodiscard]] bool is_unused_disk_stale(const PeerMessage& message) const {
     const LogMetadata& metadata = state_.get_metadata();
-    if (state_.log.get_last_index() != LogIndex{} || !metadata.is_initialized || metadata.is_abstaining ||
+    const bool is_unused = state_.log.get_last_index() == LogIndex{} || metadata.first_candidate;
+    if (!is_unused || !metadata.is_initialized || metadata.is_abstaining ||
         metadata.registrations.contains(state_.config.id))
       return false;
     const auto known = message.registrations.find(state_.config.id);
@@ -382,11 +383,7 @@ class RaftReplica final : public Replica {
 
   [[nodiscard]] Affinity classify_sender(const LogIdentity& sender) const {
     const LogIdentity own = state_.get_log_identity();
-    if (own.is_committed()) {
-      const bool is_foreign =
-          sender.is_committed() ? own.conflicts_with(sender) : sender.differs_from(own.id);
-      return is_foreign ? Affinity::foreign : Affinity::compatible;
-    }
+    if (own.is_committed()) return sender.differs_from(own.id) ? Affinity::foreign : Affinity::compatible;
     // This monitor may hear two clusters, and only recovery can tell which of them has a quorum.
     if (const auto* recovery = std::get_if<Recovery>(&role_))
       return recovery->accepts_log(sender) ? Affinity::compatible : Affinity::undecided;

@@ -51,11 +51,6 @@ void State::set_initialized() {
   update_metadata(metadata_.is_abstaining, false);
 }
 
-void State::set_abstaining() {
-  update_metadata(metadata_.is_abstaining, true);
-  set_first_candidate({});
-}
-
 void State::set_padded_term(Term term) {
   if (config.window_entries > 0) update_metadata(metadata_.padded_term, term);
 }
@@ -88,7 +83,7 @@ void State::set_initial_membership(const Membership& membership) {
 LogIdentity State::get_log_identity() const {
   if (log.get_last_index() == LogIndex{}) return {};
   if (commit_index_ == LogIndex{} && log.get_id() != LogId{}) return {LogState::uncommitted, log.get_id()};
-  return make_committed_identity(log.get_id(), log.get_last_index());
+  return {LogState::committed, log.get_id()};
 }
 
 void State::adopt_log_id(LogId id) {

@@ -38,7 +38,7 @@ class State {
   void set_vote(MonitorId candidate) { update_metadata(metadata_.voted_for, candidate); }
   // Also ends an abstention.
   void set_initialized();
-  void set_abstaining();
+  void set_abstaining() { update_metadata(metadata_.is_abstaining, true); }
   void set_promised_term(Term term) { update_metadata(metadata_.promised_term, term); }
   void set_first_candidate(std::optional<MonitorId> id) { update_metadata(metadata_.first_candidate, id); }
   void set_padded_term(Term term);

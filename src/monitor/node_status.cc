@@ -235,6 +235,7 @@ client::proto::MonitorStatus Node::get_status() const {
                                                    : conflict);
   status.set_needs_list_confirmation(replica.needs_list_confirmation);
   status.set_is_disk_initialized(replica.is_initialized);
+  status.set_is_disk_abstaining(replica.is_abstaining);
   status.set_is_rollback_reported(environment_.get_time() < rollback_expiry_time_);
   status.set_is_disk_unverified(disk_repair_.is_unverified());
   status.set_disk_damage(disk_repair_.describe_damage());

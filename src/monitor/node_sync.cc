@@ -159,8 +159,8 @@ bool Node::is_from_other_cluster(const proto::Announcement& announcement) const 
     return true;
   }
   return announcement.state().applied_index() > 0 &&
-         handled_status_.log_identity.conflicts_with(consensus::make_committed_identity(
-             {announcement.state().log_id()}, {announcement.state().applied_index()}));
+         handled_status_.log_identity.conflicts_with(
+             {consensus::LogState::committed, {announcement.state().log_id()}});
 }
 
 void Node::handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement) {

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <exception>
 #include <iostream>
+#include <random>
 #include <system_error>
 
 #include "cli/command.h"
@@ -34,6 +35,18 @@ constexpr std::uint64_t kFullSizeDaemonCount = 2400;
 // A service manager must not restart a replaced monitor, which would displace its successor in turn.
 constexpr int kExitReplaced = 3;
 
+std::string draw_cluster_id() {
+  std::random_device device;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
+}
+
+// The machines of `seqlink bench` derive the ID of their disposable cluster without a message.
+std::string check_given_cluster_id(const std::string& cluster_id) {
+  if (cluster_id.starts_with("bench-")) return "";
+  return "the command draws a new ID. Run it for one monitor, put the cluster_id that it prints into every "
+         "configuration file, and start the other monitors on empty data directories";
+}
+
 struct Arguments {
   std::string config_path;
   std::string data_directory;
@@ -44,7 +57,7 @@ struct Arguments {
   std::uint64_t min_version = 0;
   std::optional<std::uint64_t> archive;
   std::vector<std::string> monitors;
-  DiskOwner owner;
+  DiskOwner owner{.cluster_id = draw_cluster_id()};
   bool should_hash_values = false;
   bool is_summary = false;
   bool is_confirmed = false;
@@ -117,11 +130,16 @@ Result<consensus::Membership> parse_membership(const Arguments& arguments) {
   return consensus::make_initial_membership(addresses);
 }
 
+Result<void> print_cluster_id(const Arguments& arguments) {
+  return cli::write_standard_output(fmt::format("cluster_id {}\n", arguments.owner.cluster_id));
+}
+
 Result<void> run_init(const Arguments& arguments) {
   const Result<consensus::Membership> membership = parse_membership(arguments);
   SEQLINK_RETURN_IF_ERROR(membership);
   return create_seed_file(arguments.data_directory,
-                          [&](Disk& disk) { return initialize_disk(disk, arguments.owner, *membership); });
+                          [&](Disk& disk) { return initialize_disk(disk, arguments.owner, *membership); })
+      .and_then([&] { return print_cluster_id(arguments); });
 }
 
 Result<void> run_dump(const Arguments& arguments) {
@@ -226,7 +244,8 @@ Result<void> run_restore(const Arguments& arguments) {
     return restore_backup(disk, arguments.owner, arguments.backup_path,
                           {consensus::WallTime(std::chrono::microseconds(arguments.restore_time_us)),
                            arguments.min_version, *membership})
-        .and_then([](const StoreState& state) -> Result<void> {
+        .and_then([&](const StoreState& state) -> Result<void> {
+          SEQLINK_RETURN_IF_ERROR(print_cluster_id(arguments));
           SEQLINK_RETURN_IF_ERROR(print_store_state(state));
           return cli::write_standard_output(fmt::format("first_version {}\n", state.get_version()));
         });
@@ -241,14 +260,13 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
     });
   };
   CLI::App* run = add_command("run", "Run the monitor until SIGTERM or SIGINT", run_monitor);
-  CLI::App* init = add_command(
-      "init", "Initialize a disk of a new cluster; never use it to replace a lost disk", run_init);
+  CLI::App* init = add_command("init", "Write the one disk from which a new cluster starts", run_init);
   CLI::App* dump = add_command("dump", "Print and verify the store of a stopped monitor", run_dump);
   CLI::App* trust = add_command(
       "trust-disk", "Clear a conflict of histories, so that the monitor serves again", run_trust_disk);
   CLI::App* backup =
       add_command("backup", "Export the disk of a stopped monitor; see also `seqlink backup`", run_backup);
-  CLI::App* restore = add_command("restore", "Initialize a disk of a new cluster from a backup", run_restore);
+  CLI::App* restore = add_command("restore", "Like init, with the contents of a backup", run_restore);
   CLI::App* reinstate = add_command(
       "reinstate", "Give up the writes that a damaged disk lacks, and keep the earlier ones", run_reinstate);
   CLI::App* list_archives =
@@ -271,9 +289,7 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
         ->check(cli::make_non_empty_validator());
   }
   for (CLI::App* command : {init, restore}) {
-    command->add_option("--cluster-id", arguments.owner.cluster_id, "The new cluster's ID")
-        ->required()
-        ->check(cli::make_non_empty_validator());
+    command->add_option("--cluster-id", arguments.owner.cluster_id)->group("")->check(check_given_cluster_id);
     command->add_option(
         "--monitor", arguments.monitors,
         "NAME=HOST:PORT of each member (default: the configured list, once all monitors agree on it)");
@@ -290,8 +306,7 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
       ->check(CLI::IsMember({"include", "omit"}));
   restore
       ->add_option("--time-us", arguments.restore_time_us,
-                   "The time of the restore, from `date +%s%6N` (default: now). Monitors with different "
-                   "times sync at their first start")
+                   "The time of the restore, from `date +%s%6N` (default: now)")
       ->transform(cli::make_decimal_validator())
       ->check(cli::make_range_validator(0, cli::kMaxRestoreTimeUs));
   restore->add_option("--min-version", arguments.min_version, "The lowest version at which to continue")

@@ -189,7 +189,7 @@ void MemberDirectory::record_peer_lists(const std::string& name, const proto::Pe
                        environment_.get_time(),
                        probe.is_log_id_undecided()
                            ? consensus::LogIdentity{}
-                           : consensus::make_committed_identity({probe.log_id()}, {probe.last_index()}),
+                           : consensus::LogIdentity{consensus::LogState::committed, {probe.log_id()}},
                        parse_host_port(probe.address()) ? probe.address() : ""};
 }
 

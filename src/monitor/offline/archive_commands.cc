@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <random>
 #include <span>
 
 #include "common/file.h"
@@ -10,7 +9,6 @@
 #include "monitor/repair/archive.h"
 #include "monitor/repair/log_repair.h"
 #include "monitor/state/log_replay.h"
-#include "monitor/storage/history_start.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -53,12 +51,7 @@ Result<StoreState> reinstate_disk(Disk& disk) {
   const auto volume =
       Volume::open(disk, std::nullopt, OpenMode::read_write, {.may_leave_store_behind = false});
   SEQLINK_RETURN_IF_ERROR(volume);
-  std::random_device random_device;
-  SEQLINK_RETURN_IF_ERROR(
-      accept_lost_writes((*volume)->get_superblock().monitor_name(), (*volume)->get_log(),
-                         *(*volume)->get_store()->create_snapshot(),
-                         std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now()),
-                         std::uniform_int_distribution<std::uint64_t>()(random_device)));
+  SEQLINK_RETURN_IF_ERROR(accept_lost_writes(**volume));
   return state;
 }
 

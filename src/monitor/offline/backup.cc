@@ -25,12 +25,9 @@ Result<void> write_backup_contents(const CompleteVolume& source, const ByteSink&
 // Writes the store of the new cluster: the backup's records, with a restored map and no member list.
 class StoreRestorer {
  public:
-  StoreRestorer(const std::shared_ptr<Database>& store, consensus::Position position,
+  StoreRestorer(const std::shared_ptr<Database>& store, consensus::Position position, consensus::LogId log_id,
                 const StoreState& backup)
-      : loader_(store),
-        state_{.applied = position,
-               .log_id = consensus::make_restored_log_id(backup.digest.high, position.index)},
-        old_ranges_(backup.version_ranges) {}
+      : loader_(store), state_{.applied = position, .log_id = log_id}, old_ranges_(backup.version_ranges) {}
 
   Result<StoreState> load_backup(BackupFileReader& reader) {
     SEQLINK_RETURN_IF_ERROR(reader.read_records(
@@ -123,16 +120,20 @@ Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
       backup.applied.term.get_next(),
       {std::max(options.min_version,
                 compute_first_version(backup.get_version(), static_cast<std::uint64_t>(time_us)))}};
+  const consensus::LogId log_id{compute_checksum(owner.cluster_id) | 1};  // The cluster ID is random.
   StoreState state;
   const auto initialize = [&](const std::shared_ptr<Database>& store) {
-    return StoreRestorer(store, position, backup).load_backup(*reader).map([&](const StoreState& restored) {
-      state = restored;
-      return consensus::LogMetadata{.is_initialized = true,
-                                    .term = position.term,
-                                    .base = position,
-                                    .last_index = position.index,
-                                    .initial_membership = options.membership};
-    });
+    return StoreRestorer(store, position, log_id, backup)
+        .load_backup(*reader)
+        .map([&](const StoreState& restored) {
+          state = restored;
+          return consensus::LogMetadata{.is_initialized = true,
+                                        .term = position.term,
+                                        .base = position,
+                                        .last_index = position.index,
+                                        .initial_membership = options.membership,
+                                        .first_candidate = consensus::get_monitor_id(owner.monitor_name)};
+        });
   };
   // With new directory names, a copy onto the old cluster's data directory cannot mix the two clusters'
   // files.

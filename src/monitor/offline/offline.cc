@@ -59,7 +59,9 @@ std::string format_entry(std::string_view key, std::string_view stored, const Ve
 
 Result<void> initialize_disk(Disk& disk, const DiskOwner& owner, const consensus::Membership& membership) {
   return create_first_volume(disk, owner, [&](const auto&) {
-    return consensus::LogMetadata{.is_initialized = true, .initial_membership = membership};
+    return consensus::LogMetadata{.is_initialized = true,
+                                  .initial_membership = membership,
+                                  .first_candidate = consensus::get_monitor_id(owner.monitor_name)};
   });
 }
 
@@ -103,14 +105,16 @@ Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner) {
   }
   return fmt::format(
       "{} has stopped: {}\n"
-      "Once its disk is trusted, it votes and serves again. If its store is the wrong one, clients can read "
-      "wrong values.\n",
+      "A trusted disk catches up with the other monitors, or becomes the source of a new history. If its "
+      "store is the "
+      "wrong one, clients can read wrong values.\n",
       owner.monitor_name, divergence);
 }
 
 Result<void> trust_disk(Disk& disk, const DiskOwner& owner) {
   Result<CompleteVolume> source = open_complete_volume(disk, owner, OpenMode::read_write);
   SEQLINK_RETURN_IF_ERROR(source);
+  SEQLINK_RETURN_IF_ERROR(accept_lost_writes(*source->volume));
   return source->volume->mark_diverged("");
 }
 

@@ -21,6 +21,8 @@ struct CompleteVolume {
 [[nodiscard]] Result<void> create_first_volume(Disk& disk, const DiskOwner& owner,
                                                const Volume::Initializer& initialize,
                                                bool is_upgraded = false, DatabaseId min_log_id = {});
+// See storage/history_start.h. Uses this machine's clock.
+[[nodiscard]] Result<void> accept_lost_writes(Volume& volume);
 [[nodiscard]] Result<void> verify_digest(const Digest& actual, const Digest& expected);
 
 // The entries in (commit_index, last_index], which the disk does not show as committed.

@@ -13,9 +13,7 @@ namespace seqlink::monitor {
 [[nodiscard]] inline Result<void> mark_abstaining(LogStorage& log) {
   Result<consensus::LogMetadata> metadata = log.read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
-  if (metadata->is_abstaining && !metadata->first_candidate) return {};
-  metadata->is_abstaining = true;
-  metadata->first_candidate.reset();
+  if (std::exchange(metadata->is_abstaining, true)) return {};
   metadata->previous_write_id = std::exchange(metadata->write_id, get_last_write_id(*metadata) + 1);
   return log.write_log({.metadata = *metadata});
 }

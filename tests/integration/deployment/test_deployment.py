@@ -93,7 +93,7 @@ def test_restore_refuses_a_time_in_nanoseconds(tmp_path):
     run_program(
         SEQLINK_MONITOR, "backup", "--data-directory", data_directory, "--output", tmp_path / "backup"
     )
-    options = ["--data-directory=restored", "--input=backup", "--cluster-id=new", "--name=monitor.0"]
+    options = ["--data-directory=restored", "--input=backup", "--name=monitor.0"]
     result = subprocess.run(
         [SEQLINK_MONITOR, "restore", *options, f"--time-us={18 * 10**17}"],
         cwd=tmp_path,
@@ -253,24 +253,6 @@ def test_each_restore_of_a_killed_monitor_exceeds_all_earlier_counters(process_g
     earlier_counters = use_cluster(process_group, old_directory)
     for name in ("first", "second"):
         directory = init_cluster(tmp_path / name, "--restore", backup_path, monitor_count=3, daemon_count=1)
-        if name == "second":
-            # Each monitor is restored by hand, at its own time.
-            for monitor_directory in directory.glob("monitor.*"):
-                cluster_id = re.search(
-                    r'cluster_id = "(.*)"', (monitor_directory / "seqlink.toml").read_text()
-                )[1]
-                shutil.rmtree(monitor_directory / "data")
-                options = [
-                    "--cluster-id",
-                    cluster_id,
-                    "--name",
-                    monitor_directory.name,
-                    "--input",
-                    backup_path,
-                ]
-                run_program(
-                    SEQLINK_MONITOR, "restore", *options, "--data-directory", monitor_directory / "data"
-                )
         counters = use_cluster(process_group, directory)
         assert all(new > old for new, old in zip(counters, earlier_counters, strict=True))
         earlier_counters = counters

@@ -18,7 +18,7 @@ def read_error(*arguments):
 
 
 def make_restore_command(data_directory, input_path):
-    options = ["--cluster-id=restored", "--name=monitor.0", "--data-directory", data_directory]
+    options = ["--name=monitor.0", "--data-directory", data_directory]
     return [SEQLINK_MONITOR, "restore", *options, "--input", input_path]
 
 

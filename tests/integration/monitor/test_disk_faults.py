@@ -10,7 +10,6 @@ import signal
 import socket
 import subprocess
 import tarfile
-import tomllib
 from pathlib import Path
 
 import pytest
@@ -308,7 +307,7 @@ def test_killed_run_of_root_leaves_only_files_of_the_owner(cluster, tmp_path):
 def test_directory_that_root_creates_belongs_to_the_owner_of_its_parent(cluster):
     shutil.rmtree(cluster.data_directory)
     os.chown(cluster.data_directory.parent, 4321, 4322)
-    assert cluster.run_offline("init", "--cluster-id=new", "--name=monitor.0").returncode == 0
+    assert cluster.run_offline("init", "--name=monitor.0").returncode == 0
     paths = [cluster.data_directory, *cluster.data_directory.rglob("*")]
     assert {(path.stat().st_uid, path.stat().st_gid) for path in paths} == {(4321, 4322)}
 
@@ -629,23 +628,3 @@ def test_gap_in_the_log_above_the_store_keeps_the_prefix(cluster):
     assert cluster.run_offline("reinstate").returncode == 0
     cluster.assert_serves_keys(["first"])
     assert b"third".hex() in cluster.run_offline("dump-log", "--archive=1").stdout
-
-
-@known_issue
-def test_client_of_only_a_second_cluster_is_refused(process_group, tmp_path):
-    directory = tmp_path / "cluster"
-    for monitor in process_group.start_monitors(directory):
-        monitor.child.kill()
-        monitor.assert_exit_status(-signal.SIGKILL)
-    for name in ("admin.0", "monitor.0"):
-        config_path = directory / name / "seqlink.toml"
-        config = re.sub(r'\[\[monitors]]\nname = "monitor.[12]"\naddress = .*\n', "", config_path.read_text())
-        config_path.write_text(config)
-    for path in directory.rglob("cluster-directory"):
-        path.unlink()
-    shutil.rmtree(directory / "monitor.0/data")
-    options = ["--cluster-id", tomllib.loads(config)["cluster_id"], "--name=monitor.0"]
-    run_program(SEQLINK_MONITOR, "init", *options, "--data-directory", directory / "monitor.0/data")
-    process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
-    command = [SEQLINK, "kv", "put", "key", "value", "--timeout=100", "--directory", directory]
-    check_promise(subprocess.run(command).returncode != 0, "a second cluster with the same ID took the write")

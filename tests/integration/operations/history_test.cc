@@ -3,6 +3,8 @@
 
 #include "common/file.h"
 #include "config/config_loader.h"
+#include "monitor/offline/offline.h"
+#include "monitor/storage/data_directory.h"
 #include "monitor/storage/write_marker_file.h"
 #include "support/cluster/command_test.h"
 
@@ -20,27 +22,21 @@ class HistoryTest : public CommandTest {
     run_json({"status", "--wait", "60", "--allow-down", "monitor.0"});
   }
 
-  // The arguments of `init` for a new cluster of `names`, with the ID and the addresses of the running one.
-  Arguments make_init_arguments(const std::vector<std::string>& names) {
-    Arguments arguments{deploy::get_sibling_program_path("seqlink-monitor"), "init",
-                        "--cluster-id=" + get_monitor_status("monitor.0").cluster_id};
-    for (const std::string& name : names)
-      arguments.push_back("--monitor=" + name + "=" + to_string(get_monitor_status(name).address));
-    return arguments;
+  [[nodiscard]] consensus::Membership get_membership(const std::vector<std::string>& names) {
+    std::map<std::string, std::string> addresses;
+    for (const std::string& name : names) addresses[name] = to_string(get_monitor_status(name).address);
+    return consensus::make_initial_membership(addresses);
   }
 
-  void initialize_disk(const std::string& name, Arguments arguments) {
-    arguments.push_back("--name=" + name);
-    arguments.push_back("--data-directory=" + get_layout().get_data_directory(name).string());
-    const auto result = unwrap_result(deploy::run_program(arguments));
-    ASSERT_EQ(result.exit_status, 0) << result.standard_error;
-  }
-
-  // Replaces the disk of monitor.0 by that of a new cluster of `names`.
+  // Gives monitor.0 the disk of a new cluster of `names` under the old cluster ID, as `init` of release 0.4.0
+  // could.
   void initialize_separate_cluster(const std::vector<std::string>& names = {"monitor.0"}) {
-    const Arguments arguments = make_init_arguments(names);
+    const monitor::DiskOwner owner{get_monitor_status("monitor.0").cluster_id, "monitor.0"};
+    const consensus::Membership membership = get_membership(names);
     wipe_disk("monitor.0");
-    initialize_disk("monitor.0", arguments);
+    unwrap_result(monitor::create_seed_file(
+        get_layout().get_data_directory("monitor.0"),
+        [&](monitor::Disk& disk) { return initialize_disk(disk, owner, membership); }));
   }
 
   void wait_for_failure(const std::string& reason) {
@@ -166,16 +162,15 @@ TEST_F(HistoryTest, SecondInitIsRefusedByEarlierClientsAndSurvivesAnOldDisk) {
   for (int count = 0; count < 5; ++count) run_json({"kv", "put", "key", "old"});
   wait_for_convergence();
   const std::vector<std::string> names{"monitor.0", "monitor.1", "monitor.2"};
-  const Arguments arguments = make_init_arguments(names);
   const std::filesystem::path data_directory = get_layout().get_data_directory("monitor.0");
   const std::filesystem::path old_disk = get_temporary_directory() / "old-disk";
   stop_process("monitor.0");
-  std::filesystem::rename(data_directory, old_disk);
+  std::filesystem::copy(data_directory, old_disk, std::filesystem::copy_options::recursive);
+  start_process("monitor.0");
+  run_json({"status", "--wait", "60"});
+  initialize_separate_cluster(names);
   for (const char* name : {"monitor.1", "monitor.2"}) wipe_disk(name);
-  for (const std::string& name : names) {
-    initialize_disk(name, arguments);
-    start_process(name);
-  }
+  for (const std::string& name : names) start_process(name);
   std::string error;
   std::smatch match;
   wait_until("the refusal", [&] {
@@ -193,41 +188,6 @@ TEST_F(HistoryTest, SecondInitIsRefusedByEarlierClientsAndSurvivesAnOldDisk) {
   std::filesystem::rename(old_disk, data_directory);
   start_process("monitor.0");
   wait_for_failure("the disks come from separate `init`");
-  EXPECT_EQ(run_json({"kv", "get", "key", "--timeout", "60"}).at("value"), "new");
-}
-
-TEST_F(HistoryTest, DisksRestoredAtDifferentTimesFormOneClusterThatRefusesAnotherRestore) {
-  create_cluster({.monitor_count = 1});
-  start_process("monitor.0");
-  const std::uint64_t version = run_json({"kv", "put", "key", "value", "--timeout", "60"}).at("index");
-  stop_process("monitor.0");
-  const std::string program = deploy::get_sibling_program_path("seqlink-monitor");
-  const std::string backup_path = get_temporary_directory() / "backup";
-  const auto backup = unwrap_result(
-      deploy::run_program({program, "backup", "--data-directory",
-                           get_layout().get_data_directory("monitor.0"), "--output", backup_path}));
-  ASSERT_EQ(backup.exit_status, 0) << backup.standard_error;
-  std::filesystem::remove_all(get_layout().directory);
-
-  create_cluster();
-  const std::vector<std::string> names = get_layout().list_names("monitor");
-  const ProcessConfig config = unwrap_result(load_process_config(get_layout().get_config_path("monitor.0")));
-  Arguments arguments{program, "restore", "--cluster-id=" + config.cluster_id, "--input=" + backup_path};
-  for (const auto& [name, address] : config.messenger.peer_addresses)
-    arguments.push_back("--monitor=" + name + "=" + to_string(address));
-  for (const std::string& name : names) {
-    wipe_disk(name);
-    initialize_disk(name, arguments);
-    start_process(name);
-  }
-  EXPECT_EQ(run_json({"kv", "get", "key", "--timeout", "60"}).at("version"), version);
-  run_json({"kv", "put", "key", "new", "--timeout", "60"});
-  run_json({"status", "--wait", "60"});
-
-  wipe_disk("monitor.0");
-  initialize_disk("monitor.0", arguments);
-  start_process("monitor.0");
-  wait_for_failure("the disks come from separate `init` or `restore`");
   EXPECT_EQ(run_json({"kv", "get", "key", "--timeout", "60"}).at("value"), "new");
 }
 

@@ -52,7 +52,6 @@ Damage Cluster::initialize_disk(MonitorId id, MonitorSet members, MonitorId sour
   }
   process.initialize_disk(make_membership(members));
   process.edit_log([&](consensus::LogWrite& write) {
-    write.metadata.is_abstaining = settings.has_one_source;
     write.metadata.first_candidate = settings.has_one_source ? std::optional(source_id) : std::nullopt;
     if (settings.has_log_id || has_started(id)) return;
     write.entries = {{{1}, {1}, {}}};

@@ -34,10 +34,12 @@ bool FaultInjector::initialize_again() {
   if (do_old_monitors_run) {
     cluster_.checker.allow_loss();
     force_recovery_of(voters & ~old);
-  } else if (!cluster_.settings.has_one_source) {
-    // One delayed message of the old cluster makes an unused disk of release 0.4.0 abstain.
+  } else {
+    // One delayed message of the old cluster makes an unused disk abstain.
     random_.run_for(50ms);
-    repeat_recovery_if_stuck();
+    for (MonitorId id = 0; id < machine_count_; ++id) {
+      if (cluster_.is_running(id) && cluster_.get_status(id).is_abstaining) repeat_recovery_if_stuck();
+    }
   }
   // Until the new cluster has committed a write, an old disk may as well bring back the old log.
   if (!commit_next_entry() || !commit_next_entry()) return true;

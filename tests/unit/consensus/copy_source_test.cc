@@ -44,20 +44,6 @@ TEST_F(CopySourceTest, SyncsIfTheOtherLogEndsBelowTheTarget) {
   EXPECT_EQ(sync_request->provider, 1);
 }
 
-TEST_F(CopySourceTest, EmptyDiskAdoptsTheLatestOfSeveralRestores) {
-  disk = {};
-  start_replica();
-  for (const MonitorId peer : {1, 3, 2, 4}) {
-    const LogIndex first_index{peer == 3 ? 9000 : 1000 * peer};
-    answer_probe_with({peer}, {.is_initialized = true,
-                               .term = {1},
-                               .position = {{1}, first_index},
-                               .log_identity = {LogState::restored, make_restored_log_id(0, first_index)}});
-  }
-  answer_confirm({1, 2, 3, 4});
-  EXPECT_EQ(get_status().copy_provider, 3);
-}
-
 TEST_F(CopySourceTest, AppliedEntryIsSettledUnlessAForkCanHaveRenumberedIt) {
   const auto get_index_after_start = [this](Position applied) {
     const AppliedState store{.unflushed_position = applied};

@@ -121,6 +121,7 @@ class FirstStartTest : public ReplicaFixture {
 
 TEST_F(FirstStartTest, EmptyDiskJoinsOnceEveryVoterHasRepliedAndSupportsOnlyTheSource) {
   EXPECT_EQ(write_count, 0);
+  EXPECT_THAT(replica->get_awaited_monitors(now), testing::ElementsAre(4));
   answer_probe_with({4}, {});
   answer_confirm({1, 2, 3, 4});
   advance_time(5s);

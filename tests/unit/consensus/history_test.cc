@@ -56,25 +56,6 @@ TEST(HistoryTest, OnlyAMessageWithForksOrALogIdHasVersion3) {
     EXPECT_FALSE(decode_message(encoded.make_slice(0, size))) << size;
 }
 
-TEST(HistoryTest, RestoredLogWithoutEntriesMatchesOnlyLaterRestoresOfItsBackup) {
-  constexpr std::uint64_t kDigest = std::uint64_t{5} << 60;
-  const auto make_identity = [](std::uint64_t digest, std::uint64_t first_index, std::uint64_t entry_count) {
-    return make_committed_identity(make_restored_log_id(digest, {first_index}), {first_index + entry_count});
-  };
-  const LogIdentity restored = make_identity(kDigest, 2000, 0);
-  for (const LogIdentity& other :
-       {make_identity(kDigest, 1000, 0), make_identity(kDigest, 2000, 1), make_identity(kDigest, 3000, 1)}) {
-    EXPECT_FALSE(restored.conflicts_with(other)) << other.id.value;
-    EXPECT_FALSE(other.conflicts_with(restored)) << other.id.value;
-  }
-  for (const LogIdentity& other : {make_identity(kDigest, 1000, 1), make_identity(2 * kDigest, 3000, 0),
-                                   make_committed_identity({}, {})}) {
-    EXPECT_TRUE(restored.conflicts_with(other)) << other.id.value;
-    EXPECT_TRUE(other.conflicts_with(restored)) << other.id.value;
-  }
-  EXPECT_TRUE(make_identity(kDigest, 2000, 1).conflicts_with(make_identity(kDigest, 3000, 1)));
-}
-
 TEST(HistoryTest, DescendantsAndLaterRecoveriesAreLater) {
   const Fork growth{.parent = make_position(3, 5), .term = {3}, .id = {1}};
   const Fork other_growth{.parent = make_position(4, 5), .term = {4}, .id = {3}};

@@ -32,7 +32,7 @@ Result<std::filesystem::path> find_program(const std::string& name,
 
 // Every machine of a run has the same authority, and so derives the same identifier.
 std::string derive_cluster_id(const CertificateAuthority& authority) {
-  return fmt::format("{:016x}", std::hash<std::string>{}(authority.certificate_pem));
+  return fmt::format("bench-{:016x}", std::hash<std::string>{}(authority.certificate_pem));
 }
 
 // For each daemon, the first daemon of its machine that is the target of exactly the same faults.

@@ -107,32 +107,26 @@ Result<void> write_process(const ClusterLayout& layout, const SharedSettings& se
   return write_file_atomically(path, format_config(settings, process));
 }
 
-Result<ChildProcess> start_disk_initialization(const ClusterLayout& layout, const ClusterSpec& spec,
-                                               const std::string& cluster_id, const std::string& name,
-                                               std::int64_t time_us) {
+// Writes the disk of the first monitor, from which the others start, and returns the new cluster's ID.
+Result<std::string> write_first_disk(const ClusterLayout& layout, const ClusterSpec& spec) {
+  const std::string& name = spec.monitors.front().name;
+  SEQLINK_RETURN_IF_ERROR(validate_process_name(name));
+  const fs::path log_path = layout.get_log_path(name);
+  SEQLINK_RETURN_IF_ERROR(write_file_atomically(log_path, ""));
   std::vector<std::string> arguments{get_sibling_program_path("seqlink-monitor"),
-                                     spec.backup_file.empty() ? "init" : "restore",
-                                     "--cluster-id",
-                                     cluster_id,
-                                     "--name",
-                                     name,
-                                     "--data-directory",
-                                     layout.get_data_directory(name)};
-  if (!spec.backup_file.empty()) {
-    arguments.insert(arguments.end(), {"--input", spec.backup_file, "--time-us", std::to_string(time_us),
-                                       "--min-version", std::to_string(spec.min_version)});
-  }
+                                     spec.backup_file.empty() ? "init" : "restore", "--name=" + name,
+                                     "--data-directory", layout.get_data_directory(name)};
+  if (!spec.backup_file.empty())
+    arguments.insert(arguments.end(),
+                     {"--input", spec.backup_file, "--min-version", std::to_string(spec.min_version)});
   for (const ProcessSpec& monitor : spec.monitors) {
     arguments.insert(arguments.end(), {"--monitor", monitor.name + "=" + to_string(monitor.address)});
   }
-  return ChildProcess::start_program(arguments, layout.get_log_path(name));
-}
-
-Result<void> wait_for_disk_initialization(const ClusterLayout& layout, const ClusterSpec& spec,
-                                          const std::string& name, ChildProcess& process) {
+  Result<ChildProcess> process = ChildProcess::start_program(arguments, log_path);
+  SEQLINK_RETURN_IF_ERROR(process);
   std::optional<int> exit_status;
   while (!exit_status) {
-    exit_status = process.wait_for_exit(std::chrono::milliseconds(20));
+    exit_status = process->wait_for_exit(std::chrono::milliseconds(20));
     SEQLINK_RETURN_IF_ERROR(spec.check_not_cancelled());
   }
   if (*exit_status != 0) {
@@ -140,10 +134,17 @@ Result<void> wait_for_disk_initialization(const ClusterLayout& layout, const Clu
                                                        spec.backup_file.empty() ? "initialize" : "restore",
                                                        name, *exit_status, layout.read_last_log_line(name)));
   }
+  const Result<std::string> log = read_file(log_path);
+  SEQLINK_RETURN_IF_ERROR(log);
   std::error_code ignored_error;
   // The log of a restore ends with its first version.
-  if (spec.backup_file.empty()) fs::remove(layout.get_log_path(name), ignored_error);
-  return {};
+  if (spec.backup_file.empty()) fs::remove(log_path, ignored_error);
+  constexpr std::string_view kPrefix = "cluster_id ";
+  std::istringstream lines(*log);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(kPrefix)) return line.substr(kPrefix.size());
+  }
+  return make_error(ErrorCode::io_error, fmt::format("{} printed no cluster_id", arguments.front()));
 }
 
 Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec) {
@@ -153,9 +154,9 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
                                   spec.monitors.size()));
   }
   SEQLINK_RETURN_IF_ERROR(validate_addresses(spec));
-  std::random_device device;
-  SharedSettings settings{fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device()),
-                          spec.security};
+  const Result<std::string> cluster_id = write_first_disk(layout, spec);
+  SEQLINK_RETURN_IF_ERROR(cluster_id);
+  SharedSettings settings{*cluster_id, spec.security};
   for (const ProcessSpec& monitor : spec.monitors) settings.monitors[monitor.name] = monitor.address;
   auto authority = create_certificate_authority(settings.cluster_id);
   SEQLINK_RETURN_IF_ERROR(authority);
@@ -163,14 +164,11 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
   SEQLINK_RETURN_IF_ERROR(issuer);
   settings.issuer = std::move(*issuer);
   SEQLINK_RETURN_IF_ERROR(save_certificate_authority(layout.get_authority_directory(), *authority));
-  const std::int64_t time_us =
-      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-  std::map<std::string, ChildProcess> initializations;
   for (const ProcessSpec& monitor : spec.monitors) {
     SEQLINK_RETURN_IF_ERROR(write_process(layout, settings, monitor));
-    auto process = start_disk_initialization(layout, spec, settings.cluster_id, monitor.name, time_us);
-    SEQLINK_RETURN_IF_ERROR(process);
-    initializations[monitor.name] = std::move(*process);
+    const fs::path data_directory = layout.get_data_directory(monitor.name);
+    if (::mkdir(data_directory.c_str(), 0700) != 0 && errno != EEXIST)
+      return make_system_error("create " + data_directory.string());
   }
   const auto write_daemon = [&](std::size_t index) -> Result<void> {
     const ProcessSpec& daemon = spec.daemons[index];
@@ -178,9 +176,6 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
     return make_error(ErrorCode::invalid_argument, fmt::format("{} is not a daemon's name", daemon.name));
   };
   SEQLINK_RETURN_IF_ERROR(run_in_parallel(spec.daemons.size(), write_daemon, spec.check_not_cancelled));
-  for (auto& [name, process] : initializations) {
-    SEQLINK_RETURN_IF_ERROR(wait_for_disk_initialization(layout, spec, name, process));
-  }
   // Last, so that a layout with this file is complete.
   return write_process(layout, settings, {.name = std::string(kAdminName)});
 }
