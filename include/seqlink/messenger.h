@@ -196,13 +196,12 @@ class DeliveryContext {
                                                 Duration max_wait = kDefaultMaxWait) const;
 
   // Answers a call with `error`, which the caller's callback gets, and confirms it. Never waits. The
-  // rejection is a message on the highest channel. A caller of release 0.2.0 gets a reset with
-  // delivery_abandoned instead. Errors: invalid_argument (not a call) and already_exists, which have no
-  // effect; session_reset, shutting_down.
+  // rejection is a message on the highest channel. Errors: invalid_argument (not a call) and already_exists,
+  // which have no effect; session_reset, shutting_down.
   Expected<void, ErrorCode> reject(ErrorCode error) const;
 
   // When the caller's timeout expires, on this process's clock: later by the request's time in transit.
-  // TimePoint::max() for a plain message, a call without a timeout, or a caller of release 0.2.0.
+  // TimePoint::max() for a plain message, or a call without a timeout.
   [[nodiscard]] TimePoint get_deadline() const;
 
   // Whether the peer sent the message with call.

@@ -121,18 +121,7 @@ Expected<void, ErrorCode> DeliveryContext::reject(ErrorCode error) const {
   detail::SessionHandle& handle = *state_->handle;
   SEQLINK_RETURN_IF_ERROR(check_send(*state_, &handle, rejection.channel));
   const FallbackScope fallback_scope;
-  Expected<void, ErrorCode> result;
-  if (handle.link->inspect_peer(
-          [](const session::Peer& peer) { return peer.may_send_frame<wire::CallData>(); })) {
-    result = send_answer(*state_, rejection, {});
-  } else if (state_->has_answer.exchange(true)) {
-    result = tl::unexpected(ErrorCode::already_exists);
-  } else {
-    // A reset is the only failure that the callback of a 0.2.0 caller can get before its timeout.
-    handle.link->update_peer([&](session::Peer& peer) {
-      peer.close_session(handle, ResetReason::delivery_abandoned, Clock::now());
-    });
-  }
+  const Expected<void, ErrorCode> result = send_answer(*state_, rejection, {});
   if (result || result.error() == ErrorCode::session_reset || result.error() == ErrorCode::shutting_down)
     state_->confirm_message();
   return result;

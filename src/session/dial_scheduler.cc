@@ -35,7 +35,7 @@ std::optional<DialedConnection> DialScheduler::request_dial(Side side, bool has_
   is_idle_ = !is_urgent && (failure_count_ == 0 || (is_successor_awaited_ && get_window() > kMaxBackoff));
   std::optional<DialedConnection> dialed;
   if (failure_count_ > 0) {
-    host_.start_dial(draw_backoff(), is_urgent);
+    host_.start_dial(is_repeating_attempt_ ? Duration::zero() : draw_backoff(), is_urgent);
   } else if (is_urgent) {
     dialed = host_.dial_now();
   } else {
@@ -59,6 +59,11 @@ void DialScheduler::set_enabled(bool is_enabled) {
 void DialScheduler::handle_dial_failure() {
   is_dialing_ = false;
   increase_backoff();
+}
+
+void DialScheduler::handle_unknown_secret() {
+  if (std::exchange(is_repeating_attempt_, true)) return increase_backoff();
+  limit_delay(Duration(1));
 }
 
 void DialScheduler::handle_peer_exit(bool can_peer_dial) {

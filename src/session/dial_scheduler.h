@@ -41,11 +41,19 @@ class DialScheduler {
   // too, and would take the CPU that its successor needs to start. So this skips the short backoffs, and
   // with many peers allows longer ones while no message waits.
   void handle_peer_exit(bool can_peer_dial);
+  // The peer lacks the resumption secret. The next dial is the same attempt with certificates, so it has no
+  // delay. The backoff stays, or a peer that refuses this process for another reason would be dialed without
+  // one.
+  void handle_unknown_secret();
   void increase_backoff() {
+    is_repeating_attempt_ = false;
     ++failure_count_;
     is_successor_awaited_ = false;
   }
-  void reset_backoff() { failure_count_ = 0; }
+  void reset_backoff() {
+    failure_count_ = 0;
+    is_repeating_attempt_ = false;
+  }
   // Narrows the window until clear_delay_limit. With 0, a message counts as waiting.
   void limit_delay(Duration max_delay) { max_delay_ = std::min(max_delay_, max_delay); }
   // The next request also reschedules a dial that has not begun.
@@ -73,6 +81,7 @@ class DialScheduler {
   Duration max_delay_ = Duration::max();
   unsigned failure_count_ = 0;
   bool is_successor_awaited_ = false;  // By the latest failure.
+  bool is_repeating_attempt_ = false;  // The latest failure was an unknown secret.
   bool is_enabled_ = false;
   bool is_dialing_ = false;
   bool is_idle_ = false;  // The dial may be later than a waiting message allows.

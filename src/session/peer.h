@@ -28,8 +28,6 @@ struct PeerSettings {
   std::array<std::uint32_t, kChannelCount> channel_weights = MessengerConfig().channel_weights;
   std::uint32_t max_requests_in_progress = MessengerConfig().max_requests_in_progress;
 
-  std::uint64_t frame_types = wire::Parameters().frame_types;  // That the process sends and announces.
-
   std::shared_ptr<DialSpread> dial_spread = std::make_shared<DialSpread>();
 
   // The largest messages that the process sends and receives.
@@ -157,12 +155,6 @@ class Peer {
   [[nodiscard]] bool has_output() const;
   // Fills one record for the active connection. Precondition: has_output(), and at least 1 KiB of space.
   void write_frames(wire::FrameWriter& writer, TimePoint now);
-
-  // As of the last handshake.
-  template <typename FrameType>
-  [[nodiscard]] bool may_send_frame() const {
-    return ((settings_.frame_types & peer_parameters_.frame_types) >> wire::kFrameType<FrameType> & 1U) != 0;
-  }
 
   // Timers (peer_timers.cc, peer_keepalive.cc).
 

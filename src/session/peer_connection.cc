@@ -24,8 +24,7 @@ void send_frame(PeerHost& host, ConnectionId connection, FrameType frame) {
 
 std::vector<std::byte> encode_parameters(const PeerSettings& settings, const PeerHost& host,
                                          const Handshake& handshake, TimePoint now) {
-  wire::Parameters parameters{std::string(kVersion), settings.connection_timeout, settings.limits,
-                              settings.frame_types};
+  wire::Parameters parameters{std::string(kVersion), settings.connection_timeout, settings.limits};
   if (settings.is_client) {
     if (const auto start = handshake.get_peer_start_time())
       (start->is_upper_bound ? parameters.min_receiver_age : parameters.receiver_age) = now - start->time;
@@ -109,8 +108,7 @@ void Peer::add_dialed_connection(ConnectionId connection, std::uint16_t listen_p
   write_resume(writer, true, now);
   for (ChannelState& channel : current_->channels) {
     counters_.messages_replayed += channel.sender.write_early_messages(
-        writer, get_channel_share(peer_standing_credit_bytes_, channel.index), now,
-        may_send_frame<wire::CallData>());
+        writer, get_channel_share(peer_standing_credit_bytes_, channel.index), now);
   }
   host_.send_frames(connection, writer.get_written_bytes());
 }
@@ -269,7 +267,7 @@ Result<void> Peer::handle_offer(Candidate& candidate, const wire::Hello* hello, 
   return {};
 }
 
-// The frame's identity is ignored: a 0.2.0 peer names its next incarnation, which may never be committed.
+// The frame's identity is ignored: only a handshake shows that the next incarnation is committed.
 void Peer::handle_restart(ConnectionId connection, TimePoint now) {
   if (Candidate* candidate = find_candidate(connection)) {
     // The new incarnation may be unable to connect yet, and only a request can be deferred.
@@ -363,8 +361,7 @@ void Peer::close_connection(ConnectionId connection, const Error& error, TimePoi
         std::max(counters_.max_handshake_duration, host_.get_running_time(now) - *failed_attempt_start);
     ++counters_.failed_handshakes;
     if (error.code == ErrorCode::unavailable) {
-      dialer_.reset_backoff();
-      dialer_.limit_delay(Duration(1));  // The dial has had its delay.
+      dialer_.handle_unknown_secret();
     } else {
       dialer_.increase_backoff();
       if (current_) current_->connection.is_dial_refused = false;

@@ -48,7 +48,7 @@ void Peer::apply_peer_parameters() {
       get_effective_timeout(parameters.connection_timeout, settings_.connection_timeout);
   keepalive_interval_ = std::min(connection_timeout_, peer_timeout) / kKeepalivesPerConnectionTimeout;
   // A server cannot dial a client, so the client has to notice a dead connection for both.
-  const bool may_idle = may_send_frame<wire::Observe>() && !settings_.is_client && !is_peer_client_;
+  const bool may_idle = !settings_.is_client && !is_peer_client_;
   idle_interval_ = keepalive_interval_ * (may_idle ? kKeepaliveIntervalsPerIdleInterval : 1);
   first_idle_interval_ =
       keepalive_interval_ + (idle_interval_ - keepalive_interval_) / 256 * static_cast<int>(random_() % 256);

@@ -27,25 +27,21 @@ bool Peer::has_output() const {
   const bool may_write = get_write_budget() > 0;
   return current_->channels.has_channel([&](const ChannelState& channel) {
     return (may_write && channel.sender.has_credited_message()) || channel.sender.has_request() ||
-           channel.receiver.is_ack_urgent() ||
-           (channel.receiver.is_selective_ack_urgent() && may_send_frame<wire::SelectiveAck>());
+           channel.receiver.is_ack_urgent() || channel.receiver.is_selective_ack_urgent();
   });
 }
 
 void Peer::write_frames(wire::FrameWriter& writer, TimePoint now) {
   ChannelList& channels = current_->channels;
   write_control_frames(writer, now);
-  if (may_send_frame<wire::SelectiveAck>()) {
-    for (ChannelState& channel : channels) channel.receiver.write_selective_acks(writer);
-  }
+  for (ChannelState& channel : channels) channel.receiver.write_selective_acks(writer);
   std::size_t budget_bytes = get_write_budget();
   while (writer.get_free_size() >= SendChannel::kMinWriteBytes && budget_bytes > 0) {
     ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
     if (channel == nullptr) break;
     current_->record_fragment_write(now);
     channel->sender.get_watchdog().record_write(now);
-    const auto [cost, is_replay] =
-        channel->sender.write_fragment(writer, now, may_send_frame<wire::CallData>(), budget_bytes);
+    const auto [cost, is_replay] = channel->sender.write_fragment(writer, now, budget_bytes);
     budget_bytes -= std::min(budget_bytes, cost);
     channels.charge_channel(Resource::connection, *channel, cost, settings_.channel_weights[channel->index]);
     if (is_replay) ++counters_.messages_replayed;

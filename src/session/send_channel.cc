@@ -190,7 +190,6 @@ void SendChannel::write_requests(wire::FrameWriter& writer) {
 }
 
 SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writer, TimePoint now,
-                                                         bool may_write_deadline,
                                                          std::size_t max_fragment_bytes) {
   const SequenceNumber sequence = cursor_.written.get_next();
   const Message& message = get_next_message();
@@ -224,7 +223,7 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
                           static_cast<std::uint32_t>(payload.size()),
                           message.header.get_bytes(),
                           fragment};
-    if (may_write_deadline && deadline != TimePoint::max()) {
+    if (deadline != TimePoint::max()) {
       writer.write_frame(
           wire::CallData{data, static_cast<std::uint64_t>((std::max(deadline, now) - now).count())});
     } else {
@@ -242,13 +241,12 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
 }
 
 std::size_t SendChannel::write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes,
-                                              TimePoint now, bool may_write_deadline) {
+                                              TimePoint now) {
   // A message's cost covers the frames of its metadata and of its payload.
   static_assert(kMessageOverheadBytes >= 2 * wire::kMaxDataOverheadBytes);
   cursor_ = {.written = last_overtaken_, .credit_bytes = std::min(credit_bytes, writer.get_free_size())};
   std::size_t replay_count = 0;
-  while (has_credited_message())
-    replay_count += write_fragment(writer, now, may_write_deadline).is_replay ? 1 : 0;
+  while (has_credited_message()) replay_count += write_fragment(writer, now).is_replay ? 1 : 0;
   return replay_count;
 }
 

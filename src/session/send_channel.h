@@ -56,12 +56,11 @@ class SendChannel {
   [[nodiscard]] bool has_request() const { return needs_ack_request() || needs_credit_request(); }
   void write_requests(wire::FrameWriter& writer);
   // Precondition: has_credited_message(), and kMinWriteBytes of space.
-  WrittenFragment write_fragment(wire::FrameWriter& writer, TimePoint now, bool may_write_deadline = false,
+  WrittenFragment write_fragment(wire::FrameWriter& writer, TimePoint now,
                                  std::size_t max_fragment_bytes = wire::kMaxRecordFrameBytes);
   // Writes as many whole unconfirmed messages as fit, before the peer's Resume says which of them it needs.
   // Returns how many of them another connection has carried.
-  std::size_t write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes, TimePoint now,
-                                   bool may_write_deadline = false);
+  std::size_t write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes, TimePoint now);
   // Returns the credit above `standing_bytes` that has stayed unused since the last call.
   void return_unused_credit(std::size_t standing_bytes);
   void handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now);

@@ -46,8 +46,7 @@ class ConnectionSetup {
 
   [[nodiscard]] const std::string& get_peer_name() const { return result_.certificate_name; }
   [[nodiscard]] bool has_received_input() const { return has_received_input_; }
-  // For an acceptor, before its first TLS step. The dialer has not proved it. Empty for a client or release
-  // 0.2.0.
+  // For an acceptor, before its first TLS step. The dialer has not proved it. Empty for a client.
   [[nodiscard]] std::string find_claimed_name() const;
   [[nodiscard]] bool has_sent_flight() const { return has_sent_flight_; }
   [[nodiscard]] bool is_resumed() const { return is_resumed_; }

@@ -125,7 +125,7 @@ struct Data {
   }
 };
 
-// Starts the request of a call that has a deadline. A peer that decodes it also understands rejections.
+// Starts the request of a call that has a deadline.
 struct CallData : Data {
   std::uint64_t timeout_ns = 0;  // What remained of the call's timeout when this frame was written.
   void visit_fields(auto&& visit) {
@@ -217,7 +217,7 @@ struct Close {
 };
 
 // Asks for a frame in every keepalive interval, also while the session is idle, or ends that request. A
-// connection starts without it. A peer that does not decode it always sends and expects such frames.
+// connection starts without it.
 struct Observe {
   std::uint8_t is_observing = 0;
   void visit_fields(auto&& visit) { visit(is_observing); }

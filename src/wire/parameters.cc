@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/result.h"
+#include "seqlink/version.h"
 
 namespace seqlink::wire {
 namespace {
@@ -89,6 +90,12 @@ Result<Parameters> decode_parameters(Bytes input) {
   // The version appears in status output.
   if (!validate_name(parameters.software_version)) {
     return make_protocol_error("parameter software_version is not 1 to 64 characters of a name");
+  }
+  if (parameters.software_version.starts_with("0.2.") || parameters.software_version.starts_with("0.3.")) {
+    return make_protocol_error(
+        "the peer runs release {}, which release {} does not support; upgrade every process to release 0.4.0 "
+        "first",
+        parameters.software_version, kVersion);
   }
   SEQLINK_RETURN_IF_ERROR(
       read_value("connection_timeout", values[kConnectionTimeout], parameters.connection_timeout));

@@ -26,8 +26,8 @@ static_assert(sizeof(MessageLimits) == 36);
 
 [[nodiscard]] MessageLimits get_common_limits(MessageLimits left, const MessageLimits& right);
 
-// Bit t stands for the frame type t. Every peer of wire version 2 decodes these.
-inline constexpr std::uint64_t kRequiredFrameTypes = (std::uint64_t{2} << kFrameType<Close>)-1;
+// Bit t stands for the frame type t. Every supported release decodes these.
+inline constexpr std::uint64_t kRequiredFrameTypes = (std::uint64_t{2} << kFrameType<Observe>)-1;
 
 struct Parameters {
   friend bool operator==(const Parameters&, const Parameters&) = default;
@@ -44,7 +44,8 @@ struct Parameters {
 };
 
 [[nodiscard]] std::vector<std::byte> encode_parameters(const Parameters& parameters);
-// Fails with protocol_error if a known parameter is missing, has a wrong size or is out of range.
+// Fails with protocol_error if a known parameter is missing, has a wrong size or is out of range, or if
+// the sender's release is no longer supported.
 [[nodiscard]] Result<Parameters> decode_parameters(Bytes input);
 
 }  // namespace seqlink::wire

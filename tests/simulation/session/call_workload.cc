@@ -299,15 +299,11 @@ bool CallWorkload::try_reply(const RequestPointer& request, Overdraft overdraft)
 void CallWorkload::reject_request(const RequestPointer& request) {
   if (request->is_confirmed) return;
   SessionRecord& session = *request->session;
-  if (get_link(session).peer.may_send_frame<wire::CallData>()) {
-    const Message product_rejection = make_rejection(request->call_id, ErrorCode::unavailable);
-    Message rejection = make_message(session, product_rejection.channel, 0, 0);
-    rejection.call_tag = product_rejection.call_tag;
-    check_that(send_answer(request, rejection, Overdraft::unlimited) || session.reset_reason,
-               "calls: a rejection fails in session {}", session.id);
-  } else {
-    process_.application.close_session(session, ResetReason::delivery_abandoned);
-  }
+  const Message product_rejection = make_rejection(request->call_id, ErrorCode::unavailable);
+  Message rejection = make_message(session, product_rejection.channel, 0, 0);
+  rejection.call_tag = product_rejection.call_tag;
+  check_that(send_answer(request, rejection, Overdraft::unlimited) || session.reset_reason,
+             "calls: a rejection fails in session {}", session.id);
   confirm_request(*request, ReleasedBy::worker);
 }
 

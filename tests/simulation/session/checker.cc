@@ -39,9 +39,9 @@ void check_payload(const SessionRecord& sender, std::size_t index, const Message
              "P1: message {} of session {} has a wrong payload, metadata or call tag", tag.index, sender.id);
 }
 
-// A deadline is never early, and it travels between two peers that know the frame.
+// A deadline is never early, and never lost.
 void check_deadline(const SessionRecord& receiver, TimePoint sent_deadline, TimePoint deadline) {
-  const bool is_expected = sent_deadline != TimePoint::max() && receiver.link->has_call_frames;
+  const bool is_expected = sent_deadline != TimePoint::max();
   check_that(deadline >= sent_deadline && is_expected == (deadline != TimePoint::max()),
              "calls: a request in session {} has a wrong deadline", receiver.id);
 }

@@ -28,7 +28,6 @@ struct LinkRecord {
   ProcessRecord* process = nullptr;
   std::string peer_name;
   std::size_t peer_max_message_bytes = 0;
-  bool has_call_frames = true;  // Neither side is of release 0.2.0.
   SessionRecord* current_session = nullptr;
   std::optional<wire::Resume> read_resume;  // In the current step.
   std::map<std::uint32_t, const SessionRecord*>

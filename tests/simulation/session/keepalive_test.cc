@@ -72,11 +72,6 @@ TEST_F(KeepaliveTest, ObservationSetsTheIntervalAndOutlastsAReconnect) {
   EXPECT_THAT(measure_max_silence(), testing::AllOf(testing::Gt(5s), testing::Lt(6s)));
 }
 
-TEST_F(KeepaliveTest, OldPeerKeepsTheShortInterval) {
-  connect_daemons({.has_old_daemon = true});
-  EXPECT_LT(measure_max_silence(), 2s);
-}
-
 TEST_F(KeepaliveTest, ShortSessionTimeoutKeepsTheShortInterval) {
   connect_daemons({.session_timeout = 30s});
   EXPECT_LT(measure_max_silence(), 2s);

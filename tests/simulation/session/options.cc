@@ -142,7 +142,7 @@ Options draw_workload_and_faults(Random& random) {
     draw_calls(random, options);
   }
   if (random.draw_percent(20)) draw_channel_maxima(random, options);
-  options.has_old_daemon = random.draw_percent(15);
+  std::ignore = random.draw_percent(15);  // Keeps the later options of the regression seeds.
   options.observed_percent = random.draw_from({0, 30});
   if (random.draw_percent(50)) options.dial_window_per_peer = DialSpread::kMaxWindow;
   options.instant_dial_percent = random.draw_from({0, 80});

@@ -70,7 +70,6 @@ struct Options {
   std::size_t payload_alignment_bytes = 1;
   bool has_smaller_receiver = false;  // The first daemon has half of max_message_bytes.
 
-  bool has_old_daemon = false;    // The first daemon has only the frames of release 0.2.0.
   unsigned observed_percent = 0;  // Peers that a process observes closely.
 
   Duration latency = 1ms;

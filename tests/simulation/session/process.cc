@@ -51,10 +51,7 @@ Link::Link(Process& host_process, const std::string& name)
     : LinkRecord{.process = &host_process,
                  .peer_name = name,
                  .peer_max_message_bytes = get_max_message_bytes(
-                     host_process.world.options, name == host_process.world.daemon_names[0] ? 0 : 1),
-                 .has_call_frames =
-                     !host_process.world.options.has_old_daemon ||
-                     (host_process.get_node_index() != 0 && name != host_process.world.daemon_names[0])},
+                     host_process.world.options, name == host_process.world.daemon_names[0] ? 0 : 1)},
       owner(host_process),
       peer(owner.settings, *this, name, owner.identity, owner.world.scheduler.draw_number()),
       max_share_bytes_(MemoryBudget(owner.world.options.limit_bytes, 0).get_standing_bytes(0)) {}
@@ -338,14 +335,8 @@ void Link::send_frames(ConnectionId connection, wire::Bytes frames) {
   }
   const auto first_type =
       frames.empty() ? wire::kFrameType<wire::Idle> : static_cast<std::uint8_t>(frames[0]);
-  std::array<std::byte, 64> buffer;
   if (first_type != wire::kFrameType<wire::Restart>) {
     spare_connections_.erase(connection);
-  } else if (owner.settings.frame_types == wire::kRequiredFrameTypes) {
-    wire::FrameWriter writer(buffer);
-    wire::Restart restart{owner.identity};  // As 0.2.0 sends it.
-    writer.write_frame(restart);
-    frames = writer.get_written_bytes();
   } else {
     wire::Bytes input = frames;
     owner.world.checker.check_committed(
@@ -448,10 +439,7 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                .send_budget = &send_budget,
                .inbox_budget = &inbox_budget,
                .channel_weights = world.options.channel_weights,
-               .max_requests_in_progress = world.options.max_requests_in_progress,
-               .frame_types = node_index == 0 && world.options.has_old_daemon
-                                  ? wire::kRequiredFrameTypes
-                                  : wire::Parameters().frame_types},
+               .max_requests_in_progress = world.options.max_requests_in_progress},
       stored_incarnation(incarnation),
       node_index_(node_index) {
   settings.dial_spread->window_per_peer = world.options.dial_window_per_peer;
@@ -678,11 +666,6 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
   if (!is_alive) return;
   if (world.scheduler.is_tracing()) {
     world.scheduler.write_trace("{} reads connection {}:{}", label, socket.id.value, format_frames(frames));
-  }
-  for (wire::Bytes rest = frames; settings.frame_types == wire::kRequiredFrameTypes && !rest.empty();) {
-    const std::size_t type = wire::decode_frame(rest).value().index();
-    check_that(type <= wire::kFrameType<wire::Close>, "protocol: the old {} gets a frame of type {}", label,
-               type);
   }
   const auto entry = socket_links.find(socket.id);
   if (entry == socket_links.end()) return accept_connection(socket, frames);

@@ -168,20 +168,31 @@ TEST_P(SessionReconnectTest, IncarnationWithoutASuccessorIsNotRecorded) {
 }
 
 TEST_P(SessionReconnectTest, UncommittedIncarnationOfAReplacedProcessDoesNotKeepOutItsSuccessor) {
-  for (const bool has_old_daemon : {false, true}) {
-    Options options{.max_join_delay = 1'000h};
-    options.has_old_daemon = has_old_daemon;
-    connect_daemons(options);
-    simulation->start_process(GetParam());
-    Process& successor = simulation->get_process(GetParam());
-    const Incarnation incarnation = successor.identity.incarnation;
-    sender->advance_incarnation(incarnation);
-    simulation->run_for(10ms);
-    sender->crash_process(false);
-    send_message(successor, *receiver);
-    simulation->run_for(1s);
-    EXPECT_EQ(get_delivery_count(), 2U);
-    EXPECT_EQ(successor.identity.incarnation, incarnation);
+  connect_daemons({.max_join_delay = 1'000h});
+  simulation->start_process(GetParam());
+  Process& successor = simulation->get_process(GetParam());
+  const Incarnation incarnation = successor.identity.incarnation;
+  sender->advance_incarnation(incarnation);
+  simulation->run_for(10ms);
+  sender->crash_process(false);
+  send_message(successor, *receiver);
+  simulation->run_for(1s);
+  EXPECT_EQ(get_delivery_count(), 2U);
+  EXPECT_EQ(successor.identity.incarnation, incarnation);
+}
+
+// The receiver refuses every connection, and has forgotten half of the resumption secrets, or all of them.
+TEST_P(SessionReconnectTest, UnknownSecretDoesNotResetTheBackoff) {
+  for (const unsigned lost_secret_percent : {50U, 100U}) {
+    Simulation refusals(1, {.lost_secret_percent = lost_secret_percent});
+    Process& refusing = refusals.get_process(GetParam());
+    refusing.may_connect = false;
+    for (Link* link : refusing.list_links()) link->update_dial_enabled();
+    refusals.run_for(10s);
+    const std::size_t connection_count = refusing.world.network.get_connection_count();
+    refusals.run_for(10s);
+    EXPECT_THAT(refusing.world.network.get_connection_count() - connection_count,
+                testing::AllOf(testing::Ge(10), testing::Le(30)));
   }
 }
 

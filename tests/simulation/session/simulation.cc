@@ -268,9 +268,7 @@ bool Simulation::is_idle(const Link& link) {
   const SessionStatus status = link.peer.get_status(*link.current_session, world_.scheduler.get_time());
   const bool is_between_daemons =
       !link.owner.is_client && get_certificate_name(link.peer_name) == link.peer_name;
-  const bool has_old_daemon = world_.options.has_old_daemon &&
-                              (link.owner.get_node_index() == 0 || link.peer_name == world_.daemon_names[0]);
-  return is_between_daemons && !has_old_daemon && world_.options.session_timeout > kIdleInterval &&
+  return is_between_daemons && world_.options.session_timeout > kIdleInterval &&
          status.connection.state != ConnectionState::disconnected && status.queued_messages == 0 &&
          !status.is_closely_observed && status.silence < kIdleInterval;
 }
