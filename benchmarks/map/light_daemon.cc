@@ -34,7 +34,7 @@ LightDaemon::LightDaemon(const std::string& name, std::string host, const Creden
 
 void LightDaemon::handle_wakeup(TimePoint now) {
   const bool is_tick_due = now >= next_tick_time_;
-  if (is_tick_due) next_tick_time_ = now + session::Peer::get_tick_interval(context_.settings);
+  if (is_tick_due) next_tick_time_ = now + session::get_tick_interval(context_.settings);
   for (auto& [name, link] : links_) {
     link.poll_socket(now);
     if (is_tick_due) link.get_peer().handle_tick(now, {});

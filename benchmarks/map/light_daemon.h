@@ -54,8 +54,8 @@ class LightDaemon final : private cluster::AgentHost {
   void report_retirement(const RetirementNotice& /*notice*/) override {}
 
   const MessengerConfig defaults_;
-  session::MemoryBudget send_budget_{defaults_.send_queue_limit_bytes, defaults_.max_message_bytes};
-  session::MemoryBudget inbox_budget_{defaults_.inbox_limit_bytes, defaults_.max_message_bytes};
+  flow::MemoryBudget send_budget_{defaults_.send_queue_limit_bytes, defaults_.max_message_bytes};
+  flow::MemoryBudget inbox_budget_{defaults_.inbox_limit_bytes, defaults_.max_message_bytes};
   const std::map<std::string, Address>& monitors_;
   DaemonCounters& counters_;
   ClientContext context_;

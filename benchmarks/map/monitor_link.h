@@ -33,9 +33,10 @@ class MonitorLink final : private session::PeerHost {
   [[nodiscard]] TimePoint get_time() const override { return Clock::now(); }
   void send_frames(session::ConnectionId id, wire::Bytes frames) override;
   void close_connection(session::ConnectionId id) override { is_closed_ |= id == connection_id_; }
-  void handle_connection_activated() override {}
+  void set_active_connection(session::ConnectionId /*connection*/) override {}
   void schedule_wakeup() override {}  // transmit_frames polls for it.
-  void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/) override {}
+  void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/,
+                         std::optional<TimePoint> /*start_time*/) override {}
 
   [[nodiscard]] Result<void> continue_dial(TimePoint now);
 

@@ -10,7 +10,7 @@
 #include "common/address.h"
 #include "common/allocation.h"
 #include "common/result.h"
-#include "session/message_limits.h"
+#include "flow/message_limits.h"
 
 namespace seqlink::config {
 namespace {
@@ -101,7 +101,7 @@ void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
     config.channel_max_message_bytes.push_back(static_cast<std::size_t>(mib * (1 << 20)));
   const std::size_t limit_bytes = std::min(config.send_queue_limit_bytes, config.inbox_limit_bytes);
   const std::size_t needed_bytes =
-      session::get_sufficient_limit(limit_bytes, config.max_message_bytes, config.channel_max_message_bytes);
+      flow::get_sufficient_limit(limit_bytes, config.max_message_bytes, config.channel_max_message_bytes);
   if (needed_bytes != limit_bytes) {
     table.report_error("channel_max_message_mib",
                        fmt::format("needs send_queue_limit_mib and inbox_limit_mib of at least {}",

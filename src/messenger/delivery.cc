@@ -51,13 +51,12 @@ void PendingDelivery::release_if_finished(session::Peer& peer, ReleasedBy releas
   peer.release_message(*handle, channel, sequence, released_by);
 }
 
-std::weak_ptr<const session::MessageSource> PendingDelivery::get_source() {
+std::weak_ptr<const flow::MessageSource> PendingDelivery::get_source() {
   const PeerLink& link = *handle->link;
   return link.inspect_peer([&](const session::Peer&) {
     if (!source_ && !is_released_) {
-      const session::MemoryBudget& inbox =
-          *link.get_runtime().get_peer_settings(link.get_loop()).inbox_budget;
-      source_ = std::make_shared<session::MessageSource>(session::MessageSource{inbox.get_pressure()});
+      const flow::MemoryBudget& inbox = *link.get_runtime().get_peer_settings(link.get_loop()).inbox_budget;
+      source_ = std::make_shared<flow::MessageSource>(flow::MessageSource{inbox.get_pressure()});
     }
     return std::weak_ptr(source_);
   });

@@ -295,7 +295,7 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
   const TimePoint now = Clock::now();
   // One of the two threads polls at least once a tick, so a long gap means that the process did not run.
   const Duration gap = now - std::exchange(last_poll_at_, now);
-  if (gap > std::min(kMinPauseDuration, 6 * session::Peer::get_tick_interval(peer_settings_))) {
+  if (gap > std::min(kMinPauseDuration, 6 * session::get_tick_interval(peer_settings_))) {
     if (gap > kMinPauseDuration) last_pause_end_ = now;
     visit_links(link_table_.list_links(), [&](PeerLink& link) { link.handle_local_pause(gap, now); });
   }
@@ -343,7 +343,7 @@ void EventLoop::handle_socket_events(std::span<const epoll_event> events, TimePo
 void EventLoop::read_bulk_sockets(std::size_t min_read_count, TimePoint waiting_since) {
   TimePoint now = Clock::now();
   const TimePoint deadline =
-      now + std::min(now - waiting_since, session::Peer::get_current_tick_interval(peer_settings_));
+      now + std::min(now - waiting_since, session::get_current_tick_interval(peer_settings_));
   min_read_count = std::min(min_read_count, bulk_events_.size());
   for (std::size_t read_count = 0; !bulk_events_.empty() && (read_count < min_read_count || now < deadline);
        ++read_count) {
@@ -358,12 +358,12 @@ void EventLoop::read_bulk_sockets(std::size_t min_read_count, TimePoint waiting_
 }
 
 TimePoint EventLoop::get_next_tick_time() const {
-  return get_last_tick_time() + session::Peer::get_current_tick_interval(peer_settings_);
+  return get_last_tick_time() + session::get_current_tick_interval(peer_settings_);
 }
 
 void EventLoop::handle_timers(TimePoint now) {
   const Duration dispatch_stall = get_dispatch_stall(now);
-  const bool ticks_all_links = session::Peer::should_probe_idle_peers(peer_settings_);
+  const bool ticks_all_links = session::should_probe_idle_peers(peer_settings_);
   visit_links(link_table_.list_due_links(ticks_all_links ? TimePoint::max() : now),
               [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
   last_tick_at_ = now;

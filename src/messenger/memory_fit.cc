@@ -11,12 +11,12 @@
 #include "common/file.h"
 #include "common/log.h"
 #include "common/result.h"
-#include "session/message_limits.h"
+#include "flow/message_limits.h"
 
 namespace seqlink::detail {
 namespace {
 
-using session::subtract_saturating;
+using flow::subtract_saturating;
 
 constexpr std::size_t kMiB = std::size_t{1} << 20;
 constexpr std::size_t kMinFittedLimitBytes = 16 * kMiB;
@@ -114,10 +114,10 @@ Result<void> fit_limits_to_memory(MessengerConfig& config, const MemoryLimit& me
   bool keeps_messages = true;
   if (maxima.empty()) {
     const std::size_t max_bytes =
-        session::derive_message_limits(std::min(config.send_queue_limit_bytes, config.inbox_limit_bytes),
-                                       config.max_message_bytes)
+        flow::derive_message_limits(std::min(config.send_queue_limit_bytes, config.inbox_limit_bytes),
+                                    config.max_message_bytes)
             .payload_bytes[0];
-    maxima.assign(session::kFirstSmallChannel,
+    maxima.assign(flow::kFirstSmallChannel,
                   std::min(max_bytes, limit_bytes / kMaxPayloadDivisor / kMiB * kMiB));
     keeps_messages = config.is_client || maxima[0] >= std::min(max_bytes, kMinServerMessageBytes);
   }
@@ -127,7 +127,7 @@ Result<void> fit_limits_to_memory(MessengerConfig& config, const MemoryLimit& me
       pair_count > 1 ? fmt::format(", {} times with peer_groups,", pair_count) : "", memory.name,
       memory.limit_bytes);
   if (!fits || !keeps_messages ||
-      session::get_sufficient_limit(limit_bytes, config.max_message_bytes, maxima) != limit_bytes) {
+      flow::get_sufficient_limit(limit_bytes, config.max_message_bytes, maxima) != limit_bytes) {
     return make_error(ErrorCode::resource_exhausted,
                       fmt::format("{}; raise it, or set queue limits that add up to at most {} bytes", cause,
                                   memory.available_bytes / pair_count / 8 * 7));

@@ -33,8 +33,7 @@ Result<void> check_channel_maxima(const MessengerConfig& config) {
   for (const std::size_t max_bytes : maxima)
     SEQLINK_RETURN_IF_ERROR(check_range("channel_max_message_bytes", max_bytes, 0, std::size_t{1} << 31));
   const std::size_t limit_bytes = std::min(config.send_queue_limit_bytes, config.inbox_limit_bytes);
-  const std::size_t needed_bytes =
-      session::get_sufficient_limit(limit_bytes, config.max_message_bytes, maxima);
+  const std::size_t needed_bytes = flow::get_sufficient_limit(limit_bytes, config.max_message_bytes, maxima);
   if (needed_bytes == limit_bytes) return {};
   return make_error(ErrorCode::invalid_argument,
                     fmt::format("send_queue_limit_bytes is {} and inbox_limit_bytes is {}, but "

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/deadline.h"
+#include "common/incarnation.h"
 #include "messenger/tenant_table.h"
 #include "seqlink/config.h"
 #include "session/peer.h"
@@ -9,13 +10,14 @@
 namespace seqlink::detail {
 
 struct PeerGroupState {
-  PeerGroupState(const MessengerConfig& config, PeerGroup peer_group, std::size_t group_index)
+  PeerGroupState(const MessengerConfig& config, PeerGroup peer_group, std::size_t group_index,
+                 TimePoint start_time)
       : group(std::move(peer_group)),
         first_loop_index(group_index * config.dispatch_threads),
         send_budget(get_queue_limit(config.send_queue_limit_bytes), config.max_message_bytes,
-                    get_channel_maxima(config), session::BudgetKind::send),
+                    get_channel_maxima(config), flow::BudgetKind::send),
         inbox_budget(get_queue_limit(config.inbox_limit_bytes), config.max_message_bytes,
-                     get_channel_maxima(config), session::BudgetKind::inbox, config.payload_alignment_bytes),
+                     get_channel_maxima(config), flow::BudgetKind::inbox, config.payload_alignment_bytes),
         peer_settings{config.name,
                       config.is_client,
                       config.handshake_timeout,
@@ -24,7 +26,9 @@ struct PeerGroupState {
                       &send_budget,
                       &inbox_budget,
                       config.channel_weights,
-                      config.max_requests_in_progress} {}
+                      config.max_requests_in_progress,
+                      start_time,
+                      &get_max_incarnation} {}
 
   [[nodiscard]] std::size_t get_queue_limit(std::size_t config_limit_bytes) const {
     return group.fitted_limits ? group.fitted_limits->queue_limit_bytes : config_limit_bytes;
@@ -36,8 +40,8 @@ struct PeerGroupState {
 
   const PeerGroup group;
   const std::size_t first_loop_index;
-  session::MemoryBudget send_budget;
-  session::MemoryBudget inbox_budget;
+  flow::MemoryBudget send_budget;
+  flow::MemoryBudget inbox_budget;
   const session::PeerSettings peer_settings;
   // An evicted link leaves both at once, although it is removed later.
   TenantTable tenants;

@@ -125,16 +125,12 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
     find_connection(id)->closes_gracefully = true;
   }
   void close_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void handle_connection_activated() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void handle_connection_deactivated() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { active_ = nullptr; }
+  void set_active_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool may_connect() const override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return may_connect_ && !is_shutting_down_;
   }
-  Incarnation get_max_incarnation() const override;
   void schedule_wakeup() override;
-  void handle_superseded(Incarnation own, Incarnation reported) override;
-  void handle_superseded_by_process(Incarnation own, Incarnation reported, TimePoint start_time) override;
-  std::optional<TimePoint> get_start_time() const override;
+  void handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) override;
 
   // Can release mutex_ while it writes.
   void finish_update() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -1,7 +1,6 @@
 // A PeerLink's connections: its address, dials, and the sockets that it adds and closes.
 #include <algorithm>
 
-#include "common/incarnation.h"
 #include "common/log.h"
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
@@ -186,8 +185,9 @@ void PeerLink::close_connection(session::ConnectionId id) {
   loop_.retire_connection(connections_, position);
 }
 
-void PeerLink::handle_connection_activated() {
-  active_ = find_connection(peer_.get_active_connection());
+void PeerLink::set_active_connection(session::ConnectionId id) {
+  active_ = id.value != 0 ? find_connection(id) : nullptr;
+  if (active_ == nullptr) return;
   active_->closes_gracefully = false;
   peer_key_fingerprints_.clear();
   for (const CertificateInfo& certificate : active_->connection.get_peer_chain())
@@ -196,21 +196,11 @@ void PeerLink::handle_connection_activated() {
   runtime_->handle_session_opened(get_name());
 }
 
-Incarnation PeerLink::get_max_incarnation() const { return seqlink::get_max_incarnation(); }
-
-void PeerLink::handle_superseded(Incarnation own, Incarnation reported) {
-  runtime_->get_connector().post_task([runtime = runtime_.get(), name = get_name(), own, reported] {
-    runtime->handle_superseded(name, own, reported, std::nullopt);
-  });
-}
-
-void PeerLink::handle_superseded_by_process(Incarnation own, Incarnation reported, TimePoint start_time) {
+void PeerLink::handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) {
   runtime_->get_connector().post_task(
       [runtime = runtime_.get(), name = get_name(), own, reported, start_time] {
         runtime->handle_superseded(name, own, reported, start_time);
       });
 }
-
-std::optional<TimePoint> PeerLink::get_start_time() const { return runtime_->get_start_time(); }
 
 }  // namespace seqlink::detail

@@ -26,7 +26,7 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
   void begin_deferral() { ++deferral_count_; }
   void end_deferral(session::Peer& peer);
   // The result expires at the release. Takes the link's mutex.
-  [[nodiscard]] std::weak_ptr<const session::MessageSource> get_source();
+  [[nodiscard]] std::weak_ptr<const flow::MessageSource> get_source();
 
   const std::shared_ptr<SessionHandle> handle;
   const SequenceNumber sequence;
@@ -43,7 +43,7 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
   bool is_confirmed_ = false;
   bool is_released_ = false;
   int deferral_count_ = 0;
-  std::shared_ptr<const session::MessageSource> source_;
+  std::shared_ptr<const flow::MessageSource> source_;
 };
 
 }  // namespace seqlink::detail

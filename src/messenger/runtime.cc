@@ -48,9 +48,9 @@ std::uint64_t draw_random_number() {
 
 Runtime::Runtime(MessengerConfig config, Handlers handlers)
     : config_(std::move(config)), handlers_(std::move(handlers)) {
-  groups_.push_back(std::make_unique<PeerGroupState>(config_, PeerGroup{}, 0));
+  groups_.push_back(std::make_unique<PeerGroupState>(config_, PeerGroup{}, 0, start_time_));
   for (const PeerGroup& group : config_.peer_groups)
-    groups_.push_back(std::make_unique<PeerGroupState>(config_, group, groups_.size()));
+    groups_.push_back(std::make_unique<PeerGroupState>(config_, group, groups_.size(), start_time_));
   for (const auto& [name, address] : config_.peer_addresses) update_peer(name, {.address = address});
 }
 

@@ -56,7 +56,6 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   // it.
   void handle_superseded(std::string_view reporter_name, Incarnation own, Incarnation reported,
                          std::optional<TimePoint> reported_start_time);
-  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
 
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }

@@ -9,7 +9,7 @@
 namespace seqlink::detail {
 namespace {
 
-using session::is_refusal;
+using flow::is_refusal;
 using session::Overdraft;
 using session::Retry;
 
@@ -21,7 +21,7 @@ Overdraft get_overdraft_of_thread(Channel channel) {
   return delivery != nullptr && delivery->channel < channel ? Overdraft::unlimited : Overdraft::one_message;
 }
 
-session::DeferralGate& get_deferral_gate(const SessionHandle& handle) {
+flow::DeferralGate& get_deferral_gate(const SessionHandle& handle) {
   return handle.link->get_runtime()
       .get_peer_settings(handle.link->get_loop())
       .send_budget->get_deferral_gate();
@@ -88,7 +88,7 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
   const TimePoint deadline = timeout < kMaxTimeout ? make_deadline(timeout) : TimePoint::max();
   Expected<session::CallId, ErrorCode> call_id;
   Duration stall_time{};
-  std::weak_ptr<const session::MessageSource> message_source;
+  std::weak_ptr<const flow::MessageSource> message_source;
   if (source != nullptr) message_source = source->get_source();
   const auto try_start = [&](session::Peer& peer, const session::DeferralHolds* holds, Overdraft overdraft) {
     advance_call_timer(deadline);

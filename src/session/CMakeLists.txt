@@ -1,24 +1,19 @@
 seqlink_add_library(session
   SOURCES
-    deferral_gate.cc
-    delay_limiter.cc
+    call_tracker.cc
+    connection_manager.cc
+    connection_manager_dial.cc
     dial_scheduler.cc
+    flow_controller.cc
     handshake.cc
     held_messages.cc
-    memory_account.cc
-    memory_budget.cc
-    message_limits.cc
-    peer_ages.cc
-    peer_application.cc
-    peer_calls.cc
-    peer_connection.cc peer_dial.cc
-    peer_keepalive.cc
-    peer_memory.cc
-    peer_stream.cc
-    peer_timers.cc
-    peer_transmit.cc
+    liveness_tracker.cc
+    peer.cc
+    peer_events.cc
+    peer_status.cc
     receive_channel.cc
     replay_limiter.cc
     send_channel.cc
-    send_quota.cc
-  PUBLIC seqlink::wire)
+    session_lifecycle.cc
+    session_stream.cc
+  PUBLIC seqlink::flow)

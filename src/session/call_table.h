@@ -10,9 +10,9 @@
 #include <set>
 #include <utility>
 
+#include "flow/message_source.h"
 #include "seqlink/messenger.h"
 #include "session/call_tag.h"
-#include "session/message_source.h"
 
 namespace seqlink::session {
 
@@ -33,7 +33,7 @@ class CallTable {
   }
 
   // The call is on `channel`, and `source` waits for its result. Has no effect if the call has ended.
-  void set_source(CallId id, Channel channel, const std::weak_ptr<const MessageSource>& source) {
+  void set_source(CallId id, Channel channel, const std::weak_ptr<const flow::MessageSource>& source) {
     const auto entry = calls_.find(id);
     if (entry == calls_.end()) return;
     entry->second.channel = channel;
@@ -55,7 +55,7 @@ class CallTable {
     source_channels_.reset(channel);
     for (const auto& [id, call] : calls_) {
       if (call.channel != channel || call.source.expired()) continue;
-      if (is_blocking_inbox(call.source)) {
+      if (flow::is_blocking_inbox(call.source)) {
         ids.push_back(id);
       } else {
         source_channels_.set(channel);
@@ -103,7 +103,7 @@ class CallTable {
     TimePoint deadline;
     CallCallback callback;
     Channel channel = 0;  // Set with the source.
-    std::weak_ptr<const MessageSource> source;
+    std::weak_ptr<const flow::MessageSource> source;
   };
 
   std::map<CallId, Call> calls_;
@@ -112,7 +112,7 @@ class CallTable {
   decltype(calls_)::node_type spare_call_;
   decltype(deadlines_)::node_type spare_deadline_;
   CallId last_id_;
-  SourceInboxes source_inboxes_;
+  flow::SourceInboxes source_inboxes_;
   std::bitset<kChannelCount> source_channels_;
 };
 

@@ -5,7 +5,7 @@
 
 namespace seqlink::session {
 
-DialScheduler::DialScheduler(PeerHost& host, std::minstd_rand& random, std::shared_ptr<DialSpread> spread)
+DialScheduler::DialScheduler(Dialer& host, std::minstd_rand& random, std::shared_ptr<DialSpread> spread)
     : host_(host), random_(random), spread_(std::move(spread)) {
   ++spread_->peer_count;
 }

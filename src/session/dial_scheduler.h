@@ -26,7 +26,7 @@ class DialScheduler {
   // Usually only the first side dials, because its connection cancels the dial of the second.
   enum class Side { first, second };
 
-  DialScheduler(PeerHost& host, std::minstd_rand& random, std::shared_ptr<DialSpread> spread);
+  DialScheduler(Dialer& host, std::minstd_rand& random, std::shared_ptr<DialSpread> spread);
   DialScheduler(const DialScheduler&) = delete;
   DialScheduler& operator=(const DialScheduler&) = delete;
   ~DialScheduler() { --spread_->peer_count; }
@@ -75,7 +75,7 @@ class DialScheduler {
   [[nodiscard]] Duration get_window() const;
   [[nodiscard]] Duration draw_backoff();
 
-  PeerHost& host_;
+  Dialer& host_;
   std::minstd_rand& random_;
   const std::shared_ptr<DialSpread> spread_;
   Duration max_delay_ = Duration::max();

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "flow/wakeup_handler.h"
 #include "wire/frames.h"
 
 namespace seqlink::session {
@@ -32,19 +33,11 @@ struct SendPosition {
   [[nodiscard]] bool has_backlog() const { return acked_bytes < written_bytes; }
 };
 
-class WakeupHandler {
+// A Peer calls the functions of these two classes from inside its own, so none may call back into it.
+class Dialer {
  public:
-  virtual ~WakeupHandler() = default;
+  virtual ~Dialer() = default;
 
-  // The host calls Peer::handle_wakeup soon. Any Peer of the process may call this, from any thread and with
-  // locks held, so it may take only leaf locks.
-  virtual void schedule_wakeup() = 0;
-};
-
-// A Peer calls these from inside its own functions, so none may call back into it.
-class PeerHost : public WakeupHandler {
- public:
-  [[nodiscard]] virtual std::shared_ptr<SessionState> create_session() = 0;
   // Leads to add_dialed_connection or handle_dial_failure. Reschedules a dial that has not begun, and has no
   // effect on one that has. Urgent dials go first.
   virtual void start_dial(Duration delay, bool is_urgent) = 0;
@@ -54,6 +47,11 @@ class PeerHost : public WakeupHandler {
     return std::nullopt;
   }
   virtual void cancel_dial() = 0;
+};
+
+class PeerHost : public Dialer, public flow::WakeupHandler {
+ public:
+  [[nodiscard]] virtual std::shared_ptr<SessionState> create_session() = 0;
   // Only for starting a connection, so that a send on a connected session reads no clock.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
   // `now`, or the approximate start of a pause of the process that handle_local_pause has not reported yet.
@@ -72,22 +70,12 @@ class PeerHost : public WakeupHandler {
   virtual void set_graceful_close(ConnectionId /*connection*/) {}
   // The host may still pass frames of that connection; they are ignored.
   virtual void close_connection(ConnectionId connection) = 0;
-  virtual void handle_connection_activated() = 0;
-  // No connection is active. The host keeps reading the one that was, which can be activated again.
-  virtual void handle_connection_deactivated() {}
+  // 0 if none is active. The host keeps reading the one that was, which can be activated again.
+  virtual void set_active_connection(ConnectionId connection) = 0;
   // The peer claims to know `reported`, which supersedes `own`. If the host trusts that peer, it calls
-  // change_identity on every Peer later.
-  virtual void handle_superseded(Incarnation own, Incarnation reported) = 0;
-  // The same from a client that also knows when the process of `reported` started.
-  virtual void handle_superseded_by_process(Incarnation own, Incarnation reported, TimePoint /*start_time*/) {
-    handle_superseded(own, reported);
-  }
-  // Of this process. Without it, no client can tell this process from its predecessors by their ages.
-  [[nodiscard]] virtual std::optional<TimePoint> get_start_time() const { return std::nullopt; }
-  // A peer that presents a higher incarnation is refused, and that number is not recorded.
-  [[nodiscard]] virtual Incarnation get_max_incarnation() const {
-    return {std::numeric_limits<std::uint64_t>::max() - 1};
-  }
+  // change_identity on every Peer later. A client may also know when the process of `reported` started.
+  virtual void handle_superseded(Incarnation own, Incarnation reported,
+                                 std::optional<TimePoint> start_time) = 0;
 };
 
 }  // namespace seqlink::session

@@ -7,7 +7,7 @@ namespace seqlink::session {
 namespace {
 
 std::size_t get_data_cost(const wire::Data& data) {
-  return get_message_cost(std::size_t{data.metadata_size} + data.payload_size);
+  return flow::get_message_cost(std::size_t{data.metadata_size} + data.payload_size);
 }
 
 std::size_t get_padding_bytes(std::size_t payload_size, std::size_t alignment_bytes) {
@@ -29,13 +29,13 @@ bool try_allocate_buffers(const wire::Data& data, std::size_t alignment_bytes, P
 
 std::size_t ReceiveChannel::get_padded_cost(std::size_t cost, std::size_t padding_bytes) const {
   const std::size_t max_cost =
-      get_max_message_cost(account_.get_budget().get_limits(), account_.get_channel());
-  return cost + std::min(padding_bytes, subtract_saturating(max_cost, cost));
+      flow::get_max_message_cost(account_.get_budget().get_limits(), account_.get_channel());
+  return cost + std::min(padding_bytes, flow::subtract_saturating(max_cost, cost));
 }
 
 std::size_t ReceiveChannel::get_max_padded_cost(std::size_t cost) const {
   const std::size_t alignment_bytes = account_.get_budget().get_alignment_bytes();
-  return cost > get_message_cost(alignment_bytes) ? get_padded_cost(cost, alignment_bytes - 1) : cost;
+  return cost > flow::get_message_cost(alignment_bytes) ? get_padded_cost(cost, alignment_bytes - 1) : cost;
 }
 
 std::size_t ReceiveChannel::get_reserved_bytes() const {
@@ -49,7 +49,7 @@ std::size_t ReceiveChannel::get_grantable_bytes() const {
   const std::size_t credit_bytes =
       free_bytes < announced_bytes ? std::min<std::size_t>(free_bytes, announced_cost_ - 1)
                                    : announced_cost_ + (free_bytes - announced_bytes) / get_credit_factor();
-  return subtract_saturating(credit_bytes, granted_bytes_);
+  return flow::subtract_saturating(credit_bytes, granted_bytes_);
 }
 
 wire::ChannelPosition ReceiveChannel::take_position() {
@@ -147,7 +147,8 @@ Result<void> ReceiveChannel::handle_continuation(wire::Bytes fragment) {
   return {};
 }
 
-void ReceiveChannel::handle_credit_request(const wire::CreditRequest& request, const PeerLiveness& peer) {
+void ReceiveChannel::handle_credit_request(const wire::CreditRequest& request,
+                                           const flow::PeerCondition& peer) {
   // Frames are ordered, so granted_bytes_ is the sender's credit plus the grants still on their way to it.
   announced_cost_ = static_cast<std::uint32_t>(request.needed_bytes);
   needed_bytes_ = announced_cost_ > granted_bytes_ ? announced_cost_ : 0;
@@ -174,7 +175,7 @@ Result<void> ReceiveChannel::handle_credit_return(std::size_t returned_bytes) {
   return {};
 }
 
-void ReceiveChannel::serve_credit_request(const PeerLiveness& peer) {
+void ReceiveChannel::serve_credit_request(const flow::PeerCondition& peer) {
   if (needed_bytes_ == 0) return account_.cancel_wait();
   has_blocked_message_ |= is_paused_;
   const bool is_ready = !is_paused_ && peer.is_responsive();
@@ -182,8 +183,8 @@ void ReceiveChannel::serve_credit_request(const PeerLiveness& peer) {
   if (account_.try_grow_by(bytes, is_ready)) return account_.cancel_wait();
   if (!account_.should_queue(bytes)) return;
   const auto result =
-      account_.wait_for_capacity(bytes, bytes, is_ready, peer.get_wakeup_handler(), peer.get_last_answer());
-  SEQLINK_ASSERT(result != MemoryAccount::WaitResult::dismissed);
+      account_.wait_for_capacity(bytes, bytes, is_ready, peer.wakeup_handler, peer.last_answer);
+  SEQLINK_ASSERT(result != flow::MemoryAccount::WaitResult::dismissed);
 }
 
 void ReceiveChannel::return_borrowed_surplus() {
@@ -217,10 +218,10 @@ void ReceiveChannel::write_selective_acks(wire::FrameWriter& writer) {
   }
 }
 
-void ReceiveChannel::handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now) {
+void ReceiveChannel::handle_tick(const flow::PeerCondition& peer, Duration elapsed, TimePoint now) {
   if (!entries_.empty() && !is_paused_ && is_request_limited()) held_.add_stall_time(elapsed);
   if (!entries_.empty() && dispatch_work_number_ == 0) dispatch_work_number_ = take_work_number();
-  if (!peer.is_connected()) {
+  if (!peer.is_connected) {
     if (needed_bytes_ == 0) return_surplus();
   } else {
     // The standing credit follows the number of sessions. An aligned inbox can have a rest that covers no

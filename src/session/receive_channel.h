@@ -11,15 +11,15 @@
 #pragma once
 
 #include "common/ring_queue.h"
+#include "flow/memory_account.h"
 #include "seqlink/config.h"
 #include "session/held_messages.h"
-#include "session/memory_account.h"
 
 namespace seqlink::session {
 
 class ReceiveChannel {
  public:
-  ReceiveChannel(MemoryBudget& budget, Channel channel,
+  ReceiveChannel(flow::MemoryBudget& budget, Channel channel,
                  std::uint32_t max_request_count = MessengerConfig().max_requests_in_progress)
       : held_(max_request_count), account_(budget, channel) {}
 
@@ -34,10 +34,10 @@ class ReceiveChannel {
   [[nodiscard]] Result<void> handle_data(const wire::Data& data, TimePoint deadline = TimePoint::max());
   [[nodiscard]] Result<void> handle_continuation(wire::Bytes fragment);
   void handle_ack_request(SequenceNumber sequence) { prompt_ack_end_ = sequence; }
-  void handle_credit_request(const wire::CreditRequest& request, const PeerLiveness& peer);
+  void handle_credit_request(const wire::CreditRequest& request, const flow::PeerCondition& peer);
   [[nodiscard]] Result<void> handle_credit_return(std::size_t returned_bytes);
   // Looks for the memory for which the sender waits, if any.
-  void serve_credit_request(const PeerLiveness& peer);
+  void serve_credit_request(const flow::PeerCondition& peer);
   [[nodiscard]] bool has_credit_request() const { return needed_bytes_ > 0; }
   // Whether write_ack has a frame that deserves a packet of its own.
   [[nodiscard]] bool is_ack_urgent() const {
@@ -52,7 +52,7 @@ class ReceiveChannel {
   }
   // Writes as many as fit.
   void write_selective_acks(wire::FrameWriter& writer);
-  void handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now);
+  void handle_tick(const flow::PeerCondition& peer, Duration elapsed, TimePoint now);
   // Whether borrowed memory waits for bytes of the sender, as credit or as a partial message.
   [[nodiscard]] bool has_revocable_memory() const {
     return account_.is_borrowing() && (partial_ || get_reserved_bytes() > account_.get_standing_bytes());
@@ -109,8 +109,8 @@ class ReceiveChannel {
   [[nodiscard]] SequenceNumber get_received() const {
     return {held_.get_dispatched().value + entries_.size()};
   }
-  [[nodiscard]] MemoryAccount& get_account() { return account_; }
-  [[nodiscard]] const MemoryAccount& get_account() const { return account_; }
+  [[nodiscard]] flow::MemoryAccount& get_account() { return account_; }
+  [[nodiscard]] const flow::MemoryAccount& get_account() const { return account_; }
 
  private:
   struct Entry {
@@ -158,7 +158,7 @@ class ReceiveChannel {
   std::uint64_t dispatch_work_number_ =
       0;  // Taken by a pause, or by a tick that finds an undispatched message.
   std::unique_ptr<PartialMessage> partial_;
-  MemoryAccount account_;
+  flow::MemoryAccount account_;
 };
 
 }  // namespace seqlink::session

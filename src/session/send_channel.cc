@@ -7,8 +7,8 @@
 
 namespace seqlink::session {
 
-bool SendChannel::try_accept_message(const Message& message, const PeerLiveness& peer) {
-  const std::size_t cost = get_message_cost(message);
+bool SendChannel::try_accept_message(const Message& message, const flow::PeerCondition& peer) {
+  const std::size_t cost = flow::get_message_cost(message);
   const bool is_accepted = quota_.try_admit_message(cost, peer);
   if (is_accepted) messages_.push_back(message);
   // A delayed ack would hold memory that this sender or another one needs.
@@ -19,7 +19,7 @@ bool SendChannel::try_accept_message(const Message& message, const PeerLiveness&
   return is_accepted;
 }
 
-bool SendChannel::try_end_refusal(const PeerLiveness& peer, TimePoint now) {
+bool SendChannel::try_end_refusal(const flow::PeerCondition& peer, TimePoint now) {
   const bool has_ended = quota_.try_end_refusal(peer, now);
   if (has_refusal()) request_confirmation();
   return has_ended;
@@ -53,7 +53,7 @@ void SendChannel::compact_payloads() {
     std::size_t end_index = begin_index;
     std::size_t cost = 0;
     while (cost < kMinRangeCost && end_index < messages_.size())
-      cost += get_message_cost(messages_[end_index++]);
+      cost += flow::get_message_cost(messages_[end_index++]);
     if (cost < kMinRangeCost || !restore_memory_reserve()) return;
     try {
       compact_range(begin_index, end_index);
@@ -102,8 +102,8 @@ Result<void> SendChannel::resume_at(const wire::ChannelPosition& position) {
   }
   if (partial_bytes > 0 &&
       (received == started_ ||
-       partial_bytes >=
-           get_message_cost(messages_[received.value - last_overtaken_.value]) - kMessageOverheadBytes)) {
+       partial_bytes >= flow::get_message_cost(messages_[received.value - last_overtaken_.value]) -
+                            kMessageOverheadBytes)) {
     return wire::make_protocol_error("RESUME on channel {} has partial_bytes {}, which exceeds message {}",
                                      get_channel(), partial_bytes, received.value + 1);
   }
@@ -137,7 +137,7 @@ Result<void> SendChannel::handle_selective_ack(const wire::SelectiveAck& ack) {
   while (last_overtaken_ < ack.last) {
     const SequenceNumber sequence = last_overtaken_.get_next();
     const bool is_plain = is_plain_tag(messages_[0].call_tag);
-    const std::size_t cost = get_message_cost(messages_[0]);
+    const std::size_t cost = flow::get_message_cost(messages_[0]);
     const bool is_kept = is_plain || sequence < ack.first;
     if (is_kept) (is_plain ? plain : tagged).emplace(sequence, std::move(messages_[0]));
     messages_.pop_front();
@@ -153,7 +153,7 @@ void SendChannel::erase_messages(std::map<SequenceNumber, Message>& messages, Se
                                  SequenceNumber last) {
   for (auto entry = messages.lower_bound(first); entry != messages.end() && entry->first <= last;
        entry = messages.erase(entry)) {
-    const std::size_t cost = get_message_cost(entry->second);
+    const std::size_t cost = flow::get_message_cost(entry->second);
     if (!is_plain_tag(entry->second.call_tag)) overtaken_->tagged_bytes -= cost;
     quota_.release_messages(cost, /*is_oldest=*/entry->first <= confirmed_);
   }
@@ -170,7 +170,7 @@ void SendChannel::trim_confirmed_messages(SequenceNumber delivered) {
   }
   const std::size_t count = delivered.value - std::exchange(last_overtaken_, delivered).value;
   std::size_t cost = 0;
-  for (std::size_t index = 0; index < count; ++index) cost += get_message_cost(messages_.pop_front());
+  for (std::size_t index = 0; index < count; ++index) cost += flow::get_message_cost(messages_.pop_front());
   quota_.release_messages(cost);
 }
 
@@ -184,7 +184,7 @@ void SendChannel::write_requests(wire::FrameWriter& writer) {
   }
   if (needs_credit_request()) {
     cursor_.has_requested_credit = true;
-    writer.write_frame(wire::CreditRequest{get_channel(), get_message_cost(get_next_message()),
+    writer.write_frame(wire::CreditRequest{get_channel(), flow::get_message_cost(get_next_message()),
                                            get_account().get_used_bytes()});
   }
 }
@@ -206,7 +206,7 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
   if (is_continuation) {
     writer.write_frame(wire::Continuation{get_channel(), fragment});
   } else {
-    cursor_.credit_bytes -= get_message_cost(message);
+    cursor_.credit_bytes -= flow::get_message_cost(message);
     cursor_.min_credit_bytes = std::min(cursor_.min_credit_bytes, cursor_.credit_bytes);
     cursor_.has_requested_credit = false;
     started_ = std::max(started_, sequence);
@@ -237,7 +237,7 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
   }
   // Later messages also move toward a peer that has stopped confirming.
   if (sequence == confirmed_.get_next()) get_account().record_progress();
-  return {is_continuation ? fragment.size() : get_message_cost(fragment.size()), is_replay};
+  return {is_continuation ? fragment.size() : flow::get_message_cost(fragment.size()), is_replay};
 }
 
 std::size_t SendChannel::write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes,
@@ -260,7 +260,7 @@ void SendChannel::return_unused_credit(std::size_t standing_bytes) {
   cursor_.min_credit_bytes = cursor_.credit_bytes;
 }
 
-void SendChannel::handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now) {
+void SendChannel::handle_tick(const flow::PeerCondition& peer, Duration elapsed, TimePoint now) {
   // Only calls and replies are freed out of order.
   const bool has_calls = !messages_.empty() && !is_plain_tag(messages_[0].call_tag);
   quota_.handle_tick(peer, has_call_backlog(), (has_calls || overtaken_) && peer.is_ready(get_channel()),

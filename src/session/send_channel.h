@@ -7,10 +7,10 @@
 #include <map>
 
 #include "common/ring_queue.h"
+#include "flow/send_quota.h"
 #include "seqlink/status.h"
 #include "session/call_tag.h"
 #include "session/replay_watchdog.h"
-#include "session/send_quota.h"
 
 namespace seqlink::session {
 
@@ -25,13 +25,13 @@ class SendChannel {
   // A record with less free space is full.
   static constexpr std::size_t kMinWriteBytes = wire::kMaxDataOverheadBytes + 256;
 
-  SendChannel(MemoryBudget& budget, Channel channel) : quota_(budget, channel) {}
+  SendChannel(flow::MemoryBudget& budget, Channel channel) : quota_(budget, channel) {}
 
   // The application.
 
-  [[nodiscard]] bool try_accept_message(const Message& message, const PeerLiveness& peer);
+  [[nodiscard]] bool try_accept_message(const Message& message, const flow::PeerCondition& peer);
   // Returns true if refused senders should retry.
-  [[nodiscard]] bool try_end_refusal(const PeerLiveness& peer, TimePoint now);
+  [[nodiscard]] bool try_end_refusal(const flow::PeerCondition& peer, TimePoint now);
   void request_confirmation() { ack_requested_ = get_last_accepted(); }
   void close_channel() { get_account().close_account(); }
   [[nodiscard]] ResetNotice::ChannelNotice take_unconfirmed();
@@ -50,7 +50,7 @@ class SendChannel {
   [[nodiscard]] bool has_unwritten_message() const { return cursor_.written < get_last_accepted(); }
   [[nodiscard]] bool has_credited_message() const {
     return has_unwritten_message() &&
-           (cursor_.offset > 0 || get_message_cost(get_next_message()) <= cursor_.credit_bytes);
+           (cursor_.offset > 0 || flow::get_message_cost(get_next_message()) <= cursor_.credit_bytes);
   }
   // Whether write_requests has a frame that deserves a packet of its own.
   [[nodiscard]] bool has_request() const { return needs_ack_request() || needs_credit_request(); }
@@ -63,7 +63,7 @@ class SendChannel {
   std::size_t write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes, TimePoint now);
   // Returns the credit above `standing_bytes` that has stayed unused since the last call.
   void return_unused_credit(std::size_t standing_bytes);
-  void handle_tick(const PeerLiveness& peer, Duration elapsed, TimePoint now);
+  void handle_tick(const flow::PeerCondition& peer, Duration elapsed, TimePoint now);
   // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.
   [[nodiscard]] bool needs_tick() const { return quota_.needs_tick() || has_call_backlog(); }
   // Returns the time from the first write of the sampled message to `now`, once that message is confirmed.
@@ -89,10 +89,10 @@ class SendChannel {
   [[nodiscard]] std::size_t get_credit_bytes() const { return cursor_.credit_bytes; }
   [[nodiscard]] bool has_credit_return() const { return cursor_.credit_return_bytes > 0; }
   [[nodiscard]] ReplayWatchdog& get_watchdog() { return watchdog_; }
-  [[nodiscard]] const SendQuota& get_quota() const { return quota_; }
+  [[nodiscard]] const flow::SendQuota& get_quota() const { return quota_; }
   [[nodiscard]] bool has_refusal() const { return quota_.has_refusal(); }
-  [[nodiscard]] MemoryAccount& get_account() { return quota_.get_account(); }
-  [[nodiscard]] const MemoryAccount& get_account() const { return quota_.get_account(); }
+  [[nodiscard]] flow::MemoryAccount& get_account() { return quota_.get_account(); }
+  [[nodiscard]] const flow::MemoryAccount& get_account() const { return quota_.get_account(); }
 
  private:
   struct Cursor {
@@ -142,7 +142,7 @@ class SendChannel {
   SequenceNumber ack_requested_;  // The highest one whose ack must not be delayed.
   SequenceNumber compacted_;      // The highest one that compact_payloads has passed.
   Cursor cursor_;
-  SendQuota quota_;
+  flow::SendQuota quota_;
   SequenceNumber sampled_;  // The message whose confirmation is being timed, or 0.
   TimePoint sampled_at_;
   ReplayWatchdog watchdog_;

@@ -16,7 +16,7 @@ namespace seqlink::session {
 enum class Resource : std::uint8_t { connection, dispatch };
 
 struct ChannelState {
-  ChannelState(MemoryBudget& send_budget, MemoryBudget& inbox_budget, Channel channel,
+  ChannelState(flow::MemoryBudget& send_budget, flow::MemoryBudget& inbox_budget, Channel channel,
                std::uint32_t max_request_count)
       : index(channel), receiver(inbox_budget, channel, max_request_count), sender(send_budget, channel) {}
 
@@ -45,6 +45,10 @@ struct ChannelState {
   TimePoint next_warning_at;  // Of a stalled delivery.
 };
 
+inline constexpr auto can_dispatch = [](const ChannelState& channel) {
+  return channel.receiver.can_dispatch();
+};
+
 // The channels that a session has used. The others take no memory, and no time in a loop.
 class ChannelList {
  public:
@@ -63,8 +67,8 @@ class ChannelList {
   [[nodiscard]] Iterator<const ChannelState> end() const { return {}; }
 
   [[nodiscard]] const ChannelState* find_channel(Channel index) const { return by_index_[index]; }
-  [[nodiscard]] ChannelState& use_channel(Channel index, MemoryBudget& send_budget,
-                                          MemoryBudget& inbox_budget, std::uint32_t max_request_count) {
+  [[nodiscard]] ChannelState& use_channel(Channel index, flow::MemoryBudget& send_budget,
+                                          flow::MemoryBudget& inbox_budget, std::uint32_t max_request_count) {
     ChannelState*& state = by_index_[index];
     if (state != nullptr) [[likely]]
       return *state;
@@ -149,12 +153,27 @@ class SessionState {
     for (const DeferredQueue& queue : deferrals->queues) count += queue.messages.size();
     return count - deferrals->withdrawn_count;
   }
+  [[nodiscard]] std::size_t get_unconfirmed_count() const {
+    std::size_t count = 0;
+    for (const ChannelState& channel : channels) count += channel.sender.get_queued_count();
+    return count;
+  }
   [[nodiscard]] bool is_paused(Channel index) const {
     const ChannelState* channel = channels.find_channel(index);
     return channel != nullptr && channel->receiver.is_paused();
   }
   [[nodiscard]] bool is_replaying() const {
     return channels.has_channel([](const ChannelState& channel) { return channel.sender.is_replaying(); });
+  }
+  void set_connection_state(ConnectionState state, TimePoint now) {
+    if (state == ConnectionState::disconnected) {
+      if (connection.state == state) return;
+      disconnected_at = now;
+    }
+    connection.state = state;
+    connection.changed_at = now;
+    connection.is_dial_refused = false;
+    has_connection_event = true;
   }
   void record_transmit_progress(TimePoint now) {
     transmit_progress_at = now;
@@ -184,6 +203,7 @@ class SessionState {
   }
 
   ConnectionChange connection;
+  TimePoint disconnected_at;  // The start of session_timeout.
   std::optional<ResetReason> reset_reason;
   bool is_observed = false;        // The application has, or had, a handle.
   bool has_lost_messages = false;  // The reset left messages unconfirmed.

@@ -34,9 +34,10 @@ class FuzzedHost final : public PeerHost {
   [[nodiscard]] TimePoint get_time() const override { return now_; }
   void send_frames(ConnectionId /*connection*/, wire::Bytes /*frames*/) override {}
   void close_connection(ConnectionId /*connection*/) override {}
-  void handle_connection_activated() override {}
+  void set_active_connection(ConnectionId /*connection*/) override {}
   void schedule_wakeup() override {}
-  void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/) override {}
+  void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/,
+                         std::optional<TimePoint> /*start_time*/) override {}
 
  private:
   void run_step() {
@@ -141,8 +142,8 @@ class FuzzedHost final : public PeerHost {
   }
 
   test::InputReader reader_;
-  MemoryBudget send_budget_{kLimitBytes, kLimitBytes / 8};
-  MemoryBudget inbox_budget_{kLimitBytes, kLimitBytes / 8};
+  flow::MemoryBudget send_budget_{kLimitBytes, kLimitBytes / 8};
+  flow::MemoryBudget inbox_budget_{kLimitBytes, kLimitBytes / 8};
   const PeerSettings settings_{"daemon.2", reader_.read_bool(), 5s, 6s, 20s, &send_budget_, &inbox_budget_};
   Peer peer_{
       settings_, *this, reader_.choose_from({"daemon.1", "daemon.3", "admin.a#1", "zone.a#1"}), {{5}, 7}, 1};

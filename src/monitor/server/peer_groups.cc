@@ -4,7 +4,7 @@
 
 #include "client/protocol.h"
 #include "common/log.h"
-#include "session/message_limits.h"
+#include "flow/message_limits.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -55,7 +55,7 @@ std::vector<PeerGroup> make_peer_groups(std::uint64_t descriptor_limit) {
 Result<void> fit_peer_groups_to_memory(MessengerConfig& config, const detail::MemoryLimit& memory) {
   if (memory.limit_bytes < kMinMemoryLimitBytes) return make_memory_error(memory, kMinMemoryLimitBytes);
   // Limits that are too low for one group stay unchanged, and the start reports them.
-  const std::size_t min_bytes = session::get_sufficient_limit(
+  const std::size_t min_bytes = flow::get_sufficient_limit(
       client::kMinQueueLimitBytes, config.max_message_bytes, config.channel_max_message_bytes);
   if (detail::get_fitted_limit(config, memory) < min_bytes) return {};
   const std::size_t group_count = config.peer_groups.size();

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 SOURCE_BUILD_DIRECTORY = Path(os.environ["SEQLINK_BUILD_DIRECTORY"]) / "src"
-HOST_LIBRARY_DIRECTORIES = ["common", "wire", "session", "transport", "messenger"]
+HOST_LIBRARY_DIRECTORIES = ["common", "wire", "flow", "session", "transport", "messenger"]
 HOST_LIBRARY_DIRECTORIES += ["metrics", "map", "config", "client", "cluster"]
 UNSAFE_FUNCTION = re.compile(
     r"""__cxa_thread_atexit  # For a thread_local with a destructor.

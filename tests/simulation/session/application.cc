@@ -97,7 +97,7 @@ void Application::fill_absent_peer_queues() {
   for (std::size_t index = 0; index < process_.world.options.absent_peer_count; ++index) {
     SessionRecord* session = open_session(process_.get_link(fmt::format("absent.{}", index)));
     if (session == nullptr || session->reset_reason) return;
-    for (Channel channel = 0; channel < kFirstSmallChannel; ++channel) {
+    for (Channel channel = 0; channel < flow::kFirstSmallChannel; ++channel) {
       first_payload_bytes =
           std::min<std::size_t>(first_payload_bytes, process_.settings.limits.payload_bytes[channel]);
       while (first_payload_bytes > 0 && !try_send({session, channel, first_payload_bytes, 0}))
@@ -192,7 +192,7 @@ bool Application::try_send(const Send& send) {
     check_that(result || result.error() != ErrorCode::unavailable || process_.is_memory_short(),
                "P4: session {} is unavailable although memory is not short", send.session->id);
   });
-  if (!result && is_refusal(result.error())) return false;
+  if (!result && flow::is_refusal(result.error())) return false;
   if (send.cause && result && world.scheduler.draw_percent(world.options.await_forward_percent)) {
     get_link(*send.session).update_peer([&](Peer&) { Peer::request_confirmation(*send.session); });
     release_after_confirmation(send, *result, 4 * world.options.latency);
@@ -234,7 +234,7 @@ void Application::start_send(Send send) {
 std::size_t Application::get_refused_bytes(const SessionRecord& session, Channel channel) const {
   std::size_t bytes = 0;
   for (const Send& send : refused_sends_) {
-    const std::size_t cost = get_message_cost(send.payload_bytes + send.metadata_bytes);
+    const std::size_t cost = flow::get_message_cost(send.payload_bytes + send.metadata_bytes);
     if (send.session == &session && send.channel == channel && (bytes == 0 || cost < bytes)) bytes = cost;
   }
   return bytes;

@@ -365,7 +365,7 @@ TEST_P(AlignmentTest, PaddedPayloadsStayWithinTheInboxLimit) {
   std::size_t message_count = 0;
   for (const Link* link : receiver.list_links())
     message_count += link->current_session->channels.find_channel(0)->receiver.get_received().value;
-  const std::size_t allocated_bytes = message_count * get_message_cost(2 * alignment_bytes);
+  const std::size_t allocated_bytes = message_count * flow::get_message_cost(2 * alignment_bytes);
   EXPECT_LE(allocated_bytes, options.limit_bytes);
   EXPECT_GT(allocated_bytes, options.limit_bytes / 2);
   simulation.finish_run();

@@ -81,7 +81,8 @@ TEST(PartialMessageTest, IsDiscardedOnlyWhileMemoryIsShortAndThenReplayed) {
     }
     sender.pause_process();
     simulation.run_for(1s);
-    const std::size_t kept_count = receiver.inbox_budget.get_used_bytes() / get_message_cost(kPayloadBytes);
+    const std::size_t kept_count =
+        receiver.inbox_budget.get_used_bytes() / flow::get_message_cost(kPayloadBytes);
     EXPECT_EQ(kept_count, std::min(index, kMaxKeptCount)) << "sender " << index;
   }
   EXPECT_EQ(simulation.get_statistics().deliveries, 0U);

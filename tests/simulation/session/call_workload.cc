@@ -61,7 +61,7 @@ void CallWorkload::start_call(SessionRecord& session, std::size_t payload_bytes,
     world.checker.record_submission(session, request);
     // This step may have withdrawn calls, which the stream still lists. A negative exclusion adds their cost.
     const std::size_t deferred_bytes = session.streams[request.channel].get_deferred_bytes();
-    const MemoryAccount& account = session.channels.find_channel(request.channel)->sender.get_account();
+    const flow::MemoryAccount& account = session.channels.find_channel(request.channel)->sender.get_account();
     if (process_.send_budget.is_short(account.get_deferred_bytes() - deferred_bytes))
       process_.memory_short_at = world.scheduler.get_time();
     if (deferred_bytes > process_.send_budget.get_limit_bytes() / 32)
@@ -119,7 +119,8 @@ void CallWorkload::handle_event(SessionRecord& session, Event& event) {
               process_.world.checker.record_delivery(session, event.sequence, event.message),
               get_call_id(event.message.call_tag), event.message.payload.size()});
   ++held_request_count_;
-  request->source = std::make_shared<MessageSource>(MessageSource{process_.inbox_budget.get_pressure()});
+  request->source =
+      std::make_shared<flow::MessageSource>(flow::MessageSource{process_.inbox_budget.get_pressure()});
   if (is_request_tag(event.message.call_tag)) return handle_request(request, event.message);
   handle_reply(session, event);
   confirm_request(*request, ReleasedBy::handler);
@@ -281,7 +282,7 @@ bool CallWorkload::try_reply(const RequestPointer& request, Overdraft overdraft)
                    0);
   reply.call_tag = make_reply_tag(request->call_id);
   const auto result = send_answer(request, reply, overdraft);
-  if (!result && is_refusal(result.error()) && overdraft == Overdraft::none)
+  if (!result && flow::is_refusal(result.error()) && overdraft == Overdraft::none)
     worker_wait_ends_[request->session->id] = process_.world.scheduler.get_time();
   if (!result && result.error() == ErrorCode::would_block) {
     check_that(overdraft == Overdraft::none, "calls: a handler's reply fails with would_block");

@@ -51,7 +51,7 @@ class CallWorkload {
     std::size_t missing_reply_count = 0;
     std::size_t deferral_count = 0;
     bool is_confirmed = false;
-    std::shared_ptr<const MessageSource> source;  // Null after the release.
+    std::shared_ptr<const flow::MessageSource> source;  // Null after the release.
   };
   using RequestPointer = std::shared_ptr<Request>;
 

@@ -60,7 +60,7 @@ void accept_next_message(SessionRecord& session, Channel channel) {
              session.id, channel);
   const SessionRecord::SentMessage& sent = stream.messages.emplace_back(stream.deferred.front());
   stream.deferred.pop_front();
-  const std::size_t cost = get_message_cost(sent.payload_bytes + sent.metadata_bytes);
+  const std::size_t cost = flow::get_message_cost(sent.payload_bytes + sent.metadata_bytes);
   ++stream.queued_count;
   stream.queued_bytes += cost;
   session.link->queued_bytes[channel] += cost;
@@ -81,7 +81,7 @@ void settle_message(SessionRecord& session, Channel channel, std::size_t index) 
   SessionRecord::SentMessage& sent = stream.messages[index];
   if (std::exchange(sent.is_settled, true)) return;
   --stream.queued_count;
-  const std::size_t cost = get_message_cost(sent.payload_bytes + sent.metadata_bytes);
+  const std::size_t cost = flow::get_message_cost(sent.payload_bytes + sent.metadata_bytes);
   stream.queued_bytes -= cost;
   session.link->queued_bytes[channel] -= cost;
   session.link->process->queued_bytes -= cost;
@@ -383,15 +383,15 @@ Message Checker::make_message(const SessionRecord& session, Channel channel, std
 }
 
 void Checker::record_send(SessionRecord& session, const Message& message, const SendResult& result,
-                          const MemoryBudget& budget) {
+                          const flow::MemoryBudget& budget) {
   LinkRecord& link = *session.link;
   SessionRecord::Stream& stream = session.streams[message.channel];
-  const std::size_t cost = get_message_cost(message);
+  const std::size_t cost = flow::get_message_cost(message);
   scheduler_.write_trace("{} sends {} bytes on channel {} of session {}: {}", link.process->label,
                          message.payload.size(), message.channel, session.id,
                          result ? "accepted" : to_string(result.error()));
   if (session.reset_reason) {
-    check_that(!result && !is_refusal(result.error()), "P1: session {} takes a send after its reset",
+    check_that(!result && !flow::is_refusal(result.error()), "P1: session {} takes a send after its reset",
                session.id);
   } else if (result) {
     while (!stream.deferred.empty() && stream.messages.size() + 1 < result->value)
@@ -406,7 +406,7 @@ void Checker::record_send(SessionRecord& session, const Message& message, const 
                message.payload.size());
   } else {
     ++statistics.refusals;
-    check_that(is_refusal(result.error()), "P4: send fails with {}", to_string(result.error()));
+    check_that(flow::is_refusal(result.error()), "P4: send fails with {}", to_string(result.error()));
     check_that(result.error() == ErrorCode::would_block || may_be_stuck(session, message.channel, 700ms),
                "P4: session {} is unavailable although its peer makes progress", session.id);
     check_that(

@@ -66,7 +66,7 @@ struct SessionRecord : SessionState {
     [[nodiscard]] std::size_t get_deferred_bytes() const {
       std::size_t bytes = 0;
       for (const SentMessage& sent : deferred)
-        bytes += sent.is_withdrawn ? 0 : get_message_cost(sent.payload_bytes + sent.metadata_bytes);
+        bytes += sent.is_withdrawn ? 0 : flow::get_message_cost(sent.payload_bytes + sent.metadata_bytes);
       return bytes;
     }
   };
@@ -156,7 +156,7 @@ class Checker {
                                             std::size_t payload_bytes, std::size_t metadata_bytes,
                                             std::uint32_t remaining_hops);
   void record_send(SessionRecord& session, const Message& message, const SendResult& result,
-                   const MemoryBudget& budget);
+                   const flow::MemoryBudget& budget);
   // send_or_defer or start_call has succeeded.
   void record_submission(SessionRecord& session, const Message& message);
   void record_call_failure(SessionRecord& session, const FailedCall& failure);

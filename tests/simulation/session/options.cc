@@ -1,6 +1,6 @@
 #include "simulation/session/options.h"
 
-#include "session/memory_budget.h"
+#include "flow/memory_budget.h"
 
 namespace seqlink::session::simulation {
 
@@ -30,7 +30,7 @@ void draw_channel_maxima(Random& random, Options& options) {
   for (std::size_t& max_bytes : options.channel_max_message_bytes)
     max_bytes = random.draw_from<std::size_t>({0, options.max_message_bytes / 8, options.max_message_bytes});
   options.limit_bytes =
-      get_sufficient_limit(64 << 10, options.max_message_bytes, options.channel_max_message_bytes);
+      flow::get_sufficient_limit(64 << 10, options.max_message_bytes, options.channel_max_message_bytes);
 }
 
 // Without other faults, so that any gap in delivery is due to the stuck daemons.

@@ -99,7 +99,7 @@ Duration PrimaryScenario::get_max_wait() const {
 
 void PrimaryScenario::check_queueing_delay() const {
   const std::size_t request_count =
-      primary_.inbox_budget.get_used_bytes() / get_message_cost(options_.payload_bytes);
+      primary_.inbox_budget.get_used_bytes() / flow::get_message_cost(options_.payload_bytes);
   const Duration delay = options_.worker_time * static_cast<int>(request_count);
   check_that(delay <= kMaxQueueingDelay, "P4: {} admits {} requests, which its worker needs {} ms for",
              primary_.label, request_count, delay / 1ms);

@@ -54,7 +54,7 @@ Link::Link(Process& host_process, const std::string& name)
                      host_process.world.options, name == host_process.world.daemon_names[0] ? 0 : 1)},
       owner(host_process),
       peer(owner.settings, *this, name, owner.identity, owner.world.scheduler.draw_number()),
-      max_share_bytes_(MemoryBudget(owner.world.options.limit_bytes, 0).get_standing_bytes(0)) {}
+      max_share_bytes_(flow::MemoryBudget(owner.world.options.limit_bytes, 0).get_standing_bytes(0)) {}
 
 void Link::begin_step() {
   if (owner.is_memory_short()) owner.memory_short_at = get_time();
@@ -67,7 +67,7 @@ void Link::begin_step() {
 
 void Link::update_eviction_state() {
   const auto holds_requests = [](const ChannelState& channel) {
-    const MemoryAccount& account = channel.receiver.get_account();
+    const flow::MemoryAccount& account = channel.receiver.get_account();
     return account.get_used_bytes() > account.get_standing_bytes();
   };
   eviction_state_.is_send_memory_short |= owner.send_budget.is_short();
@@ -85,7 +85,7 @@ void Link::check_eviction() {
   update_eviction_state();
   // The reset has returned what this step granted to the client. A negative exclusion adds that again.
   eviction_state_.is_send_memory_short |=
-      owner.send_budget.is_short(-get_message_cost(owner.max_message_bytes));
+      owner.send_budget.is_short(-flow::get_message_cost(owner.max_message_bytes));
   const EvictionState& state = eviction_state_;
   const TimePoint now = get_time();
   const bool is_gone = state.is_disconnected || now - last_record_at >= 450ms;
@@ -160,13 +160,13 @@ void Link::check_unused_credit(Duration elapsed) {
   if (current_session != nullptr &&
       peer.get_status(*current_session, owner.world.scheduler.get_time()).send_credit_bytes > 0) {
     for (const ChannelState& channel : current_session->channels) {
-      const std::size_t share_bytes = get_channel_share(max_share_bytes_, channel.index);
+      const std::size_t share_bytes = flow::get_channel_share(max_share_bytes_, channel.index);
       credit_bytes += std::max(channel.sender.get_credit_bytes(), share_bytes) - share_bytes;
     }
   }
   const bool is_unchanged = std::exchange(credit_bytes_, credit_bytes) == credit_bytes;
   unused_credit_time_ = is_unchanged && credit_bytes > 0 ? unused_credit_time_ + elapsed : Duration::zero();
-  check_that(unused_credit_time_ < 20 * Peer::get_tick_interval(owner.settings),
+  check_that(unused_credit_time_ < 20 * get_tick_interval(owner.settings),
              "P4: {} keeps {} bytes of unused credit from {} for 20 ticks", owner.label, credit_bytes,
              peer_name);
 }
@@ -216,7 +216,7 @@ std::optional<DialedConnection> Link::dial_now() {
   Process* target = draw_target();
   if (target == nullptr || !is_answering(*target) ||
       !world.scheduler.draw_percent(world.options.instant_dial_percent))
-    return PeerHost::dial_now();
+    return Dialer::dial_now();
   return DialedConnection{create_connection(*target), 1};
 }
 
@@ -411,7 +411,7 @@ void Link::schedule_wakeup() {
   });
 }
 
-void Link::handle_superseded(Incarnation own, Incarnation reported) {
+void Link::handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> /*start_time*/) {
   World& world = owner.world;
   world.checker.check_superseded(owner, reported);
   owner.schedule_step(world.scheduler.draw_duration(world.options.latency, 4),
@@ -427,9 +427,9 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                     .max_message_bytes = get_max_message_bytes(shared_world.options, node_index)},
       world(shared_world),
       send_budget(world.options.get_send_limit_bytes(), max_message_bytes,
-                  world.options.channel_max_message_bytes, BudgetKind::send),
+                  world.options.channel_max_message_bytes, flow::BudgetKind::send),
       inbox_budget(world.options.limit_bytes, max_message_bytes, world.options.channel_max_message_bytes,
-                   BudgetKind::inbox, world.options.payload_alignment_bytes),
+                   flow::BudgetKind::inbox, world.options.payload_alignment_bytes),
       settings{.local_name = name,
                .is_client = is_client,
                .handshake_timeout = MessengerConfig().handshake_timeout,
@@ -445,7 +445,7 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
   settings.dial_spread->window_per_peer = world.options.dial_window_per_peer;
   world.checker.record_identity(*this);
   world.checker.record_commit(*this);
-  ticked_at_ = world.scheduler.get_time() - world.scheduler.draw_duration(Peer::get_tick_interval(settings));
+  ticked_at_ = world.scheduler.get_time() - world.scheduler.draw_duration(get_tick_interval(settings));
   schedule_tick();
   application.start_workload();
 }
@@ -486,7 +486,7 @@ std::size_t Process::get_required_send_limit() const {
   std::size_t required_bytes = bytes;
   for (Channel channel = kChannelCount - 1; channel > 0; --channel) {
     for (const auto& [peer_name, link] : links_) bytes -= link->queued_bytes[channel];
-    bytes += get_max_message_cost(send_budget.get_limits(), channel);
+    bytes += flow::get_max_message_cost(send_budget.get_limits(), channel);
     required_bytes = std::max(required_bytes, bytes);
   }
   return required_bytes;
@@ -503,7 +503,7 @@ void Process::check_watermarks() {
              label, required_bytes);
   std::size_t max_bytes = limit_bytes - limit_bytes / 4 + limit_bytes / 32;
   for (Channel channel = 0; channel < kChannelCount; ++channel)
-    max_bytes += get_max_message_cost(send_budget.get_limits(), channel);
+    max_bytes += flow::get_max_message_cost(send_budget.get_limits(), channel);
   check_that(required_bytes <= max_bytes,
              "P4: the send queues of {} need {} bytes with the room of higher channels, above {}", label,
              required_bytes, max_bytes);
@@ -547,9 +547,10 @@ void Process::check_budgets() {
              "P4: {} counts {} bytes in send queues, expected {}", label, send_budget.get_used_bytes(),
              queued_bytes);
   // The handler that reaches the limit still defers its two forwards, and each channel can send one message.
-  std::size_t max_bytes = world.options.get_send_limit_bytes() + 2 * get_message_cost(max_message_bytes);
+  std::size_t max_bytes =
+      world.options.get_send_limit_bytes() + 2 * flow::get_message_cost(max_message_bytes);
   for (Channel channel = 0; channel < kChannelCount; ++channel)
-    max_bytes += get_max_message_cost(settings.limits, channel);
+    max_bytes += flow::get_max_message_cost(settings.limits, channel);
   check_that(send_budget.get_used_bytes() <= max_bytes,
              "P4: {} exceeds limit_bytes with {} queued and {} deferred bytes", label, queued_bytes,
              send_budget.get_deferred_bytes());
@@ -558,7 +559,7 @@ void Process::check_budgets() {
 }
 
 void Process::schedule_tick() {
-  const TimePoint time = ticked_at_ + Peer::get_current_tick_interval(settings);
+  const TimePoint time = ticked_at_ + get_current_tick_interval(settings);
   if (time >= next_tick_at_) return;
   next_tick_at_ = time;
   schedule_step(std::max(Duration::zero(), time - world.scheduler.get_time()), [this, time] {
@@ -572,8 +573,7 @@ void Process::handle_tick() {
   stuck_peer_grace_ -= std::min(stuck_peer_grace_, elapsed);
   for (Link* link : list_links()) {
     link->check_unused_credit(elapsed);
-    if (link->peer.get_next_deadline() <= world.scheduler.get_time() ||
-        Peer::should_probe_idle_peers(settings)) {
+    if (link->peer.get_next_deadline() <= world.scheduler.get_time() || should_probe_idle_peers(settings)) {
       ++world.checker.statistics.link_ticks;
       record_stall(*link);  // The tick may end the session.
       link->update_peer([&](Peer& peer) { peer.handle_tick(world.scheduler.get_time(), stall); });

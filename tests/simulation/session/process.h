@@ -61,11 +61,12 @@ class Link final : public PeerHost, public LinkRecord {
   SendPosition get_send_position() override;
   void send_frames(ConnectionId connection, wire::Bytes frames) override;
   void close_connection(ConnectionId connection) override;
-  void handle_connection_activated() override;
-  void handle_connection_deactivated() override;
+  void set_active_connection(ConnectionId connection) override {
+    connection.value != 0 ? handle_connection_activated() : handle_connection_deactivated();
+  }
   [[nodiscard]] bool may_connect() const override;
   void schedule_wakeup() override;
-  void handle_superseded(Incarnation own, Incarnation reported) override;
+  void handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) override;
 
   Process& owner;
   Peer peer;
@@ -88,6 +89,8 @@ class Link final : public PeerHost, public LinkRecord {
     bool is_disconnected = false;
   };
 
+  void handle_connection_activated();
+  void handle_connection_deactivated();
   void begin_step();
   // Adds what holds now to eviction_state_.
   void update_eviction_state();
@@ -160,8 +163,8 @@ class Process final : public SocketOwner, public ProcessRecord {
   void handle_writable(Socket& socket) override;
 
   World& world;
-  MemoryBudget send_budget;
-  MemoryBudget inbox_budget;
+  flow::MemoryBudget send_budget;
+  flow::MemoryBudget inbox_budget;
   const PeerSettings settings;
   Application application{*this};
   std::map<ConnectionId, Link*> socket_links;

@@ -159,7 +159,7 @@ TEST_P(SessionReconnectTest, IncarnationWithoutASuccessorIsNotRecorded) {
   connect_daemons();
   const Incarnation incarnation = sender->identity.incarnation;
   const Link& link = receiver->get_link(sender->name);
-  sender->advance_incarnation(link.get_max_incarnation());
+  sender->advance_incarnation(sender->settings.get_max_incarnation());
   simulation->run_for(10ms);
   send_message(*receiver, *sender);
   simulation->run_for(3s);

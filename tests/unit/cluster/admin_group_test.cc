@@ -30,7 +30,7 @@ TEST(AdminGroupTest, LimitsFitBesideTheUnchangedLimitsOfTheApplication) {
       ASSERT_TRUE(detail::fit_limits_to_memory(application, memory));
       EXPECT_EQ(config.inbox_limit_bytes, application.inbox_limit_bytes);
       EXPECT_EQ(config.channel_max_message_bytes, application.channel_max_message_bytes);
-      const detail::PeerGroupState group(config, config.peer_groups.at(0), 1);
+      const detail::PeerGroupState group(config, config.peer_groups.at(0), 1, {});
       EXPECT_LE(config.send_queue_limit_bytes + config.inbox_limit_bytes +
                     group.send_budget.get_limit_bytes() + group.inbox_budget.get_limit_bytes(),
                 memory.limit_bytes / 32 * 29)
@@ -41,8 +41,9 @@ TEST(AdminGroupTest, LimitsFitBesideTheUnchangedLimitsOfTheApplication) {
 
 TEST(AdminGroupTest, SmallestContainerCarriesASessionReportOfOneMiB) {
   const MessengerConfig config = fit_daemon_config({}, {"memory.max", 340 * kMiB, 340 * kMiB});
-  EXPECT_GE(detail::PeerGroupState(config, config.peer_groups.at(0), 1).peer_settings.limits.payload_bytes[0],
-            kMiB);
+  EXPECT_GE(
+      detail::PeerGroupState(config, config.peer_groups.at(0), 1, {}).peer_settings.limits.payload_bytes[0],
+      kMiB);
 }
 
 TEST(AdminGroupTest, LimitsAreUnchangedWithoutAMemoryLimit) {

@@ -23,7 +23,7 @@ std::size_t fit_and_sum_limits(MessengerConfig& config, std::size_t memory_bytes
   groups.emplace_back();
   std::size_t total_bytes = 0;
   for (const PeerGroup& group : groups) {
-    const detail::PeerGroupState state(config, group, 0);
+    const detail::PeerGroupState state(config, group, 0, {});
     total_bytes += state.send_budget.get_limit_bytes() + state.inbox_budget.get_limit_bytes();
     for (Channel channel = 0; channel <= client::kReadChannel; ++channel)
       EXPECT_GE(state.peer_settings.limits.payload_bytes[channel], client::kMaxChannelMessageBytes[channel]);
@@ -58,7 +58,7 @@ TEST(PeerGroupsTest, LoweredLimitsCarryExplicitChannelMaxima) {
   const std::vector<std::size_t> maxima(4, 100 * kMiB);
   MessengerConfig config{.channel_max_message_bytes = maxima};
   EXPECT_LE(fit_and_sum_limits(config, 4096 * kMiB), 3584 * kMiB);
-  EXPECT_EQ(session::get_sufficient_limit(config.inbox_limit_bytes, config.max_message_bytes, maxima),
+  EXPECT_EQ(flow::get_sufficient_limit(config.inbox_limit_bytes, config.max_message_bytes, maxima),
             config.inbox_limit_bytes);
 }
 

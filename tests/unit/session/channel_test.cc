@@ -5,10 +5,12 @@
 
 #include "session/receive_channel.h"
 #include "session/send_channel.h"
-#include "unit/session/fake_peer.h"
+#include "unit/flow/fake_peer.h"
 
 namespace seqlink::session {
 namespace {
+
+using namespace std::chrono_literals;
 
 constexpr std::size_t kAlignmentBytes = 4096;
 
@@ -24,7 +26,7 @@ class ChannelTest : public testing::Test {
   }
   void queue_message(const std::string& payload, const std::string& metadata = "") {
     ASSERT_TRUE(sender.try_accept_message(
-        {Payload::copy_from(payload), {}, 0, Payload::copy_from(metadata), {42}}, peer.liveness));
+        {Payload::copy_from(payload), {}, 0, Payload::copy_from(metadata), {42}}, peer.condition));
   }
   // The frame points into `buffer`.
   wire::Frame write_frame(const std::function<void(wire::FrameWriter&)>& write) {
@@ -36,7 +38,7 @@ class ChannelTest : public testing::Test {
     return last_frame;
   }
   wire::Frame write_fragment() {
-    return write_frame([&](wire::FrameWriter& writer) { sender.write_fragment(writer, kStartTime); });
+    return write_frame([&](wire::FrameWriter& writer) { sender.write_fragment(writer, flow::kStartTime); });
   }
   std::size_t transfer_fragments(std::size_t max_count = 1000) {
     std::size_t count = 0;
@@ -57,9 +59,9 @@ class ChannelTest : public testing::Test {
   }
 
   const std::size_t alignment_bytes;
-  FakePeer peer;
-  MemoryBudget send_budget{64 * kMiB, kMiB};
-  MemoryBudget inbox_budget{64 * kMiB, kMiB, {}, BudgetKind::inbox, alignment_bytes};
+  flow::FakePeer peer;
+  flow::MemoryBudget send_budget{64 * flow::kMiB, flow::kMiB};
+  flow::MemoryBudget inbox_budget{64 * flow::kMiB, flow::kMiB, {}, flow::BudgetKind::inbox, alignment_bytes};
   SendChannel sender{send_budget, 0};
   ReceiveChannel receiver{inbox_budget, 0};
   std::array<std::byte, 1000 + wire::kMaxDataOverheadBytes> buffer{};
@@ -78,7 +80,7 @@ TEST_F(SendChannelTest, MessageAboveTheCreditIsRequestedOnceAndUnusedCreditIsRet
   queue_message(std::string(100'000, 'p'));
   EXPECT_FALSE(sender.has_credited_message());
   const auto write_requests = [&](wire::FrameWriter& writer) { sender.write_requests(writer); };
-  receiver.handle_credit_request(std::get<wire::CreditRequest>(write_frame(write_requests)), peer.liveness);
+  receiver.handle_credit_request(std::get<wire::CreditRequest>(write_frame(write_requests)), peer.condition);
   EXPECT_FALSE(sender.has_request());
   EXPECT_TRUE(receiver.is_ack_urgent());
   transfer_ack();
@@ -106,7 +108,7 @@ TEST_F(SendChannelTest, NoticeSeparatesWrittenFromUnwrittenMessages) {
   transfer_fragments(2);
   receiver.release_message(receiver.take_message(message));
   transfer_ack();
-  EXPECT_EQ(sender.take_latency_sample(kStartTime + 3ms), 3ms);
+  EXPECT_EQ(sender.take_latency_sample(flow::kStartTime + 3ms), 3ms);
   sender.close_channel();
   const auto [last_confirmed, unconfirmed] = sender.take_unconfirmed();
   EXPECT_EQ(last_confirmed.value, 1U);
@@ -143,7 +145,8 @@ TEST_F(AlignedChannelTest, MessageContinuesOnEachNewConnectionAndArrivesAligned)
   const std::string payload(5000, 'p');
   const std::string metadata(2000, 'm');
   queue_message(payload, metadata);
-  receiver.handle_credit_request({0, get_message_cost(payload.size() + metadata.size()), 0}, peer.liveness);
+  receiver.handle_credit_request({0, flow::get_message_cost(payload.size() + metadata.size()), 0},
+                                 peer.condition);
   transfer_ack();
   for (int count = 0; count < 7; ++count) {
     EXPECT_FALSE(receiver.can_dispatch());
@@ -163,7 +166,7 @@ TEST_F(AlignedChannelTest, InboxCountsThePaddingUntilTheRelease) {
        {std::pair(4095U, 4095U), {4096U, 4096U}, {4097U, 8192U}, {4100U, 8192U}}) {
     queue_message(std::string(payload_bytes, 'p'));
     transfer_fragments();
-    EXPECT_EQ(inbox_budget.get_used_bytes(), get_message_cost(padded_bytes));
+    EXPECT_EQ(inbox_budget.get_used_bytes(), flow::get_message_cost(padded_bytes));
     receiver.release_message(receiver.take_message(message));
     EXPECT_EQ(inbox_budget.get_used_bytes(), 0U);
     transfer_ack();
@@ -171,32 +174,32 @@ TEST_F(AlignedChannelTest, InboxCountsThePaddingUntilTheRelease) {
 }
 
 TEST_F(AlignedChannelTest, CreditForAnAnnouncedMessageReservesOnePaddingAndServesNoOther) {
-  const std::size_t cost = get_message_cost(kMiB - 1);
-  receiver.handle_credit_request({0, cost, 0}, peer.liveness);
+  const std::size_t cost = flow::get_message_cost(flow::kMiB - 1);
+  receiver.handle_credit_request({0, cost, 0}, peer.condition);
   transfer_ack();
   EXPECT_EQ(sender.get_credit_bytes(), cost);
   EXPECT_LT(receiver.get_account().get_capacity(), cost + kAlignmentBytes);
   const wire::Bytes fragment = wire::Bytes(buffer).first(10);
   EXPECT_FALSE(receiver.handle_data({.sequence = {1}, .payload_size = 4097, .fragment = fragment}));
-  EXPECT_TRUE(receiver.handle_data({.sequence = {1}, .payload_size = kMiB - 1, .fragment = fragment}));
+  EXPECT_TRUE(receiver.handle_data({.sequence = {1}, .payload_size = flow::kMiB - 1, .fragment = fragment}));
 }
 
 // Every channel of every session announces the largest message that an unaligned inbox guarantees.
 TEST(AlignedShareTest, CoversThePaddingBesideAFullPool) {
-  for (const auto& [limit_bytes, alignment_bytes, session_count] : {std::tuple(64 * kMiB, 512U, 60U),
-                                                                    {16 * kMiB, 512U, 5U},
-                                                                    {1024 * kMiB, 4096U, 200U},
-                                                                    {1024 * kMiB, 4096U, 300U},
-                                                                    {1024 * kMiB, 4096U, 1280U}}) {
+  for (const auto& [limit_bytes, alignment_bytes, session_count] : {std::tuple(64 * flow::kMiB, 512U, 60U),
+                                                                    {16 * flow::kMiB, 512U, 5U},
+                                                                    {1024 * flow::kMiB, 4096U, 200U},
+                                                                    {1024 * flow::kMiB, 4096U, 300U},
+                                                                    {1024 * flow::kMiB, 4096U, 1280U}}) {
     SCOPED_TRACE(testing::Message() << "session_count " << session_count);
-    FakePeer peer;
-    MemoryBudget unaligned_budget(limit_bytes, kMiB);
-    MemoryBudget budget(limit_bytes, kMiB, {}, BudgetKind::inbox, alignment_bytes);
+    flow::FakePeer peer;
+    flow::MemoryBudget unaligned_budget(limit_bytes, flow::kMiB);
+    flow::MemoryBudget budget(limit_bytes, flow::kMiB, {}, flow::BudgetKind::inbox, alignment_bytes);
     for (unsigned count = 0; count < session_count; ++count) {
       unaligned_budget.add_session();
       budget.add_session();
     }
-    MemoryAccount full_account(budget, kChannelCount - 1);
+    flow::MemoryAccount full_account(budget, kChannelCount - 1);
     full_account.set_flushing_backlog(true);
     for (std::size_t bytes = limit_bytes; bytes > 0; bytes /= 2) {
       if (full_account.try_grow_by(bytes, /*is_ready=*/true)) full_account.add_used_bytes(bytes);
@@ -208,7 +211,7 @@ TEST(AlignedShareTest, CoversThePaddingBesideAFullPool) {
       const auto channel = static_cast<Channel>(index % kChannelCount);
       const std::size_t cost = unaligned_budget.get_share_bytes(channel);
       ReceiveChannel& receiver = receivers.emplace_back(budget, channel);
-      receiver.handle_credit_request({channel, cost, 0}, peer.liveness);
+      receiver.handle_credit_request({channel, cost, 0}, peer.condition);
       refused_count += receiver.take_position().credit_bytes < cost ? 1 : 0;
       capacity_bytes += receiver.get_account().get_capacity();
     }
@@ -230,18 +233,18 @@ TEST_F(ReceiveChannelTest, DiscardedPartialMessageIsReplayed) {
 TEST_F(ReceiveChannelTest, InvalidDataIsRefusedAndHoldsNoMemory) {
   const wire::Bytes fragment = wire::Bytes(buffer).first(10);
   EXPECT_FALSE(receiver.handle_data({.sequence = {2}}));
-  EXPECT_FALSE(receiver.handle_data({.sequence = {1}, .payload_size = kMiB, .fragment = fragment}));
+  EXPECT_FALSE(receiver.handle_data({.sequence = {1}, .payload_size = flow::kMiB, .fragment = fragment}));
   EXPECT_FALSE(
       receiver.handle_data({.sequence = {1}, .metadata_size = 9, .payload_size = 9, .fragment = fragment}));
   EXPECT_FALSE(receiver.handle_continuation(fragment));
-  EXPECT_FALSE(receiver.handle_credit_return(kMiB));
+  EXPECT_FALSE(receiver.handle_credit_return(flow::kMiB));
   EXPECT_EQ(inbox_budget.get_used_bytes(), 0U);
 }
 
 TEST_F(ReceiveChannelTest, EarlyCreditIsOnlyForTheNextMessageWithinTheShare) {
   receiver.revoke_credit();
   EXPECT_FALSE(receiver.try_grant_early_credit({.sequence = {2}}));
-  EXPECT_FALSE(receiver.try_grant_early_credit({.sequence = {1}, .payload_size = kMiB}));
+  EXPECT_FALSE(receiver.try_grant_early_credit({.sequence = {1}, .payload_size = flow::kMiB}));
   EXPECT_TRUE(receiver.try_grant_early_credit({.sequence = {1}}));
 }
 

@@ -12,17 +12,10 @@ using testing::Ge;
 using testing::Le;
 using Side = DialScheduler::Side;
 
-class DialSchedulerTest : public testing::Test, public PeerHost {
+class DialSchedulerTest : public testing::Test, public Dialer {
  public:
-  std::shared_ptr<SessionState> create_session() override { return nullptr; }
   void start_dial(Duration delay, bool /*is_urgent*/) override { delays.push_back(delay); }
   void cancel_dial() override { ++cancel_count; }
-  [[nodiscard]] TimePoint get_time() const override { return {}; }
-  void send_frames(ConnectionId /*connection*/, wire::Bytes /*frames*/) override {}
-  void close_connection(ConnectionId /*connection*/) override {}
-  void handle_connection_activated() override {}
-  void schedule_wakeup() override {}
-  void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/) override {}
 
   void request_dial(Side side, bool has_waiting_message) {
     EXPECT_FALSE(dialer.request_dial(side, has_waiting_message));

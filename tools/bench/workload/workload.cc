@@ -8,7 +8,7 @@
 #include "bench/workload/failure_domain.h"
 #include "common/result.h"
 #include "config/toml_reader.h"
-#include "session/memory_budget.h"
+#include "flow/memory_budget.h"
 
 namespace seqlink::bench {
 namespace {
@@ -222,15 +222,15 @@ void fit_channel_maxima(const std::vector<TrafficSpec>& streams, ApplicationSpec
     }
   }
   const auto defaults =
-      session::derive_message_limits(
-          std::min(application.send_queue_limit_bytes, application.inbox_limit_bytes), kMaxPayloadBytes)
+      flow::derive_message_limits(std::min(application.send_queue_limit_bytes, application.inbox_limit_bytes),
+                                  kMaxPayloadBytes)
           .payload_bytes;
   if (std::ranges::equal(maxima, defaults, std::less_equal())) return;
   for (std::size_t& max_bytes : maxima) max_bytes = std::max<std::size_t>(max_bytes, defaults.back());
   // The cluster map uses channel 0.
   maxima[0] = std::max(maxima[0], std::min<std::size_t>(defaults[0], 1 << 20));
   for (std::size_t* limit_bytes : {&application.send_queue_limit_bytes, &application.inbox_limit_bytes})
-    *limit_bytes = session::get_sufficient_limit(*limit_bytes, kMaxPayloadBytes, maxima);
+    *limit_bytes = flow::get_sufficient_limit(*limit_bytes, kMaxPayloadBytes, maxima);
   application.channel_max_message_bytes = std::move(maxima);
 }
 

@@ -1,0 +1,337 @@
+#include "session/call_tracker.h"
+
+#include <algorithm>
+
+namespace seqlink::session {
+namespace {
+
+// A peer that runs and takes its messages may only be slow to answer them, as with a group commit.
+constexpr Duration kUnconfirmedCallTimeout = std::chrono::seconds(10);
+
+Completions& use_completions(SessionState& session) {
+  if (!session.completions) session.completions = std::make_unique<Completions>();
+  return *session.completions;
+}
+
+void return_hold(SessionState& session, std::shared_ptr<void>& hold) {
+  if (hold) use_completions(session).holds.push_back(std::move(hold));
+}
+
+void return_holds(SessionState& session, DeferralHolds& holds) {
+  return_hold(session, holds.pause);
+  return_hold(session, holds.confirmation);
+}
+
+void fail_call(SessionState& session, CallId id, ErrorCode error, bool is_never_sent) {
+  if (!session.calls.has_call(id)) return;
+  use_completions(session).failed_calls.push_back(
+      {id, session.calls.take_callback(id), error, is_never_sent});
+}
+
+// Returns null unless the call is deferred or withdrawn.
+DeferredMessage* find_deferred_call(const SessionState& session, CallId id) {
+  if (!session.deferrals) return nullptr;
+  const auto found = session.deferrals->calls.find(id);
+  return found != session.deferrals->calls.end() ? &*found->second : nullptr;
+}
+
+bool is_deferred_call(const DeferredMessage& entry) {
+  return is_request_tag(entry.message.call_tag) && !entry.is_withdrawn;
+}
+
+// Whether a deferral must fail, because it would stop other sessions for as long as a peer is slow or stuck.
+bool is_backlog_excessive(const SessionState& session, const Message& message, Overdraft overdraft,
+                          const PeerSettings& settings) {
+  if (settings.send_budget->get_deferral_gate().is_saturated()) return true;
+  const flow::MemoryAccount& account = session.channels.find_channel(message.channel)->sender.get_account();
+  const flow::Backlog& backlog = account.get_backlog();
+  if (backlog.state == flow::Backlog::State::draining ||
+      !account.is_backlog_full(flow::get_message_cost(message)))
+    return false;
+  if (backlog.state == flow::Backlog::State::stuck) return true;
+  // A call can be rejected instead. The sender of any other message relies on being slowed.
+  if (!is_reply_tag(message.call_tag)) return false;
+  // Under overload, many short backlogs are slow, and none is the cause. A few long ones can fill the
+  // watermark.
+  const flow::MemoryBudget& budget = *settings.send_budget;
+  const bool is_long = backlog.bytes > budget.get_max_backlog_bytes() / 3 * 2 ||
+                       (budget.is_full() && backlog.bytes > budget.get_limit_bytes() / 32);
+  if (!is_long) return false;
+  if (overdraft != Overdraft::none) return true;
+  // A thread that waits delays only the requests that its application has yet to answer.
+  std::size_t inbox_bytes = 0;
+  for (const ChannelState& channel : session.channels)
+    inbox_bytes += channel.receiver.get_account().get_used_bytes();
+  return settings.inbox_budget->get_used_bytes() > inbox_bytes;
+}
+
+}  // namespace
+
+inline SendResult CallTracker::accept_message(SessionState& session, const Message& message) {
+  SendChannel& sender = context_.use_channel(session, message.channel).sender;
+  const bool is_accepted = flow_.try_accept_message(sender, message);
+  if (is_accepted) stream_.record_new_message(message);
+  if (!connections_.has_active_connection()) connections_.update_dial();
+  if (!is_accepted) return tl::unexpected(flow_.get_refusal_code(session, message.channel));
+  return sender.get_last_accepted();
+}
+
+SendResult CallTracker::send_message(SessionState& session, const Message& message, Retry retry) {
+  if (session.reset_reason) {
+    const bool is_shutdown = session.reset_reason == ResetReason::shutdown;
+    return tl::unexpected(is_shutdown ? ErrorCode::shutting_down : ErrorCode::session_reset);
+  }
+  if (message.channel >= kChannelCount) return tl::unexpected(ErrorCode::invalid_argument);
+  if (!flow_.is_within_send_limits(message)) return tl::unexpected(ErrorCode::message_too_large);
+  if (session.deferrals && !session.deferrals->queues[message.channel].messages.empty()) {
+    if (retry == Retry::when_writable) return send_behind_deferrals(session, message);
+    return tl::unexpected(flow_.get_refusal_code(session, message.channel));
+  }
+  if (!context_.use_channel(session, message.channel).sender.try_reserve_slot())
+    return tl::unexpected(ErrorCode::resource_exhausted);
+  return accept_message(session, message);
+}
+
+// Handlers can keep the queue from ever becoming empty. So a refused sender gets a writable event once the
+// messages that were deferred before it are accepted. It may not overtake the later ones, so its retry has
+// those accepted too, beyond the window. The next turn needs another acceptance within the window.
+SendResult CallTracker::send_behind_deferrals(SessionState& session, const Message& message) {
+  DeferredQueue& queue = session.deferrals->queues[message.channel];
+  if (std::exchange(queue.is_senders_turn, false) &&
+      flow_.get_stall_time(session, message.channel) < flow::kProbeTimeout) {
+    flow::MemoryAccount& account = context_.use_channel(session, message.channel).sender.get_account();
+    account.set_flushing_backlog(true);
+    std::optional<SendResult> result;
+    if (try_accept_deferred_messages(session, message.channel) && queue.messages.empty())
+      result = send_message(session, message);
+    account.set_flushing_backlog(false);
+    if (result) return *result;
+  }
+  if (queue.refusal_ticket == 0) queue.refusal_ticket = session.last_deferral_ticket;
+  return tl::unexpected(flow_.get_refusal_code(session, message.channel));
+}
+
+Expected<void, ErrorCode> CallTracker::send_or_defer(SessionState& session, const Message& message,
+                                                     const DeferralHolds& holds, Overdraft overdraft) {
+  const SendResult result = send_message(session, message, Retry::by_deferral);
+  if (result) return {};
+  const bool is_call = is_request_tag(message.call_tag);
+  if (!flow::is_refusal(result.error())) return tl::unexpected(result.error());
+  const bool is_excessive = is_backlog_excessive(session, message, overdraft, context_.settings);
+  const bool is_unavailable = is_excessive || result.error() == ErrorCode::unavailable;
+  // A call is withdrawn below, so that its callback gets unavailable. A rejection frees its request's memory.
+  const bool is_exempt = (is_call && is_unavailable) || is_rejection_tag(message.call_tag);
+  if (!is_exempt) {
+    // A stuck client either takes its messages or gets a reset notice, so it loses none while they fit.
+    if (is_excessive || (is_unavailable && !context_.is_peer_client))
+      return tl::unexpected(ErrorCode::unavailable);
+    const flow::MemoryBudget& budget = *context_.settings.send_budget;
+    if (overdraft == Overdraft::one_message && budget.get_used_bytes() > budget.get_limit_bytes())
+      return tl::unexpected(ErrorCode::resource_exhausted);
+  }
+  if (!flow_.try_charge_deferred(session, message, is_exempt || overdraft != Overdraft::none))
+    return tl::unexpected(result.error());
+  if (!session.deferrals) session.deferrals = std::make_unique<Deferrals>();
+  DeferredQueue& queue = session.deferrals->queues[message.channel];
+  queue.messages.push_back({message, holds, ++session.last_deferral_ticket});
+  if (is_call) {
+    session.deferrals->calls.emplace(get_call_id(message.call_tag), std::prev(queue.messages.end()));
+    ++queue.call_count;
+    if (is_excessive) withdraw_call(session, get_call_id(message.call_tag), ErrorCode::unavailable);
+    update_stuck_calls(session, message.channel);
+  }
+  return {};
+}
+
+Expected<CallId, ErrorCode> CallTracker::start_call(SessionState& session, Message& request,
+                                                    TimePoint deadline, CallCallback& callback,
+                                                    const DeferralHolds* holds, Overdraft overdraft,
+                                                    Retry retry) {
+  // The reply needs a higher channel.
+  if (request.channel >= kChannelCount - 1) return tl::unexpected(ErrorCode::invalid_argument);
+  const CallId id = session.calls.allocate_id();
+  request.call_tag = make_request_tag(id, deadline);
+  session.calls.add_call(id, deadline, callback);
+  const auto result =
+      holds != nullptr
+          ? send_or_defer(session, request, *holds, overdraft)
+          : Expected<void, ErrorCode>(send_message(session, request, retry).map([](SequenceNumber) {}));
+  if (result) return id;
+  callback = session.calls.take_callback(id);
+  return tl::unexpected(result.error());
+}
+
+bool CallTracker::withdraw_call(SessionState& session, CallId id, ErrorCode error) {
+  DeferredMessage* entry = find_deferred_call(session, id);
+  if (entry == nullptr || entry->is_withdrawn) return false;
+  fail_call(session, id, error, /*is_never_sent=*/true);
+  return_holds(session, entry->holds);
+  flow_.release_deferred(session, entry->message);
+  entry->message.payload = entry->message.metadata = {};
+  entry->is_withdrawn = true;
+  --session.deferrals->queues[entry->message.channel].call_count;
+  ++session.deferrals->withdrawn_count;
+  ++context_.counters.calls_withdrawn;
+  return true;
+}
+
+void CallTracker::finish_withdrawal(SessionState& session, CallId id, TimePoint now) {
+  if (find_deferred_call(session, id) == nullptr) return;  // The reset has removed it.
+  Deferrals& deferrals = *session.deferrals;
+  const auto entry = deferrals.calls.extract(id).mapped();
+  deferrals.queues[entry->message.channel].messages.erase(entry);
+  --deferrals.withdrawn_count;
+  session.has_writable_event = true;
+  if (!session.reset_reason) update_deferrals(now);
+}
+
+bool CallTracker::end_call(SessionState& session, CallId id, ErrorCode error) {
+  if (!session.calls.has_call(id)) return false;
+  if (!withdraw_call(session, id, error)) fail_call(session, id, error, /*is_never_sent=*/false);
+  return true;
+}
+
+void CallTracker::expire_calls(SessionState& session, TimePoint now) {
+  // Otherwise, under a steady load, each withdrawal could stop the channel until the next call's deadline,
+  // and no call would ever be sent again.
+  std::array<bool, kChannelCount> is_postponed{};
+  for (Channel channel = 0; channel < kChannelCount && session.deferrals; ++channel)
+    is_postponed[channel] = session.deferrals->queues[channel].is_first_withdrawn();
+  while (const std::optional<CallId> id = session.calls.take_expired_call(now)) {
+    const DeferredMessage* entry = find_deferred_call(session, *id);
+    if (entry != nullptr && is_postponed[entry->message.channel]) {
+      session.deferrals->queues[entry->message.channel].overdue_calls.push_back(*id);
+    } else {
+      end_call(session, *id, ErrorCode::timed_out);
+    }
+  }
+}
+
+CallCallback CallTracker::take_reply_callback(SessionState& session, CallTag reply_tag) {
+  const CallId id = get_call_id(reply_tag);
+  // A correct peer does not answer a call that it has not received.
+  if (find_deferred_call(session, id) != nullptr) return nullptr;
+  // After a pause or a blocked handler, the reply is dispatched before the host's timer has run.
+  if (const TimePoint deadline = session.calls.get_deadline(id);
+      deadline != TimePoint::max() && context_.host.get_time() >= deadline)
+    end_call(session, id, ErrorCode::timed_out);
+  return session.calls.take_callback(id);
+}
+
+void CallTracker::update_deferred_queues(TimePoint now) {
+  SessionState& session = *context_.session;
+  // Higher channels first: their messages complete work that is already in progress.
+  for (Channel channel = kChannelCount; channel-- > 0;) {
+    DeferredQueue& queue = session.deferrals->queues[channel];
+    const bool may_have_room =
+        !queue.messages.empty() &&
+        (!context_.use_channel(session, channel).sender.has_refusal() || session.has_writable_event);
+    if (may_have_room && !try_accept_deferred_messages(session, channel))
+      return connections_.close_session(session, ResetReason::message_too_large, now);
+    if (!queue.is_first_withdrawn()) {
+      for (const CallId id : queue.overdue_calls) end_call(session, id, ErrorCode::timed_out);
+      queue.overdue_calls.clear();
+    }
+    update_stuck_calls(session, channel);
+  }
+  if (session.completions && session.completions->is_empty()) session.completions.reset();
+  if (std::ranges::all_of(session.deferrals->queues, [](const DeferredQueue& queue) {
+        return queue.messages.empty() && queue.overdue_calls.empty();
+      }))
+    session.deferrals.reset();
+}
+
+bool CallTracker::try_accept_deferred_messages(SessionState& session, Channel channel) {
+  DeferredQueue& queue = session.deferrals->queues[channel];
+  while (!queue.messages.empty() && !queue.is_first_withdrawn()) {
+    DeferredMessage& entry = queue.messages.front();
+    const CallId id = is_deferred_call(entry) ? get_call_id(entry.message.call_tag) : CallId{};
+    // The peer's limit is unknown until the session first connects.
+    if (!flow_.is_within_send_limits(entry.message))
+      return withdraw_call(session, id, ErrorCode::message_too_large);
+    const SendResult sequence = accept_message(session, entry.message);
+    if (!sequence) break;
+    session.update_flush_targets(entry, *sequence);
+    flow_.release_deferred(session, entry.message);
+    return_holds(session, entry.holds);
+    queue.call_count -= session.deferrals->calls.erase(id);
+    if (queue.refusal_ticket != 0 && entry.ticket >= queue.refusal_ticket) {
+      queue.refusal_ticket = 0;
+      queue.is_senders_turn = session.has_writable_event = true;
+    }
+    queue.messages.pop_front();
+    session.has_writable_event |= queue.messages.empty();
+  }
+  return true;
+}
+
+// The source's later requests may be for healthy peers, so a call for a stalled one does not keep them
+// paused. Any other message does: that pause is the only backpressure on its source.
+void CallTracker::update_stuck_calls(SessionState& session, Channel channel) {
+  DeferredQueue& queue = session.deferrals->queues[channel];
+  if (queue.call_count == 0) return;
+  const Duration stall_time = flow_.get_stall_time(session, channel);
+  if (stall_time < flow::kProbeTimeout) return;
+  auto entry = queue.messages.end();
+  while (entry != queue.messages.begin() && std::prev(entry)->ticket > queue.unpaused_ticket) --entry;
+  for (; entry != queue.messages.end(); ++entry) {
+    if (is_deferred_call(*entry)) return_hold(session, entry->holds.pause);
+  }
+  queue.unpaused_ticket = session.last_deferral_ticket;
+  // Each call also holds its source, so a long queue is a shortage in the inboxes of the sources' sessions.
+  constexpr std::size_t kMaxBacklogDivisor = 32;
+  const std::size_t deferred_bytes =
+      context_.use_channel(session, channel).sender.get_account().get_deferred_bytes();
+  const bool is_unavailable =
+      flow_.get_refusal_code(session, channel) == ErrorCode::unavailable ||
+      (stall_time >= flow::kStuckTimeout &&
+       deferred_bytes > context_.settings.send_budget->get_limit_bytes() / kMaxBacklogDivisor);
+  if (!is_unavailable) return;
+  for (std::size_t count = queue.call_count; count > 0;) count -= is_deferred_call(*--entry) ? 1 : 0;
+  for (; entry != queue.messages.end(); ++entry) {
+    if (is_deferred_call(*entry))
+      withdraw_call(session, get_call_id(entry->message.call_tag), ErrorCode::unavailable);
+  }
+}
+
+void CallTracker::end_blocking_calls(const ChannelState& channel, Duration unanswered_time) {
+  // An accepted request cannot be taken back. But the end of its call lets the application release the
+  // source.
+  const flow::SendQuota& quota = channel.sender.get_quota();
+  if (std::max(unanswered_time, quota.get_paused_time()) >= flow::kStuckTimeout ||
+      quota.get_stall_time() >= kUnconfirmedCallTimeout) {
+    for (const CallId id : context_.session->calls.take_blocking_calls(channel.index)) {
+      if (!withdraw_call(*context_.session, id, ErrorCode::unavailable))
+        end_call(*context_.session, id, ErrorCode::outcome_unknown);
+    }
+  }
+}
+
+void CallTracker::return_deferred_messages(SessionState& session, Channel channel,
+                                           SequenceNumber last_accepted,
+                                           std::vector<UnconfirmedMessage>& unconfirmed) {
+  if (!session.deferrals) return;
+  for (DeferredMessage& entry : session.deferrals->queues[channel].messages) {
+    if (entry.is_withdrawn) continue;
+    flow_.release_deferred(session, entry.message);
+    return_holds(session, entry.holds);
+    last_accepted = last_accepted.get_next();
+    session.update_flush_targets(entry, last_accepted);
+    unconfirmed.push_back({last_accepted, DeliveryState::never_sent, std::move(entry.message)});
+  }
+}
+
+void CallTracker::end_calls(SessionState& session, const ResetNotice& notice) {
+  session.deferrals.reset();
+  for (const ResetNotice::ChannelNotice& channel : notice.channels) {
+    for (const auto& [sequence, state, message] : channel.unconfirmed) {
+      if (state == DeliveryState::never_sent && is_request_tag(message.call_tag))
+        fail_call(session, get_call_id(message.call_tag), ErrorCode::session_reset, /*is_never_sent=*/true);
+    }
+  }
+  while (const std::optional<CallId> id = session.calls.get_oldest_call())
+    fail_call(session, *id, ErrorCode::session_reset, /*is_never_sent=*/false);
+  if (session.completions) std::ranges::sort(session.completions->failed_calls, {}, &FailedCall::id);
+}
+
+}  // namespace seqlink::session

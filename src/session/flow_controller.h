@@ -1,0 +1,121 @@
+// One peer's use of the memory limits in src/flow: admission of sends, credit, the deferral gate, and what a
+// stuck peer loses. It only decides the latter, and its Peer closes or resets. See
+// docs/internals/sessions.md#memory. Guarded like its Peer.
+#pragma once
+
+#include "session/liveness_tracker.h"
+
+namespace seqlink::session {
+
+// Shorter than get_tick_interval while something waits for memory, so that rounding adds little to that wait.
+// Thread-safe.
+[[nodiscard]] Duration get_current_tick_interval(const PeerSettings& settings);
+// While this is true, the host ticks every Peer, whatever its deadline. Thread-safe.
+[[nodiscard]] bool should_probe_idle_peers(const PeerSettings& settings);
+
+class FlowController {
+ public:
+  // The inbox memory that a stuck sender must return. Each value includes the one before it.
+  enum class Revocation { none, partial_messages, credit };
+
+  FlowController(PeerContext& context, LivenessTracker& liveness) : context_(context), liveness_(liveness) {}
+
+  // Sessions and connections.
+
+  void start_session(TimePoint now);
+  void end_session();
+  void end_connection();
+  void set_peer_limits(const wire::MessageLimits& limits) {
+    send_limits_ = wire::get_common_limits(context_.settings.limits, limits);
+  }
+  void set_peer_standing_credit(std::size_t bytes) { peer_standing_credit_bytes_ = bytes; }
+  // The unused credit that this side may keep.
+  [[nodiscard]] std::size_t get_standing_credit(Channel channel) const {
+    return flow::get_channel_share(peer_standing_credit_bytes_, channel);
+  }
+
+  // Sending.
+
+  [[nodiscard]] bool is_within_send_limits(const Message& message) const {
+    return send_limits_.allows_message(message.channel, message.payload.size(), message.metadata.size());
+  }
+  // Precondition: the session is open, and the message is valid.
+  [[nodiscard]] bool try_accept_message(SendChannel& sender, const Message& message);
+  [[nodiscard]] ErrorCode get_refusal_code(const SessionState& session, Channel channel) const;
+  // For how long the peer has made no progress on `channel`, or answered no probe.
+  [[nodiscard]] Duration get_stall_time(const SessionState& session, Channel channel) const;
+  [[nodiscard]] bool try_charge_deferred(SessionState& session, const Message& message,
+                                         bool may_exceed_limit);
+  void release_deferred(SessionState& session, const Message& message);
+  // Call after an ack.
+  void update_sender(SendChannel& sender, TimePoint now);
+
+  // Receiving.
+
+  // Precondition: the request is within this process's message limits.
+  void handle_credit_request(const wire::CreditRequest& request, TimePoint now);
+  // Call after a release or a change of the pause.
+  void update_receiver(ReceiveChannel& receiver) const {
+    if (receiver.has_credit_request()) receiver.serve_credit_request(get_condition());
+  }
+  // See Peer::exempt_request.
+  void exempt_request(SessionState& session, Channel channel, SequenceNumber sequence, Duration stall_time);
+  // Whether the channel's next message may be dispatched. If not, a wakeup, a tick or the peer's answer
+  // follows.
+  [[nodiscard]] bool may_dispatch(Channel channel) const {
+    return !is_client_suspended() && is_gate_open(channel);
+  }
+  void record_dispatch() {
+    if (gate_ticket_ != 0 && refused_deferral_channel_ == 0)
+      context_.settings.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
+  }
+
+  // Both directions. These need a session.
+
+  // Takes the memory that has been granted.
+  void update_channels(TimePoint now);
+  // Call soon after the used bytes change.
+  void sample_delays(TimePoint now);
+  [[nodiscard]] bool should_evict_client(TimePoint now) const;
+  [[nodiscard]] TimePoint get_next_deadline() const { return needs_tick() ? kNextTick : TimePoint::max(); }
+
+  // The steps of a tick, in this order.
+
+  void update_recent_message_time(Duration elapsed);
+  [[nodiscard]] Revocation get_revocation() const;
+  // Precondition: no connection is active.
+  void discard_partial_messages();
+  void handle_channel_tick(ChannelState& channel, Duration elapsed, TimePoint now) const;
+  void update_availability(ChannelState& channel);
+  void update_probe(TimePoint now);
+  // Precondition: the connection is streaming.
+  void return_unused_credit(TimePoint now);
+
+ private:
+  [[nodiscard]] const flow::PeerCondition& get_condition() const { return liveness_.get_condition(); }
+  // If the deferral gate is closed, a wakeup follows.
+  [[nodiscard]] bool is_gate_open(Channel channel) const {
+    flow::DeferralGate& gate = context_.settings.send_budget->get_deferral_gate();
+    return !gate.is_closed(channel) || !gate.wait_if_closed(channel, gate_ticket_, context_.host);
+  }
+  // While memory is short, no reply is produced for a client that may be dead.
+  [[nodiscard]] bool is_client_suspended() const {
+    return context_.is_peer_client && !get_condition().is_responsive() &&
+           context_.settings.send_budget->is_short();
+  }
+  [[nodiscard]] bool needs_tick() const;
+  void probe_for_waiter(const SendChannel& sender);
+  void record_answer(SessionState& session, CallTag tag);
+
+  PeerContext& context_;
+  LivenessTracker& liveness_;
+  wire::MessageLimits send_limits_ = context_.settings.limits;  // Includes the peer's, once they are known.
+  Channel refused_deferral_channel_ = 0;   // The highest one on which try_charge_deferred has failed, or 0.
+  mutable std::uint64_t gate_ticket_ = 0;  // The position among the waiters of the deferral gate, or 0.
+  Duration recent_message_time_{};         // For how much longer a large message counts as recent.
+  std::size_t peer_standing_credit_bytes_ = 0;  // From the peer's last Resume or Keepalive.
+  TimePoint next_credit_return_at_;
+  TimePoint session_created_at_;
+};
+
+}  // namespace seqlink::session

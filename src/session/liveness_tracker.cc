@@ -1,0 +1,273 @@
+#include "session/liveness_tracker.h"
+
+#include <algorithm>
+
+namespace seqlink::session {
+namespace {
+
+constexpr int kMinTicksPerConnectionTimeout = 12;
+constexpr int kKeepalivesPerConnectionTimeout = 3;
+// An idle connection that dies silently is dialed again after 7.5 s, so P3's 10 s hold for it too.
+constexpr int kKeepaliveIntervalsPerIdleInterval = 3;
+// With a shorter session_timeout, an idle interval would be a large part of the time until a reset.
+constexpr int kMinIdleIntervalsPerSessionTimeout = 16;
+
+// The silence that a side tolerates. The other side sends keepalives at its ticks, which follow its own
+// timeout.
+Duration get_effective_timeout(Duration own_timeout, Duration other_timeout) {
+  return std::max(own_timeout, std::min(other_timeout, kMinTicksPerConnectionTimeout * kMaxTickInterval));
+}
+
+}  // namespace
+
+Duration get_tick_interval(const PeerSettings& settings) {
+  return std::min({kMaxTickInterval, settings.connection_timeout / kMinTicksPerConnectionTimeout,
+                   settings.handshake_timeout / 4, settings.session_timeout / 4});
+}
+
+void LivenessTracker::start_session(bool keeps_probe, TimePoint now) {
+  last_heard_at_ = waiting_since_ = last_tick_at_ = now;
+  silence_ = peer_dispatch_stall_ = {};
+  is_silent_ = false;
+  if (!keeps_probe) clear_probe();
+}
+
+void LivenessTracker::set_peer_connection_timeout(Duration timeout) {
+  connection_timeout_ = get_effective_timeout(context_.settings.connection_timeout, timeout);
+  const Duration peer_timeout = get_effective_timeout(timeout, context_.settings.connection_timeout);
+  keepalive_interval_ = std::min(connection_timeout_, peer_timeout) / kKeepalivesPerConnectionTimeout;
+  // A server cannot dial a client, so the client has to notice a dead connection for both.
+  const bool may_idle = !context_.settings.is_client && !context_.is_peer_client;
+  idle_interval_ = keepalive_interval_ * (may_idle ? kKeepaliveIntervalsPerIdleInterval : 1);
+  first_idle_interval_ = keepalive_interval_ + (idle_interval_ - keepalive_interval_) / 256 *
+                                                   static_cast<int>(context_.random() % 256);
+}
+
+void LivenessTracker::start_streaming(TimePoint now) {
+  condition_.is_connected = true;
+  connection_.last_written_at = now;
+  connection_.inherited_stall = context_.session->get_transmit_stall(now);
+  // The messages of a first flight did not pass write_frames, which would have started the wait.
+  if (is_waiting_for_peer()) waiting_since_ = std::min(waiting_since_, now);
+  silence_ = {};
+  is_silent_ = false;
+  clear_probe();
+}
+
+void LivenessTracker::end_connection() {
+  connection_ = {};
+  condition_.is_connected = false;
+}
+
+Result<void> LivenessTracker::handle_pong(const wire::Pong& pong) {
+  if (pong.identifier > wire::to_clock_ns(last_ping_at_))
+    return wire::make_protocol_error("PONG {} answers no PING", pong.identifier);
+  condition_.ready_channels = pong.ready_channels;
+  condition_.has_recent_pong = true;
+  clear_probe();  // The Peer acts on a Pong at once, before record_probe_answer counts its record.
+  return {};
+}
+
+void LivenessTracker::write_frames(wire::FrameWriter& writer, TimePoint now) {
+  connection_.last_written_at = now;
+  connection_.is_idle = connection_.keepalive == Keepalive::due_while_idle;
+  if (waiting_since_ > now && is_waiting_for_peer()) waiting_since_ = now;
+  if (const bool is_observing = needs_observation();
+      std::exchange(connection_.is_observing, is_observing) != is_observing)
+    writer.write_frame(wire::Observe{static_cast<std::uint8_t>(is_observing)});
+  if (std::exchange(connection_.keepalive, Keepalive::none) != Keepalive::none) write_keepalive(writer);
+  if (std::exchange(connection_.is_ping_pending, false)) {
+    last_ping_at_ = std::max(now, last_ping_at_ + Duration(1));
+    writer.write_frame(wire::Ping{wire::to_clock_ns(last_ping_at_)});
+  }
+  if (connection_.unanswered_ping) {
+    writer.write_frame(wire::Pong{std::exchange(connection_.unanswered_ping, std::nullopt)->identifier,
+                                  get_ready_channels(), wire::to_clock_ns(now)});
+  }
+}
+
+void LivenessTracker::write_keepalive(wire::FrameWriter& writer) {
+  const wire::Keepalive keepalive{static_cast<std::uint32_t>(dispatch_stall_ / std::chrono::milliseconds(1)),
+                                  context_.settings.inbox_budget->get_standing_credit(),
+                                  context_.session->received_fragment_count};
+  if (std::exchange(connection_.sent_keepalive, keepalive) == keepalive) {
+    writer.write_frame(wire::Idle{});
+  } else {
+    writer.write_frame(keepalive);
+  }
+}
+
+std::uint8_t LivenessTracker::get_ready_channels() const {
+  std::uint8_t ready_channels = 0;
+  for (Channel index = 0; index < kChannelCount && dispatch_stall_ < flow::kStallTimeout; ++index) {
+    if (!context_.session->is_paused(index)) ready_channels |= 1U << index;
+  }
+  return ready_channels;
+}
+
+void LivenessTracker::start_probing() {
+  if (is_streaming() && !condition_.has_recent_pong && !std::exchange(has_first_ping_, true))
+    connection_.is_ping_pending = true;
+}
+
+void LivenessTracker::continue_probing(Duration interval, TimePoint now) {
+  if (now - probed_at_ < interval) return;
+  probed_at_ = now;
+  has_probe_ = true;
+  if (is_streaming()) connection_.is_ping_pending = true;
+}
+
+void LivenessTracker::stop_probing() {
+  condition_.ready_channels = flow::PeerCondition::kAllChannels;  // No Pong would report a change.
+  condition_.has_recent_pong = has_first_ping_ = false;
+}
+
+void LivenessTracker::advance_probe(Duration elapsed) {
+  if (has_probe_) condition_.unanswered_time += elapsed;
+  has_probe_ |= !is_streaming();
+}
+
+TimePoint LivenessTracker::get_next_deadline() const {
+  if (!is_streaming() || is_silent_ || dispatch_stall_ > Duration::zero() || has_send_backlog())
+    return kNextTick;
+  return std::min(get_keepalive_send_time(), get_keepalive_read_time());
+}
+
+Duration LivenessTracker::handle_tick(TimePoint now) {
+  const Duration elapsed = std::max(Duration::zero(), now - std::exchange(last_tick_at_, now));
+  update_silence(now);
+  update_send_progress(now);
+  if (is_silent_) record_outage(now);
+  return elapsed;
+}
+
+Result<void> LivenessTracker::check_connection(TimePoint now) {
+  if (is_streaming() && get_connection_stall() >= connection_timeout_)
+    return make_error(ErrorCode::timed_out, "connection_timeout expired");
+  if (update_data_stall(now) >= connection_timeout_ && !is_silent_) {
+    // The peer is in a record that does not end: its size is corrupted, or a proxy hides a slow link.
+    record_outage(now);
+    return make_error(ErrorCode::timed_out, "the peer received no data for connection_timeout");
+  }
+  return {};
+}
+
+void LivenessTracker::handle_local_pause(Duration duration, TimePoint now) {
+  if (duration >= connection_timeout_ / 2) record_outage(now);
+  const bool has_probe = probe_started_at_ > last_heard_at_;
+  if (has_probe) exclude_pause(probe_started_at_, duration, now);
+  if (waiting_since_ != TimePoint::max()) exclude_pause(waiting_since_, duration, now);
+  exclude_pause(last_heard_at_, duration, now);
+  exclude_pause(last_tick_at_, duration, now);
+  exclude_pause(connection_.send_position_at, duration, now);
+  exclude_pause(connection_.send_progress_at, duration, now);
+}
+
+bool LivenessTracker::is_connection_failing() const {
+  // A connection in TCP's retransmission backoff can stay nearly silent long after the path has recovered.
+  // If only this direction fails, the peer's keepalives still arrive, and TCP acknowledges nothing.
+  const Duration send_stall =
+      is_streaming() && connection_.send_position.has_backlog() && context_.session->has_data_in_flight()
+          ? context_.session->get_transmit_stall(last_tick_at_) - connection_.inherited_stall
+          : Duration::zero();
+  return is_streaming() && std::max(get_connection_stall(), send_stall) >= connection_timeout_ / 12 * 7;
+}
+
+void LivenessTracker::add_status(TimePoint now, SessionStatus& status) const {
+  status.is_closely_observed = is_closely_observed_;
+  status.silence = std::max(Duration::zero(), now - last_heard_at_);
+  if (probe_started_at_ > last_heard_at_)
+    status.unanswered_probe_age = std::max(Duration::zero(), now - probe_started_at_);
+  status.peer_dispatch_stall = peer_dispatch_stall_;
+}
+
+bool LivenessTracker::needs_observation() const {
+  return idle_interval_ > keepalive_interval_ &&
+         (is_closely_observed_ ||
+          context_.settings.session_timeout < kMinIdleIntervalsPerSessionTimeout * idle_interval_);
+}
+
+bool LivenessTracker::is_waiting_for_peer() const {
+  return !is_streaming() || needs_observation() || connection_.has_partial_record ||
+         context_.session->channels.has_channel([](const ChannelState& channel) {
+           return channel.sender.get_confirmed() < channel.sender.get_last_accepted() ||
+                  channel.sender.has_refusal() || channel.receiver.needs_tick();
+         });
+}
+
+bool LivenessTracker::is_peer_waiting() const {
+  if (connection_.is_observed_by_peer || connection_.has_partial_record ||
+      idle_interval_ == keepalive_interval_)
+    return true;
+  if (connection_.sent_keepalive && connection_.sent_keepalive->dispatch_stall_ms != 0) return true;
+  return context_.session->channels.has_channel([](const ChannelState& channel) {
+    return channel.receiver.has_waiting_sender() || channel.sender.has_credit_return();
+  });
+}
+
+// An idle peer owes nothing until one keepalive interval before the end of its idle interval.
+TimePoint LivenessTracker::get_silence_start() const {
+  return std::clamp(waiting_since_, last_heard_at_, last_heard_at_ + idle_interval_ - keepalive_interval_);
+}
+
+// Both of these fire at the following tick, and the peer's keepalive is read from one tick before that.
+TimePoint LivenessTracker::get_keepalive_send_time() const {
+  const Duration idle_interval = connection_.is_idle ? idle_interval_ : first_idle_interval_;
+  return connection_.last_written_at + (is_peer_waiting() ? keepalive_interval_ : idle_interval) -
+         tick_interval_ * 3 / 2;
+}
+
+TimePoint LivenessTracker::get_keepalive_read_time() const {
+  return get_silence_start() + keepalive_interval_ - tick_interval_ * 5 / 2;
+}
+
+void LivenessTracker::update_silence(TimePoint now) {
+  waiting_since_ = is_waiting_for_peer() ? std::min(waiting_since_, now) : TimePoint::max();
+  silence_ = std::max(Duration::zero(), now - get_silence_start());
+  is_silent_ = silence_ >= connection_timeout_ / 2;
+  if (silence_ < keepalive_interval_ || probe_started_at_ > last_heard_at_) return;
+  probe_started_at_ = now;
+  connection_.is_ping_pending |= is_streaming();
+}
+
+// While TCP delivers a backlog, the peer cannot have answered what is at its end, so the connection is kept.
+// That is no sign of life: the kernel of a paused peer acknowledges too, but within one tick.
+void LivenessTracker::update_send_progress(TimePoint now) {
+  const Duration stall =
+      context_.session->has_data_in_flight() ? context_.session->get_transmit_stall(now) : Duration::zero();
+  if (!is_streaming() || std::max(silence_, stall) < keepalive_interval_ / 2) {
+    connection_.send_position = {};
+    return;
+  }
+  const SendPosition previous = connection_.send_position;
+  const SendPosition position = context_.host.get_send_position();
+  base_round_trip_time_ = position.min_round_trip_time;
+  if (previous.has_backlog() && position.acked_bytes == previous.acked_bytes) return;
+  if (previous.has_backlog() && position.acked_bytes < previous.written_bytes) {
+    context_.session->exclude_from_transmit_stall(connection_.send_position_at, now);
+    connection_.send_progress_at = now;
+  }
+  connection_.send_position = position;
+  connection_.send_position_at = now;
+}
+
+Duration LivenessTracker::update_data_stall(TimePoint now) {
+  const Duration stall = context_.session->get_transmit_stall(now);
+  const bool is_waiting = is_streaming() && context_.session->has_data_in_flight();
+  connection_.inherited_stall = is_waiting ? std::min(connection_.inherited_stall, stall) : stall;
+  return stall - connection_.inherited_stall;
+}
+
+void LivenessTracker::update_keepalive(TimePoint now) {
+  if (now < get_keepalive_send_time()) {
+    connection_.keepalive = std::max(connection_.keepalive, Keepalive::piggybacked);
+  } else if (is_peer_waiting()) {
+    connection_.keepalive = Keepalive::due;
+  } else {
+    connection_.keepalive = Keepalive::due_while_idle;
+    // The first one comes at a random time, at which the peer would not read an Idle.
+    if (!connection_.is_idle) connection_.sent_keepalive.reset();
+  }
+}
+
+}  // namespace seqlink::session

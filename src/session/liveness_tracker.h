@@ -1,0 +1,185 @@
+// Whether a peer and its active connection work: keepalives, probes, silence and stalled data. It only
+// observes, and its callers close or dial. See docs/internals/sessions.md#keepalives. Guarded like its Peer.
+//
+// A side sends a frame in each keepalive interval while the other waits for it or observes it closely, and
+// otherwise in each idle interval. Where the two disagree about that, the probe that follows an overdue frame
+// is answered, so a healthy connection never times out.
+//
+// A peer is also probed by Pings while a memory decision depends on it. Any frame answers a probe.
+#pragma once
+
+#include "flow/peer_condition.h"
+#include "session/peer_context.h"
+
+namespace seqlink::session {
+
+inline constexpr Duration kMaxTickInterval = std::chrono::milliseconds(250);
+
+[[nodiscard]] Duration get_tick_interval(const PeerSettings& settings);
+
+class LivenessTracker {
+ public:
+  explicit LivenessTracker(PeerContext& context)
+      : context_(context), condition_{.wakeup_handler = context.host, .is_client = context.is_peer_client} {}
+
+  // Sessions and connections.
+
+  // With `keeps_probe`, a peer that was stuck stays stuck.
+  void start_session(bool keeps_probe, TimePoint now);
+  void set_peer_connection_timeout(Duration timeout);
+  // The peer's Resume has arrived.
+  void start_streaming(TimePoint now);
+  void end_connection();
+  void set_closely_observed(bool is_observed) { is_closely_observed_ = is_observed; }
+
+  // Input.
+
+  // Call before the frames of a record on the active connection.
+  void record_input(TimePoint now) {
+    // A slow link or this process's own backlog has delayed whatever follows that record, acks included.
+    if (std::exchange(connection_.has_partial_record, false))
+      context_.session->exclude_from_transmit_stall(last_heard_at_, now);
+    last_heard_at_ = now;
+  }
+  void record_partial_record() { connection_.has_partial_record = true; }
+  // Call after the frames of a record on a streaming connection. Returns true if the peer was unresponsive.
+  [[nodiscard]] bool record_probe_answer() {
+    const bool was_responsive = condition_.is_responsive();
+    clear_probe();
+    return !was_responsive;
+  }
+  void handle_keepalive(const wire::Keepalive& keepalive) {
+    peer_dispatch_stall_ = std::chrono::milliseconds(keepalive.dispatch_stall_ms);
+  }
+  void handle_observe(const wire::Observe& observe) {
+    connection_.is_observed_by_peer = observe.is_observing != 0;
+  }
+  void handle_ping(const wire::Ping& ping) { connection_.unanswered_ping = ping; }
+  [[nodiscard]] Result<void> handle_pong(const wire::Pong& pong);
+
+  // Output. Precondition: the connection is streaming.
+
+  [[nodiscard]] bool has_output() const {
+    return connection_.keepalive >= Keepalive::due || connection_.is_observing != needs_observation() ||
+           connection_.is_ping_pending || connection_.unanswered_ping;
+  }
+  void write_frames(wire::FrameWriter& writer, TimePoint now);
+  void request_ping() { connection_.is_ping_pending = true; }
+
+  // Probes for flow control.
+
+  // Sends a Ping before the next tick, unless the peer is being probed already.
+  void start_probing();
+  // Each tick ends with one of these two. A Ping is due `interval` after the last one. Its timeout runs even
+  // if a full socket keeps it from being written.
+  void continue_probing(Duration interval, TimePoint now);
+  void stop_probing();
+  void record_answer(flow::Answer answer) { condition_.last_answer = answer; }
+
+  // Timers. The first two need a session.
+
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  // Measures silence and TCP's progress. Returns the time since the last tick.
+  [[nodiscard]] Duration handle_tick(TimePoint now);
+  // Call after handle_tick. Returns why the active connection must be closed, if it must.
+  [[nodiscard]] Result<void> check_connection(TimePoint now);
+  void advance_probe(Duration elapsed);
+  // Precondition: the connection is streaming.
+  void update_keepalive(TimePoint now);
+  void set_dispatch_stall(Duration stall) { dispatch_stall_ = stall; }
+  void handle_local_pause(Duration duration, TimePoint now);
+  void record_outage(TimePoint now) { long_outage_at_ = now; }
+
+  // Results.
+
+  [[nodiscard]] const flow::PeerCondition& get_condition() const { return condition_; }
+  [[nodiscard]] bool is_closely_observed() const { return is_closely_observed_; }
+  // True while no frame has arrived for half of connection_timeout.
+  [[nodiscard]] bool is_silent() const { return is_silent_; }
+  // Whether the peer's answer is late, and TCP has not delivered everything.
+  [[nodiscard]] bool has_send_backlog() const { return connection_.send_position.has_backlog(); }
+  // Whether a replacement should be dialed beside the active connection.
+  [[nodiscard]] bool is_connection_failing() const;
+  // The backlog of a short outage cannot delay other packets for longer than the outage lasted.
+  [[nodiscard]] bool has_recent_outage(TimePoint now) const {
+    return now <= long_outage_at_ + connection_timeout_;
+  }
+  [[nodiscard]] TimePoint get_keepalive_read_time() const;
+  [[nodiscard]] TimePoint get_last_input_time() const { return last_heard_at_; }
+  [[nodiscard]] TimePoint get_last_tick_time() const { return last_tick_at_; }
+  [[nodiscard]] Duration get_keepalive_interval() const { return keepalive_interval_; }
+  // TCP's minimum when an answer was last late, or the maximum Duration.
+  [[nodiscard]] Duration get_base_round_trip_time() const { return base_round_trip_time_; }
+  void add_status(TimePoint now, SessionStatus& status) const;
+
+ private:
+  // A keepalive that is due gets a record of its own.
+  enum class Keepalive : std::uint8_t { none, piggybacked, due, due_while_idle };
+
+  // What ends with the active connection.
+  struct Connection {
+    Keepalive keepalive = Keepalive::none;
+    bool is_idle = false;              // The last record was a keepalive for which the peer did not wait.
+    bool is_observing = false;         // As of the last Observe that this side sent.
+    bool is_observed_by_peer = false;  // As of the last one that it received.
+    bool is_ping_pending = false;
+    bool has_partial_record = false;  // The peer has sent more than this side has read.
+    std::optional<wire::Ping> unanswered_ping;
+    TimePoint last_written_at;
+    std::optional<wire::Keepalive> sent_keepalive;
+    Duration inherited_stall{};  // The part of the transmit stall that is not this connection's fault.
+    SendPosition send_position;  // Sampled only while the peer's answer is late.
+    TimePoint send_position_at;
+    TimePoint send_progress_at;  // When TCP last delivered a part of a backlog.
+  };
+
+  [[nodiscard]] bool is_streaming() const { return condition_.is_connected; }
+  [[nodiscard]] bool needs_observation() const;
+  [[nodiscard]] bool is_waiting_for_peer() const;
+  [[nodiscard]] bool is_peer_waiting() const;
+  [[nodiscard]] TimePoint get_silence_start() const;
+  [[nodiscard]] TimePoint get_keepalive_send_time() const;
+  // For how long the active connection has moved nothing that it should have, as of the last tick.
+  [[nodiscard]] Duration get_connection_stall() const {
+    return std::min(silence_, last_tick_at_ - connection_.send_progress_at);
+  }
+  [[nodiscard]] std::uint8_t get_ready_channels() const;
+  void clear_probe() {
+    has_probe_ = false;
+    condition_.unanswered_time = {};
+  }
+  void update_silence(TimePoint now);
+  void update_send_progress(TimePoint now);
+  // Returns for how long the peer has received none of the message bytes on the active connection.
+  [[nodiscard]] Duration update_data_stall(TimePoint now);
+  void write_keepalive(wire::FrameWriter& writer);
+
+  PeerContext& context_;
+  flow::PeerCondition condition_;
+  bool is_closely_observed_ = false;
+  bool is_silent_ = false;
+  bool has_probe_ = false;       // condition_.unanswered_time is running.
+  bool has_first_ping_ = false;  // Since stop_probing.
+  TimePoint last_heard_at_;
+  TimePoint waiting_since_ = TimePoint::max();  // The maximum unless is_waiting_for_peer().
+  Duration dispatch_stall_{};
+  const Duration tick_interval_ = get_tick_interval(context_.settings);
+  // These four follow from the peer's last handshake.
+  Duration connection_timeout_ = context_.settings.connection_timeout;
+  Duration keepalive_interval_ = connection_timeout_ / 3;
+  Duration idle_interval_ = keepalive_interval_;
+  // Random, so that sessions that were used together do not send keepalives together.
+  Duration first_idle_interval_{};
+  Connection connection_;
+  TimePoint last_tick_at_;
+  TimePoint last_ping_at_;  // The identifier of that Ping.
+  TimePoint probed_at_;     // By continue_probing.
+  TimePoint
+      probe_started_at_;  // Of an overdue frame. The probe is unanswered if this is after last_heard_at_.
+  TimePoint long_outage_at_ = TimePoint::min();  // When one was last seen.
+  Duration silence_{};                           // From get_silence_start() to the last tick.
+  Duration peer_dispatch_stall_{};
+  Duration base_round_trip_time_ = Duration::max();
+};
+
+}  // namespace seqlink::session

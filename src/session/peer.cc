@@ -1,0 +1,184 @@
+// Routes frames and ticks to a Peer's parts.
+#include "session/peer.h"
+
+#include <algorithm>
+
+#include "common/result.h"
+
+namespace seqlink::session {
+namespace {
+
+using Disposal = ConnectionManager::Disposal;
+
+ResetReason get_reset_reason(const wire::Close& close) {
+  if (close.cause == wire::Close::Cause::message_too_large) return ResetReason::message_too_large;
+  if (close.cause == wire::Close::Cause::delivery_abandoned) return ResetReason::delivery_abandoned;
+  return ResetReason::peer_closed;
+}
+
+}  // namespace
+
+Peer::Peer(const PeerSettings& settings, PeerHost& host, std::string peer_name, Identity identity,
+           std::uint64_t random_seed)
+    : context_{.settings = settings,
+               .host = host,
+               .is_peer_client = get_certificate_name(peer_name) != peer_name,
+               .random = std::minstd_rand(static_cast<std::minstd_rand::result_type>(random_seed)),
+               .peer_name = std::move(peer_name)},
+      connections_(context_, liveness_, flow_, stream_, sessions_, identity, random_seed) {}
+
+void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now) {
+  const bool was_established = is_established(connection);
+  if (connection == get_active_connection()) {
+    liveness_.record_input(now);
+    connections_.record_adoption();
+  }
+  while (!frames.empty() && connections_.is_known(connection)) {
+    const wire::Bytes input = frames;
+    const Result<void> result = wire::decode_frame(frames).and_then([&](const wire::Frame& frame) {
+      return route_frame(connection, frame, input.first(input.size() - frames.size()), now);
+    });
+    if (result) continue;
+    if (result.error().code == ErrorCode::message_too_large) {
+      connections_.reset_session(ResetReason::message_too_large, Disposal::keep_as_spare, now);
+    } else {
+      connections_.handle_frame_error(connection, result.error(), now);
+    }
+  }
+  if (is_established(connection)) {
+    flow_.sample_delays(now);
+    if (liveness_.record_probe_answer()) flow_.update_channels(now);
+  }
+  calls_.update_deferrals(now);
+  if (was_established && connection == get_active_connection() &&
+      !connections_.get_active().is_resume_pending())
+    return;
+  connections_.finish_handshake_record(now);
+}
+
+inline Result<void> Peer::route_frame(ConnectionId connection, const wire::Frame& frame,
+                                      wire::Bytes encoded_frame, TimePoint now) {
+  if (wire::is_handshake_frame(frame))
+    return connections_.handle_handshake_frame(connection, frame, encoded_frame, now);
+  if (const auto* close = std::get_if<wire::Close>(&frame)) {
+    handle_close(connection, *close, now);
+    return {};
+  }
+  // On another connection, it belongs to a session that has ended or to a first flight that was not taken.
+  if (connection != get_active_connection()) return {};
+  if (!connections_.is_streaming()) return handle_frame_before_resume(frame, now);
+  Result<void> result = stream_.handle_frame(frame, connections_.get_active().is_resume_pending(), now);
+  if (std::holds_alternative<wire::Pong>(frame) && result) handle_wakeup(now);
+  return result;
+}
+
+Result<void> Peer::handle_frame_before_resume(const wire::Frame& frame, TimePoint now) {
+  const auto* resume = std::get_if<wire::Resume>(&frame);
+  if (resume == nullptr) return {};
+  SEQLINK_RETURN_IF_ERROR(connections_.handle_resume(*resume, now));
+  if (connections_.is_streaming()) handle_wakeup(now);
+  return {};
+}
+
+void Peer::handle_close(ConnectionId connection, const wire::Close& close, TimePoint now) {
+  if (close.cause == wire::Close::Cause::peer_limit) {
+    connections_.close_connection(
+        connection,
+        {ErrorCode::resource_exhausted,
+         "the peer has reached its session limit (max_peer_count), and this certificate "
+         "name has its share"},
+        now);
+  } else if (is_established(connection)) {
+    connections_.reset_session(get_reset_reason(close), Disposal::keep_as_spare, now);
+  }
+}
+
+// On a slow link, a record can take longer than connection_timeout. Its bytes count like a frame, and oblige
+// this side to send keepalives, because the peer's Ping is behind them.
+void Peer::handle_partial_record(ConnectionId connection, TimePoint now) {
+  if (!is_established(connection)) return;
+  if (liveness_.get_last_input_time() < now) handle_frames(connection, {}, now);
+  if (connection == get_active_connection()) liveness_.record_partial_record();
+}
+
+void Peer::handle_local_pause(Duration duration, TimePoint now) {
+  liveness_.handle_local_pause(duration, now);
+  connections_.handle_local_pause(duration, now);
+  if (!context_.session) return;
+  exclude_pause(context_.session->disconnected_at, duration, now);
+  exclude_pause(context_.session->transmit_progress_at, duration, now);
+  for (ChannelState& channel : context_.session->channels) {
+    channel.send_ages.exclude_pause(duration, now);
+    channel.receive_ages.exclude_pause(duration, now);
+  }
+}
+
+TimePoint Peer::get_next_deadline() const {
+  // The host removes a client instance without a session at a tick.
+  if (!context_.session) return context_.is_peer_client ? kNextTick : connections_.get_next_deadline();
+  return std::min({connections_.get_next_deadline(), calls_.get_next_deadline(), flow_.get_next_deadline(),
+                   liveness_.get_next_deadline()});
+}
+
+void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
+  liveness_.set_dispatch_stall(dispatch_stall);
+  connections_.expire_candidates(now);
+  if (!context_.session) return;
+  const bool was_late = liveness_.is_silent() || liveness_.has_send_backlog();
+  const Duration elapsed = liveness_.handle_tick(now);
+  // If a connection fails during a limited replay, the next one is limited too.
+  if (stream_.is_replay_limited()) liveness_.record_outage(now);
+  const Result<void> result =
+      connections_.is_streaming() ? liveness_.check_connection(now) : connections_.check_handshake(now);
+  if (!result) connections_.handle_connection_error(get_active_connection(), result.error(), now);
+  if (!connections_.has_active_connection() &&
+      now - context_.session->disconnected_at >= context_.settings.session_timeout) {
+    connections_.reset_session(ResetReason::session_timeout, Disposal::close, now);
+    return update_dial();
+  }
+  if (was_late || liveness_.is_silent()) update_dial();
+  record_message_ages(now);
+  // A late tick shows that this process waited for a CPU, and may not have read the peer's progress.
+  handle_memory_tick(std::min(elapsed, kMaxTickInterval), now);
+  if (connections_.is_streaming()) {
+    liveness_.update_keepalive(now);
+    flow_.return_unused_credit(now);
+  }
+  handle_wakeup(now);
+}
+
+void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
+  using Revocation = FlowController::Revocation;
+  liveness_.advance_probe(elapsed);
+  flow_.update_recent_message_time(elapsed);
+  const Revocation revocation = flow_.get_revocation();
+  // Credit belongs to a connection, so closing that is the only way to take it back. The session continues.
+  if (revocation == Revocation::credit) {
+    connections_.handle_connection_error(
+        get_active_connection(), {ErrorCode::timed_out, "a stuck peer holds credit that others need"}, now);
+  }
+  if (revocation != Revocation::none && !connections_.has_active_connection())
+    flow_.discard_partial_messages();
+  flow_.sample_delays(now);
+  for (ChannelState& channel : context_.session->channels) {
+    flow_.handle_channel_tick(channel, elapsed, now);
+    calls_.end_blocking_calls(channel, liveness_.get_condition().unanswered_time);
+    flow_.update_availability(channel);
+  }
+  flow_.update_probe(now);
+}
+
+void Peer::handle_wakeup(TimePoint now) {
+  if (!context_.session) return;
+  if (flow_.should_evict_client(now)) {
+    context_.settings.send_budget->record_eviction(now);
+    return connections_.reset_session(ResetReason::evicted, Disposal::close, now);
+  }
+  if (!connections_.has_active_connection())
+    connections_.use_spare_connection(now);  // Also beside a handshake, which may be half-open.
+  update_replay_budget(now);
+  flow_.update_channels(now);
+  calls_.update_deferrals(now);
+}
+
+}  // namespace seqlink::session

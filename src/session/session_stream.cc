@@ -1,0 +1,202 @@
+#include "session/session_stream.h"
+
+#include <algorithm>
+
+#include "common/deadline.h"
+#include "common/result.h"
+
+namespace seqlink::session {
+namespace {
+
+constexpr auto has_unwritten_message = [](const ChannelState& channel) {
+  return channel.sender.has_unwritten_message();
+};
+constexpr auto has_credited_message = [](const ChannelState& channel) {
+  return channel.sender.has_credited_message();
+};
+
+TimePoint get_deadline(const wire::Frame& frame, TimePoint now) {
+  const auto* call = std::get_if<wire::CallData>(&frame);
+  if (call == nullptr) return TimePoint::max();
+  return now + Duration(std::min<std::uint64_t>(call->timeout_ns, kMaxTimeout.count()));
+}
+
+tl::unexpected<Error> make_size_error(Channel channel) {
+  return make_error(ErrorCode::message_too_large,
+                    fmt::format("a message exceeds the maximum of channel {}", channel));
+}
+
+}  // namespace
+
+wire::Resume SessionStream::make_resume(bool is_early, std::uint64_t record_token, TimePoint now) {
+  wire::Resume resume{static_cast<std::uint8_t>(is_early), record_token,
+                      context_.settings.inbox_budget->get_standing_credit(),
+                      context_.session->received_fragment_count, wire::to_clock_ns(now)};
+  for (ChannelState& channel : context_.session->channels)
+    resume.channels[channel.index] = channel.receiver.take_position();
+  return resume;
+}
+
+void SessionStream::write_early_messages(wire::FrameWriter& writer, TimePoint now) {
+  for (ChannelState& channel : context_.session->channels) {
+    context_.counters.messages_replayed +=
+        channel.sender.write_early_messages(writer, flow_.get_standing_credit(channel.index), now);
+  }
+}
+
+Result<Duration> SessionStream::rewind_channels(const wire::Resume& resume, TimePoint now) {
+  Duration failure_time{};
+  for (Channel index = 0; index < kChannelCount; ++index) {
+    const wire::ChannelPosition& position = resume.channels[index];
+    if (context_.session->channels.find_channel(index) == nullptr && position.credit_bytes == 0) continue;
+    SendChannel& sender = context_.use_channel(*context_.session, index).sender;
+    SEQLINK_RETURN_IF_ERROR(sender.resume_at(position));
+    ReplayWatchdog& watchdog = sender.get_watchdog();
+    watchdog.record_resume(position, sender.has_unwritten_message(), now);
+    if (watchdog.needs_ping()) liveness_.request_ping();
+    failure_time = std::max(failure_time, watchdog.get_failure_time(now));
+  }
+  return failure_time;
+}
+
+void SessionStream::start_streaming(const wire::Resume& resume, TimePoint now) {
+  record_arrivals(resume.fragment_count, now);
+  context_.session->written_fragment_count = resume.fragment_count;
+  flow_.set_peer_standing_credit(resume.standing_credit_bytes);
+  liveness_.start_streaming(now);
+  ++context_.session->connection.connection_count;
+  context_.session->connection.established_at = now;
+  context_.session->set_connection_state(
+      context_.session->is_replaying() ? ConnectionState::replaying : ConnectionState::connected, now);
+  if (!liveness_.has_recent_outage(now)) return;
+  std::size_t backlog_bytes = 0;
+  for (const ChannelState& channel : context_.session->channels)
+    backlog_bytes += channel.sender.get_account().get_used_bytes();
+  if (backlog_bytes <= ReplayLimiter::kMinBacklogBytes) return;
+  replay_limiter_ = std::make_unique<ReplayLimiter>(backlog_bytes, liveness_.get_base_round_trip_time(),
+                                                    context_.host.get_send_position(), now);
+}
+
+void SessionStream::end_connection() {
+  flow_.end_connection();
+  liveness_.end_connection();
+  replay_limiter_.reset();
+  is_skipping_early_message_ = false;
+}
+
+Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early, TimePoint now) {
+  if (const auto* data = wire::get_data(frame)) {
+    if (!context_.settings.limits.allows_message(data->channel, data->payload_size, data->metadata_size))
+      return make_size_error(data->channel);
+    ReceiveChannel& receiver = context_.use_channel(*context_.session, data->channel).receiver;
+    if (is_early && !receiver.try_grant_early_credit(*data)) {
+      is_skipping_early_message_ = true;
+      return {};
+    }
+    is_skipping_early_message_ = false;
+    SEQLINK_RETURN_IF_ERROR(receiver.handle_data(*data, get_deadline(frame, now)));
+    ++context_.session->received_fragment_count;  // Not after a failure: the count shows progress.
+    return {};
+  }
+  if (const auto* ack = std::get_if<wire::Ack>(&frame)) {
+    SendChannel& sender = context_.use_channel(*context_.session, ack->channel).sender;
+    if (ack->delivered > sender.get_confirmed()) context_.session->record_transmit_progress(now);
+    SEQLINK_RETURN_IF_ERROR(sender.handle_ack(*ack));
+    flow_.update_sender(sender, now);
+    return {};
+  }
+  if (const auto* continuation = std::get_if<wire::Continuation>(&frame)) {
+    if (is_early && is_skipping_early_message_) return {};
+    ++context_.session->received_fragment_count;
+    return context_.use_channel(*context_.session, continuation->channel)
+        .receiver.handle_continuation(continuation->fragment);
+  }
+  return handle_control_frame(frame, now);
+}
+
+Result<void> SessionStream::handle_control_frame(const wire::Frame& frame, TimePoint now) {
+  if (const auto* keepalive = std::get_if<wire::Keepalive>(&frame)) {
+    liveness_.handle_keepalive(*keepalive);
+    flow_.set_peer_standing_credit(keepalive->standing_credit_bytes);
+    record_arrivals(keepalive->fragment_count, now);
+  } else if (const auto* observe = std::get_if<wire::Observe>(&frame)) {
+    liveness_.handle_observe(*observe);
+  } else if (const auto* ack = std::get_if<wire::SelectiveAck>(&frame)) {
+    SendChannel& sender = context_.use_channel(*context_.session, ack->channel).sender;
+    SEQLINK_RETURN_IF_ERROR(sender.handle_selective_ack(*ack));
+    flow_.update_sender(sender, now);
+  } else if (const auto* ack_request = std::get_if<wire::AckRequest>(&frame)) {
+    context_.use_channel(*context_.session, ack_request->channel)
+        .receiver.handle_ack_request(ack_request->sequence);
+  } else if (const auto* request = std::get_if<wire::CreditRequest>(&frame)) {
+    if (request->needed_bytes > flow::get_max_message_cost(context_.settings.limits, request->channel))
+      return make_size_error(request->channel);
+    flow_.handle_credit_request(*request, now);
+  } else if (const auto* credit_return = std::get_if<wire::CreditReturn>(&frame)) {
+    return context_.use_channel(*context_.session, credit_return->channel)
+        .receiver.handle_credit_return(credit_return->returned_bytes);
+  } else if (const auto* ping = std::get_if<wire::Ping>(&frame)) {
+    liveness_.handle_ping(*ping);
+  } else if (const auto* pong = std::get_if<wire::Pong>(&frame)) {
+    SEQLINK_RETURN_IF_ERROR(liveness_.handle_pong(*pong));
+    for (ChannelState& channel : context_.session->channels) channel.sender.get_watchdog().record_pong();
+  } else if (!std::holds_alternative<wire::Idle>(frame)) {
+    return wire::make_protocol_error("frame of type {} after the handshake", frame.index());
+  }
+  return {};
+}
+
+void SessionStream::record_arrivals(std::uint64_t fragment_count, TimePoint now) {
+  if (std::exchange(context_.session->arrived_fragment_count, fragment_count) < fragment_count)
+    context_.session->record_transmit_progress(now);
+}
+
+void SessionStream::update_replay_budget(TimePoint now) {
+  if (replay_limiter_ && replay_limiter_->is_poll_due(now))
+    replay_limiter_->update_budget(context_.host.get_send_position(), now);
+}
+
+bool SessionStream::has_output() const {
+  if (liveness_.has_output()) return true;
+  const bool may_write = get_write_budget() > 0;
+  return context_.session->channels.has_channel([&](const ChannelState& channel) {
+    return (may_write && channel.sender.has_credited_message()) || channel.sender.has_request() ||
+           channel.receiver.is_ack_urgent() || channel.receiver.is_selective_ack_urgent();
+  });
+}
+
+void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
+  ChannelList& channels = context_.session->channels;
+  flow_.sample_delays(now);
+  for (ChannelState& channel : channels) {
+    channel.receiver.write_ack(writer);
+    channel.sender.write_requests(writer);
+  }
+  liveness_.write_frames(writer, now);
+  for (ChannelState& channel : channels) channel.receiver.write_selective_acks(writer);
+  std::size_t budget_bytes = get_write_budget();
+  while (writer.get_free_size() >= SendChannel::kMinWriteBytes && budget_bytes > 0) {
+    ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
+    if (channel == nullptr) break;
+    context_.session->record_fragment_write(now);
+    channel->sender.get_watchdog().record_write(now);
+    const auto [cost, is_replay] = channel->sender.write_fragment(writer, now, budget_bytes);
+    budget_bytes -= std::min(budget_bytes, cost);
+    channels.charge_channel(Resource::connection, *channel, cost,
+                            context_.settings.channel_weights[channel->index]);
+    if (is_replay) ++context_.counters.messages_replayed;
+    if (replay_limiter_) replay_limiter_->record_write(cost);
+  }
+  if (replay_limiter_ && replay_limiter_->is_finished(channels.has_channel(has_unwritten_message), now))
+    replay_limiter_.reset();
+  // The frames that these messages have caused share their record if they fit.
+  if (writer.get_free_size() >= SendChannel::kMinWriteBytes) {
+    for (ChannelState& channel : channels) {
+      if (channel.sender.has_request()) channel.sender.write_requests(writer);
+    }
+  }
+  if (context_.session->connection.state == ConnectionState::replaying && !context_.session->is_replaying())
+    context_.session->set_connection_state(ConnectionState::connected, now);
+}
+
+}  // namespace seqlink::session

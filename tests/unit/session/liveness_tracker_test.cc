@@ -1,0 +1,74 @@
+#include "session/liveness_tracker.h"
+
+#include <gtest/gtest.h>
+
+namespace seqlink::session {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A streaming connection with a client, and no messages.
+class LivenessTrackerTest : public testing::Test, public PeerHost {
+ public:
+  LivenessTrackerTest() {
+    tracker.start_session(/*keeps_probe=*/false, now);
+    tracker.set_peer_connection_timeout(settings.connection_timeout);
+    tracker.start_streaming(now);
+  }
+
+  std::shared_ptr<SessionState> create_session() override { return nullptr; }
+  void start_dial(Duration /*delay*/, bool /*is_urgent*/) override {}
+  void cancel_dial() override {}
+  [[nodiscard]] TimePoint get_time() const override { return now; }
+  void send_frames(ConnectionId /*connection*/, wire::Bytes /*frames*/) override {}
+  void close_connection(ConnectionId /*connection*/) override {}
+  void set_active_connection(ConnectionId /*connection*/) override {}
+  void schedule_wakeup() override {}
+  void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/,
+                         std::optional<TimePoint> /*start_time*/) override {}
+
+  wire::Ping write_ping() {
+    std::array<std::byte, 256> buffer{};
+    wire::FrameWriter writer(buffer);
+    tracker.write_frames(writer, now);
+    wire::Bytes frames = writer.get_written_bytes();
+    return std::get<wire::Ping>(wire::decode_frame(frames).value());
+  }
+
+  TimePoint now{1h};
+  flow::MemoryBudget budget{8 << 20, 1 << 10};
+  PeerSettings settings{.handshake_timeout = 5s,
+                        .connection_timeout = 6s,
+                        .session_timeout = 120s,
+                        .send_budget = &budget,
+                        .inbox_budget = &budget};
+  PeerContext context{.settings = settings,
+                      .host = *this,
+                      .session = std::make_shared<SessionState>(),
+                      .is_peer_client = true};
+  LivenessTracker tracker{context};
+};
+
+// Otherwise a client is evicted in the step that reads its answer.
+TEST_F(LivenessTrackerTest, PongEndsTheUnansweredTimeBeforeItsRecordIsCounted) {
+  tracker.continue_probing(0s, now);
+  const wire::Ping ping = write_ping();
+  tracker.advance_probe(flow::kProbeTimeout);
+  EXPECT_FALSE(tracker.handle_pong({ping.identifier + 1, 0xff}));
+  EXPECT_FALSE(tracker.get_condition().is_responsive());
+  ASSERT_TRUE(tracker.handle_pong({ping.identifier, 0xff}));
+  EXPECT_EQ(tracker.get_condition().unanswered_time, 0s);
+}
+
+TEST_F(LivenessTrackerTest, SilenceLeadsToAPingThenToADialAndThenToAClose) {
+  for (Duration silence = 250ms; silence <= 6s; silence += 250ms) {
+    SCOPED_TRACE(silence / 1ms);
+    EXPECT_EQ(tracker.handle_tick(now + silence), 250ms);
+    EXPECT_EQ(tracker.has_output(), silence >= 2s);
+    EXPECT_EQ(tracker.is_connection_failing(), silence >= 3500ms);
+    EXPECT_EQ(tracker.check_connection(now + silence).has_value(), silence < 6s);
+  }
+}
+
+}  // namespace
+}  // namespace seqlink::session
