@@ -8,6 +8,7 @@ namespace seqlink::session {
 namespace {
 
 using std::chrono::milliseconds;
+using Seconds = std::chrono::duration<double>;
 
 // The delay limit is this many base round trips and the allowed queueing delay.
 constexpr double kRoundTripCount = 6;
@@ -31,7 +32,9 @@ constexpr std::uint32_t kMaxLossesPerInterval = 2;
 constexpr Duration kLossInterval = milliseconds(100);
 
 // The minimum rate follows the new messages with this time constant, so that their bursts overflow no queue.
-constexpr Duration kMinRateSmoothing = std::chrono::seconds(4);
+constexpr Seconds kMinRateSmoothing{4};
+// Even a session with little load delivers a message of 32 KiB within 3 s.
+constexpr double kMinBytesPerSecond = 12 << 10;
 
 constexpr Duration kMinPollInterval = milliseconds(1);
 constexpr Duration kMaxPollInterval = milliseconds(100);
@@ -48,6 +51,7 @@ ReplayLimiter::ReplayLimiter(std::size_t backlog_bytes, Duration base_round_trip
       halving_count_(kInitialHalvingCount),
       position_(position),
       polled_at_(now),
+      granted_at_(now),
       next_poll_at_(now + kMinPollInterval) {}
 
 std::optional<TimePoint> ReplayLimiter::take_poll_time() {
@@ -60,7 +64,7 @@ void ReplayLimiter::update_budget(SendPosition position, TimePoint now) {
   position.written_bytes = std::max(position_.written_bytes, position.written_bytes);
   position.acked_bytes = std::max(
       position_.acked_bytes, std::min(position.written_bytes, position.acked_bytes + position.sacked_bytes));
-  const std::chrono::duration<double> elapsed = std::min(kMaxQueueDelay, now - polled_at_);
+  const Seconds elapsed = std::min(kMaxQueueDelay, now - polled_at_);
   recent_acked_bytes_ *= 1 - elapsed / kMaxQueueDelay;
   recent_acked_bytes_ += static_cast<double>(position.acked_bytes - position_.acked_bytes);
   update_halving_count(position, now);
@@ -72,9 +76,13 @@ void ReplayLimiter::update_budget(SendPosition position, TimePoint now) {
   const double unacked_bytes =
       static_cast<double>(position.written_bytes) - static_cast<double>(position.acked_bytes);
   overdue_bytes_ += static_cast<std::size_t>(static_cast<double>(backlog_bytes_) * (elapsed / kMaxDuration));
-  const double min_budget_bytes = static_cast<double>(overdue_bytes_) * (elapsed / kMinRateSmoothing);
+  const double min_bytes_per_second =
+      std::max(kMinBytesPerSecond, static_cast<double>(overdue_bytes_) / kMinRateSmoothing.count());
+  const double min_budget_bytes =
+      min_bytes_per_second * Seconds(std::min(kMaxQueueDelay, now - granted_at_)).count();
   budget_bytes_ = static_cast<std::size_t>(std::max(window_bytes - unacked_bytes, min_budget_bytes));
   if (budget_bytes_ < kMinWriteBytes) budget_bytes_ = 0;
+  if (budget_bytes_ > 0) granted_at_ = now;
   max_record_bytes_ = std::max(kMinWriteBytes, budget_bytes_ / kRecordsPerBudget);
 
   // A poll should come before a quarter of the window is unused.

@@ -63,6 +63,7 @@ class ReplayLimiter {
   TimePoint loss_interval_end_;
   SendPosition position_;  // At polled_at_.
   TimePoint polled_at_;
+  TimePoint granted_at_;  // The last poll that left a budget.
   TimePoint next_poll_at_;
   bool is_poll_scheduled_ = false;
 };

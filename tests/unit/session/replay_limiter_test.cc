@@ -94,6 +94,13 @@ TEST_F(ReplayLimiterTest, BacklogShrinksOnAPathThatLooksCongested) {
   EXPECT_GT(run_for(10s), 2'900'000);
 }
 
+TEST_F(ReplayLimiterTest, SmallBacklogMovesWhileItsAcknowledgementsWaitInAQueue) {
+  round_trip_time = 500ms;
+  limiter.emplace(100'000, 1ms, position, now);
+  run_for(1s);
+  EXPECT_GT(run_for(3s), 11'000);
+}
+
 TEST_F(ReplayLimiterTest, EndsWithTheBacklogUnlessPacketsAreLostAndAtTheLatestAfterTheMaxDuration) {
   segment_bytes = 60'000;
   start_replay(round_trip_time);
