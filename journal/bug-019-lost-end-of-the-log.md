@@ -40,3 +40,31 @@ draw the first ID. The test is `test_copy_of_the_only_monitor_from_before_its_fi
 **What no fix can cover.** If the only monitor's whole directory is rolled back and the machine reboots, each byte that it can read is as after an ordinary reboot at the time of the
 copy, from which it must start. A client that has seen a lost write still gets `corrupt_data`. Likewise, the marker of a process of 0.3.0 is a random number, which proves no order.
 `test_earlier_copy_of_the_only_monitor_is_quarantined_without_an_ordered_marker` has the expected failure of both.
+
+## Since release 0.5.0
+
+A stale disk abstains instead of being quarantined ([bug 193](bug-193-proven-rollback-is-served.md)). The expected failure became a limit of the fault model, by this proof.
+
+**Claim.** No implementation has both of these properties for a cluster of one monitor:
+
+- (A) After an ordinary reboot, the monitor answers a new client's read without an operator, while no other process runs.
+- (B) After its disk is rolled back and its machine reboots, it gives no client a value that a confirmed write has replaced.
+
+**Model.** The monitor's inputs are its machine's persistent storage, memory that a reboot clears, the boot ID, clocks, random numbers and messages. A rollback
+replaces all persistent storage that the monitor can write with an earlier image, as the snapshot of a virtual machine's disk does.
+
+**Proof.** Take a run in which `put(k, old)` is confirmed, and the monitor stops at time t0 with the image I. Continue it in two ways.
+
+- Run 1: nothing runs until t2, when the machine reboots and the monitor starts on I.
+- Run 2: the monitor starts, confirms `put(k, new)` to a client that then exits, and stops. I is restored. At t2 the machine reboots, and the monitor starts.
+
+In both, a new client then reads k. From t2 on, the storage is I, the memory is empty, the clocks are equal, and the only messages are those of a client without any state. The boot ID and
+the random numbers do not depend on the past, so both runs can draw the same. By induction over its steps, the monitor behaves identically. By (A) it answers in run 1, and the only
+correct answer is `old`. So it answers `old` in run 2, which violates (B).
+
+**The assumptions are tight.** Without the reboot, the write marker differs, and the disk abstains. A client that has seen `new` sends its position, and is refused. With more
+voters, the others' disks differ. A second file outside the data directory would expose a rollback of that directory alone, but not that of the machine. It would add a synced write
+on another device to each commit, and a second thing to restore. A hardware counter is outside the model. The same proof covers a cluster whose monitors are all rolled back and rebooted.
+
+The marker of release 0.3.0 is a random number that is independent of the earlier disk's IDs. It has the same distribution after a rollback as after moving a current disk here, so
+that start is unproven too. Only the first start after 0.3.0 can meet it.

@@ -16,6 +16,7 @@ seqlink_add_library(monitor_core
     node_revocations.cc
     node_status.cc
     node_sync.cc
+    node_write_marker.cc
     peer_protocol.cc
     revocation_exchange.cc
     membership/address_verifier.cc
@@ -51,6 +52,7 @@ seqlink_add_library(monitor_core
     storage/store.cc
     storage/summary_cache.cc
     storage/volume.cc
+    storage/write_marker.cc
     sync/record_stream.cc
     sync/sync_provider.cc
     sync/sync_requester.cc

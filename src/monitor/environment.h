@@ -19,6 +19,7 @@
 
 #include "consensus/history.h"
 #include "monitor/storage/read_pacer.h"
+#include "monitor/storage/write_marker.h"
 #include "seqlink/error.h"
 #include "seqlink/log.h"
 #include "seqlink/message.h"
@@ -80,16 +81,10 @@ class Environment {
   // Discards what is queued for a monitor that is no member, and stops dialing it.
   virtual void close_monitor_session(const std::string& /*monitor_name*/) {}
 
-  // One integer in memory that outlives the process but not the boot, and that no running process shares.
-  // 0 if none is stored. Neither call may block. See consensus::Ready::write_marker.
-  [[nodiscard]] virtual std::uint64_t load_write_marker() { return 0; }
-  [[nodiscard]] virtual Result<void> store_write_marker(std::uint64_t /*marker*/) { return {}; }
-  // The markers that this monitor has stored with its disk at other paths.
-  [[nodiscard]] virtual std::vector<std::uint64_t> list_other_write_markers() { return {}; }
-  // Called before a process starts its first log write, which a kill can leave on the disk without a marker.
-  virtual void reserve_write_id(std::uint64_t /*write_id*/) {}
-  // The latest ID that this monitor has reserved with its disk at each path.
-  [[nodiscard]] virtual std::vector<std::uint64_t> list_reserved_write_ids() { return {}; }
+  // In memory that outlives the process but not the boot. The node loads it before it stores one. Neither
+  // call may block.
+  [[nodiscard]] virtual WriteMarker load_write_marker() { return {}; }
+  [[nodiscard]] virtual Result<void> store_write_marker(const WriteMarker& /*marker*/) { return {}; }
 
   // The message may be lost, delayed or duplicated.
   virtual void send_to_monitor(const std::string& monitor_name, Message message) = 0;

@@ -20,14 +20,6 @@ Result<void> dispatch_proto(const Message& message, const Handler& handle) {
   return {};
 }
 
-// The markers stay, because the operator may yet replace this directory by an earlier copy.
-Result<void> store_quarantine_markers(Volume& volume, Environment& environment) {
-  std::vector<std::uint64_t> markers = environment.list_other_write_markers();
-  markers.push_back(environment.load_write_marker());
-  std::erase(markers, 0);
-  return markers.empty() ? Result<void>{} : volume.store_quarantine_markers(markers);
-}
-
 }  // namespace
 
 Node::Node(const NodeConfig& config, std::unique_ptr<Volume> volume, Environment& environment)
@@ -66,7 +58,6 @@ Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Enviro
                                     "reinstate` can bring it back: {}",
                                     node.error().message));
   auto volume = Volume::archive_and_create(disk, owner, node.error().message);
-  if (volume) SEQLINK_RETURN_IF_ERROR(store_quarantine_markers(**volume, environment));
   if (volume && !(*volume)->list_archive_names().empty())
     SEQLINK_RETURN_IF_ERROR((*volume)->store_loss(node.error().message));
   return start_node(config, std::move(volume), environment);
@@ -106,40 +97,8 @@ Result<void> Node::load_state() {
   config_.consensus.may_promote_learner = [this](const consensus::Member& learner) {
     return address_verifier_.is_address_reached(learner);
   };
-  if (metadata->is_abstaining) SEQLINK_RETURN_IF_ERROR(store_quarantine_markers(*volume_, environment_));
-  const proto::Superblock superblock = volume_->get_superblock();
-  // The next write must be later than those that `reinstate` gave up, so that their disk is an earlier copy.
-  std::uint64_t& skipped_count = config_.consensus.skipped_write_id_count;
-  for (const std::uint64_t marker : superblock.quarantine_write_markers()) {
-    if (is_later_marker(*metadata, marker))
-      skipped_count = std::max(skipped_count, marker - get_last_write_id(*metadata));
-  }
-  // So must it be later than a write that a killed start has left on another copy of this disk.
-  for (const std::uint64_t write_id : environment_.list_reserved_write_ids()) {
-    if (is_later_write(*metadata, write_id))
-      skipped_count = std::max(skipped_count, write_id - get_last_write_id(*metadata));
-  }
-  if (metadata->is_initialized) initial_write_id_ = metadata->write_id;
-  const auto filter_marker = [&superblock](std::uint64_t marker) {
-    return std::ranges::count(superblock.quarantine_write_markers(), marker) > 0 ? 0 : marker;
-  };
-  const std::uint64_t write_marker = filter_marker(environment_.load_write_marker());
-  auto replica = consensus::Replica::create(
-      config_.consensus, *metadata, *applied, write_marker, volume_->get_log(),
-      [this] { return environment_.draw_random(); }, environment_.get_time());
-  SEQLINK_RETURN_IF_ERROR(replica);
-  replica_ = std::move(*replica);
-  if (const consensus::Membership& membership = replica_->get_membership();
-      metadata->is_initialized && !metadata->is_abstaining && membership.count_voters() == 1 &&
-      membership.has_voter(config_.consensus.id)) {
-    std::vector<std::uint64_t> markers = environment_.list_other_write_markers();
-    markers.push_back(write_marker);
-    for (const std::uint64_t marker : markers) {
-      const Result<void> verified =
-          volume_->verify_log_of_only_voter(state->applied.index, filter_marker(marker));
-      if (!verified) return make_error(ErrorCode::not_found, verified.error().message);
-    }
-  }
+  SEQLINK_RETURN_IF_ERROR(create_replica(*applied));
+  write_marker_ = advance_marker(write_marker_, replica_->get_metadata());
   replica_->handle_store_durable(state->applied.index);
   directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);
   membership_service_.emplace(config_.consensus.id, *replica_, *directory_, address_verifier_, environment_);
@@ -334,12 +293,8 @@ void Node::flush() {
     has_new_proposal_ = false;
     Result<consensus::Ready> ready = replica_->take_ready(environment_.get_time());
     if (!ready) return handle_storage_error(ready.error());
-    // The only voter acknowledges nothing on an empty disk, so the marker of its last disk still holds.
-    if (ready->write_marker &&
-        (replica_->get_metadata().is_initialized || replica_->get_membership().count_voters() > 1)) {
-      const Result<void> stored = environment_.store_write_marker(*ready->write_marker);
-      if (!stored) return handle_storage_error(stored.error());
-    }
+    if (const Result<void> stored = store_write_marker(ready->write_marker); !stored)
+      return handle_storage_error(stored.error());
     directory_->publish_changes();
     handle_role_change();
     if (ready->write) write_log(std::move(*ready->write));
@@ -362,10 +317,7 @@ void Node::write_log(consensus::LogWrite write) {
   const consensus::LogIndex base_index = write.metadata.base.index;
   write.metadata.committed_state =
       encode_committed_state(handled_status_.log_identity.id, replica_->get_committed_membership());
-  if (initial_write_id_ && write.metadata.write_id != *initial_write_id_) {
-    environment_.reserve_write_id(write.metadata.write_id);
-    initial_write_id_.reset();
-  }
+  const WriteMarker marker = advance_marker(write_marker_, write.metadata);
   latency_.start_operation(Lane::log);
   // With other voters, a lost end of the log is a stale disk, which they repair.
   const bool is_only_copy = !write.entries.empty() && replica_->get_membership().count_voters() == 1;
@@ -375,7 +327,7 @@ void Node::write_log(consensus::LogWrite write) {
         return log.write_log(write).and_then(
             [&] { return is_only_copy ? log.sync_end_record() : Result<void>{}; });
       },
-      [this, base_index, start_time = environment_.get_time()](const Result<void>& result) {
+      [this, base_index, marker, start_time = environment_.get_time()](const Result<void>& result) {
         if (!result) return handle_storage_error(result.error());
         if (is_stopped()) return;
         latency_.finish_operation(Lane::log);
@@ -387,6 +339,7 @@ void Node::write_log(consensus::LogWrite write) {
           run_maintenance(
               [&log = volume_->get_log(), base_index] { return log.discard_trimmed_entries(base_index); });
         }
+        write_marker_ = marker;
         replica_->handle_write_completed(environment_.get_time());
         handle_role_change();
       },

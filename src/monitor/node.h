@@ -128,6 +128,12 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
                                                                 Result<std::unique_ptr<Volume>> volume,
                                                                 Environment& environment);
   [[nodiscard]] Result<void> load_state();
+  // If the disk is known to be stale, it first abstains durably.
+  [[nodiscard]] Result<void> create_replica(const consensus::AppliedState& store);
+  // Empty unless the disk is known to lack a write.
+  [[nodiscard]] std::string describe_stale_disk(const consensus::LogMetadata& metadata,
+                                                const consensus::AppliedState& store) const;
+  [[nodiscard]] Result<void> store_write_marker(std::optional<std::uint64_t> proven_write_id);
   [[nodiscard]] Result<void> load_map();
   [[nodiscard]] bool is_member_name(std::string_view name) const override {
     return directory_->is_member(std::string(name));
@@ -270,8 +276,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   std::string rollback_report_sender_;        // Whose announcement set both values above, or "".
   std::int64_t rollback_report_time_us_ = 0;  // On this monitor's wall clock.
   std::int64_t stored_rollback_report_time_us_ = 0;
-  // The write_id of an initialized disk at the start, until the next one is reserved.
-  std::optional<std::uint64_t> initial_write_id_;
+  WriteMarker write_marker_;  // Each flush stores it before it sends anything.
+  WriteMarker stored_write_marker_;
   TimePoint next_rollback_store_time_;
   TimePoint next_wait_log_time_;
   NodeCounters counters_;

@@ -85,6 +85,12 @@ bool DiskRepair::has_intact_peer() const {
   return std::ranges::any_of(offers_, [](const auto& item) { return !item.second.is_damaged; });
 }
 
+Result<void> DiskRepair::record_loss(const std::string& reason) {
+  if (!loss_.empty()) return {};
+  loss_ = reason;
+  return volume_.store_loss(reason);
+}
+
 std::string DiskRepair::describe_damage() const {
   if (is_store_behind_log()) return volume_.get_initial_damage();
   if (is_apply_blocked()) return apply_error_;

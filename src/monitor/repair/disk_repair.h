@@ -77,6 +77,9 @@ class DiskRepair {
   [[nodiscard]] bool has_found_damage() const { return has_found_damage_; }
   // The damage that is not repaired yet, or "".
   [[nodiscard]] std::string describe_damage() const;
+  // At the start: reports `reason` until the monitor has recovered, unless an earlier loss is reported.
+  // Blocks.
+  [[nodiscard]] Result<void> record_loss(const std::string& reason);
 
  private:
   enum class StoreCondition { applying, blocked, behind };

@@ -77,10 +77,8 @@ class MessengerServer final : public Server, Environment {
     auto disk = open_data_directory(config_.process.messenger.data_directory, OpenMode::create, owner);
     SEQLINK_RETURN_IF_ERROR(disk);
     disk_ = std::move(*disk);
-    if (auto file = WriteMarkerFile::open(config_.process.messenger.data_directory)) {
+    if (auto file = WriteMarkerFile::open(owner, config_.process.messenger.data_directory)) {
       write_marker_file_.emplace(std::move(*file));
-      other_write_markers_ =
-          write_marker_file_->register_owner(compute_checksum(config_.node.cluster_id + config_.node.name));
     } else {
       SEQLINK_LOG(warning, "every start counts as a reboot, because the write marker is unavailable: {}",
                   file.error().message);
@@ -93,8 +91,6 @@ class MessengerServer final : public Server, Environment {
     auto node = Node::create(std::move(node_config), *disk_, *this);
     SEQLINK_RETURN_IF_ERROR(node);
     node_ = std::move(*node);
-    const consensus::LogMetadata& metadata = node_->get_replica().get_metadata();
-    initial_write_ids_ = {metadata.write_id, metadata.previous_write_id};
     for (std::size_t index = 0; index < kLaneCount; ++index) lanes_[index].emplace(kLaneNames[index]);
     verification_thread_.emplace();
     return start_messenger();
@@ -155,11 +151,6 @@ class MessengerServer final : public Server, Environment {
     config::start_config_reload(
         *messenger_, config_.process,
         {.on_credentials_change = store_credentials, .on_monitor_address_change = announce_addresses});
-    // Only now, so that the original stays current if this start fails. The only voter compares its own disk
-    // with the outdated markers too, so it waits for a later durable write; see store_write_marker.
-    if (const consensus::Membership& membership = node_->get_replica().get_membership();
-        membership.count_voters() != 1 || !membership.has_voter(consensus::get_monitor_id(config_.node.name)))
-      outdate_original_markers();
     schedule_tick();
     SEQLINK_LOG(info, "{} of cluster {} listens on {}", config_.node.name, config_.node.cluster_id,
                 to_string(messenger_->get_listen_address()));
@@ -489,24 +480,11 @@ class MessengerServer final : public Server, Environment {
   Incarnation get_incarnation() override { return messenger_->get_incarnation(); }
   std::string describe_session_refusal() override { return session_refusals_.describe_last_refusal(); }
 
-  std::uint64_t load_write_marker() override {
-    return write_marker_file_ ? write_marker_file_->load_marker() : 0;
+  WriteMarker load_write_marker() override {
+    return write_marker_file_ ? write_marker_file_->get_initial_marker() : WriteMarker{};
   }
-  std::vector<std::uint64_t> list_other_write_markers() override { return other_write_markers_; }
-  Result<void> store_write_marker(std::uint64_t marker) override {
-    if (marker != 0 && initial_write_ids_ && marker != initial_write_ids_->first) outdate_original_markers();
+  Result<void> store_write_marker(const WriteMarker& marker) override {
     return write_marker_file_ ? write_marker_file_->store_marker(marker) : Result<void>{};
-  }
-  void reserve_write_id(std::uint64_t write_id) override {
-    // Without the reservation, the original could continue with lower IDs than this disk.
-    if (write_marker_file_ && !write_marker_file_->reserve_write_id(write_id)) outdate_original_markers();
-  }
-  std::vector<std::uint64_t> list_reserved_write_ids() override {
-    return write_marker_file_ ? write_marker_file_->list_reserved_write_ids() : std::vector<std::uint64_t>{};
-  }
-  void outdate_original_markers() {
-    if (const auto ids = std::exchange(initial_write_ids_, std::nullopt); ids && write_marker_file_)
-      write_marker_file_->outdate_original_markers(ids->first, ids->second);
   }
 
   Outbox* open_outbox(const std::string& monitor_name) {
@@ -600,9 +578,6 @@ class MessengerServer final : public Server, Environment {
   ServerConfig reloaded_config_ = config_;  // With the credentials and monitor addresses in use.
   std::random_device random_device_{"getentropy"};
   std::optional<WriteMarkerFile> write_marker_file_;
-  std::vector<std::uint64_t> other_write_markers_;
-  // The disk's write_id and previous_write_id at the start, until outdate_original_markers has run.
-  std::optional<std::pair<std::uint64_t, std::uint64_t>> initial_write_ids_;
   std::unique_ptr<Node> node_;
   std::unordered_map<std::string, Outbox> monitors_;
   ClientSessions clients_;

@@ -58,7 +58,7 @@ Result<void> remove_path(const fs::path& path) {
 
 // Returns the directory in which `write_disk` has written.
 Result<fs::path> write_unfinished_disk(const fs::path& data_directory, const DiskWriter& write_disk) {
-  const fs::path directory = data_directory / kUnfinishedDirectory;
+  fs::path directory = data_directory / kUnfinishedDirectory;
   SEQLINK_RETURN_IF_ERROR(remove_path(directory));
   const Result<void> result = open_rocksdb_disk(directory, OpenMode::create).and_then([&](const auto& disk) {
     return write_disk(*disk);
@@ -70,18 +70,8 @@ Result<fs::path> write_unfinished_disk(const fs::path& data_directory, const Dis
 Result<fs::path> publish_volume(const fs::path& unfinished_directory) {
   const fs::path data_directory = unfinished_directory.parent_path();
   SEQLINK_RETURN_IF_ERROR(exclude_earlier_releases(data_directory));
-  const fs::path volume = draw_volume_path(data_directory);
+  fs::path volume = draw_volume_path(data_directory);
   return rename_durably(unfinished_directory, volume).map([&] { return volume; });
-}
-
-Result<void> check_owner(const DiskOwner& actual, const std::optional<DiskOwner>& expected) {
-  if (!expected ||
-      (actual.cluster_id == expected->cluster_id && actual.monitor_name == expected->monitor_name))
-    return {};
-  return make_error(
-      ErrorCode::invalid_argument,
-      fmt::format("the disk belongs to {} of cluster {}, not to {} of cluster {}", actual.monitor_name,
-                  actual.cluster_id, expected->monitor_name, expected->cluster_id));
 }
 
 Result<proto::Seed> extract_seed(Disk& disk) {
@@ -114,11 +104,10 @@ Result<fs::path> expand_seed(const fs::path& data_directory, const std::optional
   }
   const DiskOwner seed_owner{seed->cluster_id(), seed->monitor_name()};
   SEQLINK_RETURN_IF_ERROR(check_owner(seed_owner, owner));
-  const Result<consensus::LogMetadata> metadata = decode_log_metadata(seed->log_metadata());
+  Result<consensus::LogMetadata> metadata = decode_log_metadata(seed->log_metadata());
   return write_unfinished_disk(data_directory, [&](Disk& disk) {
     // Every volume of one seed starts from its write ID, so the write marker shows whether another has run.
-    return Volume::create(disk, seed_owner, [&](const auto&) { return metadata; })
-        .and_then([&](const auto& volume) { return volume->get_log().write_log({.metadata = *metadata}); });
+    return Volume::create(disk, seed_owner, [&](const auto&) { return metadata; }).map([](const auto&) {});
   });
 }
 
@@ -141,10 +130,9 @@ Result<fs::path> select_live_volume(const std::vector<fs::path>& volumes,
   }
   SEQLINK_RETURN_IF_ERROR(check_flat_disk_is_superseded(live_volume));
   // The seed of `owner` must outlast another monitor's volume. Volume::open reports an unreadable superblock.
-  const auto superblock =
-      decode_checksummed_proto<proto::Superblock>(read_file(live_volume / "superblock").value_or(""));
-  if (superblock)
-    SEQLINK_RETURN_IF_ERROR(check_owner({superblock->cluster_id(), superblock->monitor_name()}, owner));
+  const auto superblock = Volume::read_owned_superblock(*make_rocksdb_disk(live_volume), owner);
+  if (!superblock && superblock.error().code == ErrorCode::invalid_argument)
+    return tl::make_unexpected(superblock.error());
   return live_volume;
 }
 
@@ -157,7 +145,7 @@ Result<fs::path> prepare_disk_directory(const fs::path& data_directory, OpenMode
   const Result<bool> is_flat = has_flat_disk(data_directory);
   SEQLINK_RETURN_IF_ERROR(is_flat);
   if (*is_flat && mode != OpenMode::read_only) return migrate_flat_disk(data_directory, owner);
-  if (*is_flat) return check_no_migration(data_directory).map([&] { return data_directory; });
+  if (*is_flat) return check_flat_disk_is_readable(data_directory).map([&] { return data_directory; });
   Result<fs::path> directory = expand_seed(data_directory, owner);
   if (!directory && directory.error().code == ErrorCode::not_found && mode == OpenMode::create)
     directory = write_unfinished_disk(data_directory, [](Disk&) { return Result<void>{}; });

@@ -15,6 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::uint32_t kFirstVersionWithDirectoryId = 5;
 constexpr std::uint32_t kFirstVersionWithVolumes = 6;
 constexpr const char* kMigrationDirectory = "migration";
 constexpr const char* kMigratedPositionFile = "MIGRATED_POSITION";
@@ -53,11 +54,47 @@ Result<std::string> read_flat_position(const fs::path& directory) {
   return position;
 }
 
-// The release that wrote a refused disk can still open it.
-Result<void> check_flat_disk_is_usable(const fs::path& data_directory,
-                                       const std::optional<DiskOwner>& owner) {
-  Result<void> result =
-      Volume::open(*make_rocksdb_disk(data_directory), owner, OpenMode::read_only).map([](const auto&) {});
+tl::unexpected<Error> make_mix_error(const std::string& advice) {
+  return make_error(ErrorCode::already_exists, "one data directory was copied over another; " + advice);
+}
+
+// A restored disk that was copied over an old one shares the directory with data that must not be deleted.
+// Once the disk has run, a database with a higher number can also be what a crash left of a sync.
+Result<void> check_no_other_database(Disk& disk, const proto::Superblock& superblock) {
+  const auto ids = disk.list_databases();
+  SEQLINK_RETURN_IF_ERROR(ids);
+  for (const DatabaseId id : *ids) {
+    if (id.value == superblock.log_database() || id.value == superblock.store_database()) continue;
+    if (id.value > superblock.log_database() && !superblock.is_unused()) continue;
+    return make_mix_error(fmt::format("move away every db-* directory except db-{} and db-{}",
+                                      superblock.log_database(), superblock.store_database()));
+  }
+  return {};
+}
+
+Result<void> check_log_matches_superblock(Disk& disk, const proto::Superblock& superblock) {
+  const auto log = disk.open_log({superblock.log_database()}, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(log);
+  const Result<consensus::LogMetadata> metadata = (*log)->read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  const bool has_later_writes = superblock.is_unused() && metadata->write_id != 0;
+  if (superblock.version() < kFirstVersionWithDirectoryId &&
+      (has_later_writes || (*log)->has_directory_id() || (*log)->has_unrelated_writes()))
+    return make_mix_error("move this one away");
+  if (has_later_writes) return make_mix_error("start release 0.4.0 once to repair this one, or move it away");
+  return {};
+}
+
+// The release that wrote a refused disk can still open it. Damage is repaired after the migration.
+Result<void> check_flat_disk_is_usable(const fs::path& data_directory, const std::optional<DiskOwner>& owner,
+                                       OpenMode mode) {
+  const std::unique_ptr<Disk> disk = make_rocksdb_disk(data_directory);
+  Result<void> result = Volume::read_owned_superblock(*disk, owner)
+                            .and_then([&](const proto::Superblock& superblock) -> Result<void> {
+                              if (mode != OpenMode::read_only && superblock.is_first_volume())
+                                SEQLINK_RETURN_IF_ERROR(check_no_other_database(*disk, superblock));
+                              return check_log_matches_superblock(*disk, superblock);
+                            });
   const bool is_damaged = !result && (result.error().code == ErrorCode::corrupt_data ||
                                       result.error().code == ErrorCode::not_found);
   return is_damaged ? Result<void>{} : result;
@@ -65,7 +102,7 @@ Result<void> check_flat_disk_is_usable(const fs::path& data_directory,
 
 // Until the last step, the flat disk is complete, and an earlier release may use it again.
 Result<void> start_migration(const fs::path& data_directory, const std::optional<DiskOwner>& owner) {
-  SEQLINK_RETURN_IF_ERROR(check_flat_disk_is_usable(data_directory, owner));
+  SEQLINK_RETURN_IF_ERROR(check_flat_disk_is_usable(data_directory, owner, OpenMode::read_write));
   const fs::path destination = data_directory / kMigrationDirectory;
   const Result<std::string> position = read_flat_position(data_directory);
   SEQLINK_RETURN_IF_ERROR(position);
@@ -96,10 +133,10 @@ Result<bool> has_flat_disk(const fs::path& data_directory) {
   return *superblock || !ids->empty() ? true : has_migration_started(data_directory);
 }
 
-Result<void> check_no_migration(const fs::path& data_directory) {
+Result<void> check_flat_disk_is_readable(const fs::path& data_directory) {
   const Result<bool> has_started = has_migration_started(data_directory);
   SEQLINK_RETURN_IF_ERROR(has_started);
-  if (!*has_started) return {};
+  if (!*has_started) return check_flat_disk_is_usable(data_directory, std::nullopt, OpenMode::read_only);
   return make_error(
       ErrorCode::unavailable,
       fmt::format("the upgrade of data directory {} was interrupted; start the monitor to finish it",
@@ -120,7 +157,7 @@ Result<fs::path> migrate_flat_disk(const fs::path& data_directory, const std::op
       SEQLINK_RETURN_IF_ERROR(rename_durably(entry.path(), destination / name));
   }
   if (error) return make_system_error("list " + data_directory.string(), error.value());
-  const fs::path volume = draw_volume_path(data_directory);
+  fs::path volume = draw_volume_path(data_directory);
   return rename_durably(destination, volume).map([&] { return volume; });
 }
 

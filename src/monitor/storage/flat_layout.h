@@ -12,11 +12,11 @@ namespace seqlink::monitor {
 // Whether `data_directory` holds files of a flat disk, or an unfinished migration of one.
 [[nodiscard]] Result<bool> has_flat_disk(const std::filesystem::path& data_directory);
 
-// Errors: unavailable if a migration has been interrupted, so that the flat disk cannot be read in place.
-[[nodiscard]] Result<void> check_no_migration(const std::filesystem::path& data_directory);
+// Errors: unavailable if a migration has been interrupted, already_exists if the files are of two disks.
+[[nodiscard]] Result<void> check_flat_disk_is_readable(const std::filesystem::path& data_directory);
 
 // Moves the flat disk into a new volume, whose path it returns. After a crash, the next call continues.
-// Errors, before any change: those of Volume::open that do not report damage.
+// Errors, before any change: invalid_argument (another version or owner), already_exists (two disks).
 [[nodiscard]] Result<std::filesystem::path> migrate_flat_disk(const std::filesystem::path& data_directory,
                                                               const std::optional<DiskOwner>& owner);
 

@@ -18,32 +18,12 @@ namespace seqlink::monitor {
 namespace {
 
 constexpr std::size_t kBlockCacheBytes = std::size_t{64} << 20;
-constexpr std::string_view kManifestPrefix = "MANIFEST-";
 
 Result<std::optional<std::string>> read_optional_file(const std::filesystem::path& path) {
   Result<std::string> contents = read_file(path);
   if (!contents && contents.error().code == ErrorCode::not_found) return std::nullopt;
   SEQLINK_RETURN_IF_ERROR(contents);
   return std::move(*contents);
-}
-
-Result<void> set_current_manifest(const std::filesystem::path& store_directory, const std::string& name) {
-  const auto current = read_optional_file(store_directory / "CURRENT");
-  SEQLINK_RETURN_IF_ERROR(current);
-  if (*current == name + '\n') return {};
-  return write_file_atomically(store_directory / "CURRENT", name + '\n');
-}
-
-// Removes `path` if `contents` is nullopt.
-Result<void> restore_file(const std::filesystem::path& path, const std::optional<std::string>& contents) {
-  const auto current_contents = read_optional_file(path);
-  SEQLINK_RETURN_IF_ERROR(current_contents);
-  if (*current_contents == contents) return {};
-  if (contents) return write_file_atomically(path, *contents);
-  std::error_code error;
-  std::filesystem::remove(path, error);
-  if (error) return make_system_error("remove " + path.string(), error.value());
-  return sync_directory(path.parent_path());
 }
 
 class RocksDisk final : public Disk {
@@ -75,38 +55,6 @@ class RocksDisk final : public Disk {
 
   Result<void> write_superblock_copy(std::string_view contents) override {
     return write_file_atomically(directory_ / kSuperblockCopyName, contents);
-  }
-
-  bool has_current_file(DatabaseId id) override { return read_file(get_path(id) / "CURRENT").has_value(); }
-
-  Result<void> select_manifest(DatabaseId id, const std::function<Result<void>()>& verify) override {
-    std::map<std::uint64_t, std::string, std::greater<>> names;
-    std::error_code error;
-    for (const auto& entry : list_directory(get_path(id), error)) {
-      const std::string name = entry.path().filename();
-      if (!name.starts_with(kManifestPrefix)) continue;
-      std::uint64_t number = 0;
-      std::from_chars(name.data() + kManifestPrefix.size(), name.data() + name.size(), number);
-      if (name == fmt::format("{}{:06}", kManifestPrefix, number)) names[number] = name;
-    }
-    if (error && error != std::errc::no_such_file_or_directory)
-      return make_system_error("list " + get_path(id).string(), error.value());
-    const auto original_current = read_optional_file(get_path(id) / "CURRENT");
-    SEQLINK_RETURN_IF_ERROR(original_current);
-    const auto original_last_batch = read_optional_file(get_path(id) / "LAST_BATCH");
-    SEQLINK_RETURN_IF_ERROR(original_last_batch);
-    // A crash can leave an incomplete manifest after the current one.
-    std::optional<Error> first_error;
-    for (const auto& [number, name] : names) {
-      Result<void> result = set_current_manifest(get_path(id), name).and_then(verify);
-      if (result || result.error().code != ErrorCode::corrupt_data) return result;
-      if (!first_error) first_error = result.error();
-    }
-    // In this order, because the record in LAST_BATCH is valid only with its own CURRENT.
-    SEQLINK_RETURN_IF_ERROR(restore_file(get_path(id) / "CURRENT", *original_current));
-    SEQLINK_RETURN_IF_ERROR(restore_file(get_path(id) / "LAST_BATCH", *original_last_batch));
-    return tl::make_unexpected(
-        first_error.value_or(Error{ErrorCode::corrupt_data, get_path(id).string() + " has no manifest"}));
   }
 
   Result<std::vector<DatabaseId>> list_databases() override {

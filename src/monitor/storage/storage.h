@@ -138,18 +138,9 @@ class Disk {
   }
   // Atomic and durable.
   [[nodiscard]] virtual Result<void> write_superblock(std::string_view contents) = 0;
-  // The same for a copy that an unused disk lacks, so that copying such a disk over this one preserves it.
+  // The same for the copy that replaces a damaged superblock.
   [[nodiscard]] virtual Result<std::optional<std::string>> read_superblock_copy() { return std::nullopt; }
   [[nodiscard]] virtual Result<void> write_superblock_copy(std::string_view /*contents*/) { return {}; }
-  // Whether the store `id` has the file CURRENT, with any contents.
-  [[nodiscard]] virtual bool has_current_file(DatabaseId /*id*/) { return false; }
-  // Makes the latest manifest of the closed store `id` current with which `verify` does not return
-  // corrupt_data. Deletes no record. Errors: that of `verify` for the latest manifest, if none passes.
-  // The store is then unchanged.
-  [[nodiscard]] virtual Result<void> select_manifest(DatabaseId /*id*/,
-                                                     const std::function<Result<void>()>& verify) {
-    return verify();
-  }
 
   [[nodiscard]] virtual Result<std::vector<DatabaseId>> list_databases() = 0;
   [[nodiscard]] virtual Result<std::unique_ptr<LogStorage>> open_log(DatabaseId id, OpenMode mode) = 0;

@@ -5,10 +5,9 @@
 #include <algorithm>
 #include <random>
 
-#include "common/log.h"
 #include "common/result.h"
 #include "monitor/repair/archive.h"
-#include "monitor/storage/encoding.h"
+#include "monitor/storage/checksummed_proto.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -16,17 +15,14 @@ namespace {
 constexpr std::uint32_t kDiskFormatVersion = 6;
 // The number is raised at the first start, so that an earlier release refuses what this one adds.
 constexpr std::uint32_t kOldestDiskFormatVersion = 2;
-constexpr std::uint32_t kFirstVersionWithDirectoryId = 5;
 // In earlier formats, the databases numbered below the log form the only archive.
 constexpr std::uint32_t kFirstVersionWithArchives = 6;
 
 Result<proto::Superblock> decode_superblock(const Result<std::optional<std::string>>& contents) {
   SEQLINK_RETURN_IF_ERROR(contents);
   if (!*contents) return make_error(ErrorCode::not_found, "the disk is empty: it has no superblock");
-  std::string_view body = **contents;
-  const auto checksum = consume_integer<std::uint64_t>(body);
-  auto superblock = parse_proto<proto::Superblock>(body);
-  if (checksum != compute_checksum(body) || !superblock) {
+  auto superblock = decode_checksummed_proto<proto::Superblock>(**contents);
+  if (!superblock) {
     return make_error(ErrorCode::corrupt_data, "the superblock fails its checksum");
   }
   if (superblock->version() < kOldestDiskFormatVersion || superblock->version() > kDiskFormatVersion) {
@@ -115,89 +111,30 @@ Result<int> find_archive(const proto::Superblock& superblock, DatabaseId name) {
 }
 
 Result<void> write_superblock(Disk& disk, const proto::Superblock& superblock) {
-  const std::string body = superblock.SerializeAsString();
-  const std::string contents = encode_integer(compute_checksum(body)) + body;
+  const std::string contents = encode_checksummed_proto(superblock);
   // The copy comes first, so that it lacks no mark that the superblock has.
-  if (!superblock.is_unused()) SEQLINK_RETURN_IF_ERROR(disk.write_superblock_copy(contents));
+  SEQLINK_RETURN_IF_ERROR(disk.write_superblock_copy(contents));
   return disk.write_superblock(contents);
 }
 
-// A new disk that was copied over an old one shares the directory with data that must not be deleted. Once
-// the disk has run, a database with a higher number can also be what a crash left of a sync.
-Result<void> check_no_other_database(Disk& disk, const proto::Superblock& superblock) {
-  const auto ids = list_unnamed_databases(disk, superblock);
-  SEQLINK_RETURN_IF_ERROR(ids);
-  for (const DatabaseId id : *ids) {
-    if (id.value > superblock.log_database() && !superblock.is_unused()) continue;
-    return make_error(
-        ErrorCode::already_exists,
-        fmt::format("the data directory also holds db-{} of an earlier monitor; move away every db-* "
-                    "directory except db-{} and db-{}",
-                    id.value, superblock.log_database(), superblock.store_database()));
-  }
-  return {};
-}
-
-// A disk of an earlier format has no segment that names its log, and only its first write if it has not run.
-Result<void> check_no_other_log(const proto::Superblock& superblock, const LogStorage& log,
-                                const consensus::LogMetadata& metadata) {
-  const bool is_foreign = log.has_directory_id() || log.has_unrelated_writes() ||
-                          (superblock.is_unused() && metadata.write_id != 0);
-  if (superblock.version() >= kFirstVersionWithDirectoryId || !is_foreign) return {};
-  return make_error(
-      ErrorCode::already_exists,
-      fmt::format("db-{} also holds the log of an earlier monitor, so one data directory was copied "
-                  "over another; move this one away",
-                  superblock.log_database()));
-}
-
-Result<StoreState> read_closed_store_state(Disk& disk, const proto::Superblock& superblock) {
-  const auto store = disk.open_database({superblock.store_database()}, OpenMode::read_only);
-  SEQLINK_RETURN_IF_ERROR(store);
-  return read_store_state(*(*store)->create_snapshot());
-}
-
-Result<void> check_store_reaches_log(const Result<StoreState>& state,
-                                     const consensus::LogMetadata& metadata) {
-  SEQLINK_RETURN_IF_ERROR(state);
-  if (state->applied.index > metadata.base.index || state->applied == metadata.base) return {};
-  return make_error(ErrorCode::corrupt_data,
-                    fmt::format("the store is at term {} index {}, but the log starts after term {} index {}",
-                                state->applied.term.value, state->applied.index.value,
-                                metadata.base.term.value, metadata.base.index.value));
-}
-
-// The files of `init` were copied over the same disk's later state. The superblock may have lost a mark, so
-// until its repair the disk can only be read, and only if the log can replay the store's later files.
-Result<void> check_overwritten_store(Disk& disk, const proto::Superblock& superblock,
-                                     const consensus::LogMetadata& metadata, OpenMode mode) {
-  if (!superblock.is_unused() || metadata.write_id == 0) return {};
-  const Result<StoreState> state = read_closed_store_state(disk, superblock);
-  if (mode == OpenMode::read_only && state && state->applied.index >= metadata.base.index) return {};
-  return make_error(
-      ErrorCode::already_exists,
-      fmt::format("the superblock is that of an unused disk, but db-{} holds later writes, so one data "
-                  "directory was copied over another; if a start does not repair this one, move it away",
-                  superblock.log_database()));
-}
-
-// The store must hold exactly the records of its applied position, and the log must continue from there.
-Result<void> verify_store_is_complete(const std::unique_ptr<Volume>& volume) {
-  if (!volume->get_initial_damage().empty())
-    return make_error(ErrorCode::corrupt_data, volume->get_initial_damage());
-  const Result<consensus::LogMetadata> metadata = volume->get_log().read_metadata();
-  SEQLINK_RETURN_IF_ERROR(metadata);
-  const std::shared_ptr<const Snapshot> snapshot = volume->get_store()->create_snapshot();
-  const Result<StoreState> state = read_store_state(*snapshot);
-  SEQLINK_RETURN_IF_ERROR(check_store_reaches_log(state, *metadata));
-  const Result<Digest> digest = compute_digest(*snapshot);
-  SEQLINK_RETURN_IF_ERROR(digest);
-  if (*digest == state->digest) return {};
-  return make_error(ErrorCode::corrupt_data, fmt::format("the store has digest {}, and its metadata says {}",
-                                                         to_string(*digest), to_string(state->digest)));
-}
-
 }  // namespace
+
+Result<void> check_owner(const DiskOwner& actual, const std::optional<DiskOwner>& expected) {
+  if (!expected ||
+      (actual.cluster_id == expected->cluster_id && actual.monitor_name == expected->monitor_name))
+    return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      fmt::format("the disk belongs to {} of cluster {}, not to {} of cluster {}", actual.monitor_name,
+                  actual.cluster_id, expected->monitor_name, expected->cluster_id));
+}
+
+Result<proto::Superblock> Volume::read_owned_superblock(Disk& disk, const std::optional<DiskOwner>& owner) {
+  Result<proto::Superblock> superblock = read_superblock(disk);
+  if (superblock)
+    SEQLINK_RETURN_IF_ERROR(check_owner({superblock->cluster_id(), superblock->monitor_name()}, owner));
+  return superblock;
+}
 
 Volume::Volume(Disk& disk, proto::Superblock superblock, LiveDatabases databases, DatabaseId next_database_id)
     : disk_(disk),
@@ -210,7 +147,7 @@ Volume::Volume(Disk& disk, proto::Superblock superblock, LiveDatabases databases
 Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<DiskOwner>& owner, OpenMode mode,
                                              RepairOptions options) {
   const Result<proto::Superblock> stored = decode_superblock(disk.read_superblock());
-  Result<proto::Superblock> superblock = read_superblock(disk);
+  Result<proto::Superblock> superblock = read_owned_superblock(disk, owner);
   // The databases may be those of another monitor, or of an archive, so they keep their data but not their
   // vote.
   if (is_unreadable(superblock) && owner) {
@@ -219,17 +156,7 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
     superblock = reconstruct_superblock(disk, *owner, superblock.error());
   }
   SEQLINK_RETURN_IF_ERROR(superblock);
-  if (owner &&
-      (superblock->cluster_id() != owner->cluster_id || superblock->monitor_name() != owner->monitor_name)) {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("the disk belongs to {} of cluster {}, not to {} of cluster {}",
-                                  superblock->monitor_name(), superblock->cluster_id(), owner->monitor_name,
-                                  owner->cluster_id));
-  }
-  if (mode != OpenMode::read_only) SEQLINK_RETURN_IF_ERROR(repair_overwritten_files(disk, *superblock));
   if (mode != OpenMode::read_only) {
-    // RocksDB deletes the files that it does not know, so this check comes before it opens.
-    if (superblock->is_first_volume()) SEQLINK_RETURN_IF_ERROR(check_no_other_database(disk, *superblock));
     SEQLINK_RETURN_IF_ERROR(resolve_unnamed_databases(disk, *superblock, options.unknown_loss.has_value()));
   }
   auto opened = open_databases(disk, *superblock, mode, options);
@@ -241,7 +168,7 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
 
   proto::Superblock& updated = volume->superblock_;
   updated.clear_is_unused();
-  if (updated.log_database() != superblock->log_database()) updated.clear_is_first_volume();
+  updated.clear_is_first_volume();
   if (updated.version() == kOldestDiskFormatVersion) updated.set_is_upgraded(true);
   updated.set_version(kDiskFormatVersion);
   // After a crash between the two writes, the copy can name a store that this start has deleted.
@@ -281,43 +208,6 @@ Result<std::unique_ptr<Volume>> Volume::open_archive(Disk& disk, DatabaseId name
   return open_databases(disk, *superblock, OpenMode::read_only);
 }
 
-// A copy of this disk from before its first start replaces the superblock and the store's choice of a
-// manifest, but no later segment, manifest or table. The superblock is restored last, so a crash repeats
-// the repair.
-Result<void> Volume::repair_overwritten_files(Disk& disk, proto::Superblock& superblock) {
-  if (!superblock.is_unused() || superblock.version() < kFirstVersionWithDirectoryId) return {};
-  const auto contents = disk.read_superblock_copy();
-  SEQLINK_RETURN_IF_ERROR(contents);
-  const Result<proto::Superblock> used = decode_superblock(contents);
-  if (!used || used->cluster_id() != superblock.cluster_id() ||
-      used->monitor_name() != superblock.monitor_name() ||
-      used->log_database() != superblock.log_database()) {
-    return {};
-  }
-  // This fails unless the copied first segment has the directory ID of the later ones.
-  const Result<consensus::LogMetadata> metadata =
-      disk.open_log({superblock.log_database()}, OpenMode::read_only).and_then([](const auto& log) {
-        return log->read_metadata();
-      });
-  SEQLINK_RETURN_IF_ERROR(metadata);
-  if (metadata->write_id == 0) return {};
-  const Result<void> selected = disk.select_manifest({used->store_database()}, [&] {
-    return open_databases(disk, *used, OpenMode::read_only).and_then(verify_store_is_complete);
-  });
-  if (!selected && selected.error().code == ErrorCode::corrupt_data) {
-    return make_error(ErrorCode::already_exists,
-                      fmt::format("an unused data directory was copied over another, and the store db-{} "
-                                  "fails its verification; move this directory away: {}",
-                                  used->store_database(), selected.error().message));
-  }
-  SEQLINK_RETURN_IF_ERROR(selected);
-  SEQLINK_RETURN_IF_ERROR(write_superblock(disk, *used));
-  superblock = *used;
-  SEQLINK_LOG(warning, "repaired the superblock and db-{}, which an unused copy of this disk had overwritten",
-              superblock.store_database());
-  return {};
-}
-
 // These are what a crash left of a sync or a repair. They go before anything is written, because the disk may
 // be full. Beside damaged live databases, a readable one may be the last copy of its records.
 Result<void> Volume::resolve_unnamed_databases(Disk& disk, proto::Superblock& superblock,
@@ -344,10 +234,6 @@ Result<void> Volume::resolve_unnamed_databases(Disk& disk, proto::Superblock& su
 Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, proto::Superblock superblock,
                                                        OpenMode mode, const RepairOptions& options) {
   auto log = disk.open_log({superblock.log_database()}, mode);
-  if (const auto metadata = log.and_then([](const auto& opened) { return opened->read_metadata(); })) {
-    SEQLINK_RETURN_IF_ERROR(check_no_other_log(superblock, **log, *metadata));
-    SEQLINK_RETURN_IF_ERROR(check_overwritten_store(disk, superblock, *metadata, mode));
-  }
   Result<LiveDatabases> databases = open_live_databases(disk, superblock, std::move(log), mode, options);
   SEQLINK_RETURN_IF_ERROR(databases);
   return choose_database_id(disk, superblock).map([&](DatabaseId next_id) {
@@ -363,31 +249,6 @@ Result<consensus::LogMetadata> Volume::read_log_metadata() const {
     }
     return metadata;
   });
-}
-
-Result<void> Volume::verify_log_of_only_voter(consensus::LogIndex store_index,
-                                              std::uint64_t write_marker) const {
-  const Result<consensus::LogMetadata> metadata = read_log_metadata();
-  SEQLINK_RETURN_IF_ERROR(metadata);
-  const Result<LastBatch> last_batch = get_store()->read_last_batch();
-  SEQLINK_RETURN_IF_ERROR(last_batch);
-  // The only voter applies no entry before its own log holds it.
-  const auto [applied_term, applied_index] = decode_applied_position(last_batch->metadata);
-  if (applied_index > std::max(store_index, metadata->last_index) &&
-      get_history_id(applied_term) >= get_history_id(metadata->term)) {
-    return make_error(
-        ErrorCode::corrupt_data,
-        fmt::format("the end of the log is lost: it ends at index {}, but the file LAST_BATCH shows "
-                    "that index {} was applied",
-                    metadata->last_index.value, applied_index.value));
-  }
-  // A store that is ahead of the log is not part of an earlier copy, and LAST_BATCH shows nothing beyond it.
-  if (store_index > metadata->last_index || !is_later_marker(*metadata, write_marker)) return {};
-  return make_error(
-      ErrorCode::corrupt_data,
-      fmt::format("the end of the log is lost, or the disk is an earlier copy: the log ends at index "
-                  "{}, but the write marker shows a later write",
-                  metadata->last_index.value));
 }
 
 Result<VolumeDamage> Volume::verify_files(const ReadPacer& pacer) const {
@@ -474,8 +335,6 @@ Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owne
 
 Result<std::unique_ptr<Volume>> Volume::create_databases(Disk& disk, proto::Superblock superblock,
                                                          const Initializer& initialize, DatabaseId log_id) {
-  superblock.set_is_unused(initialize != nullptr);
-  superblock.set_is_first_volume(initialize != nullptr);
   superblock.set_log_database(log_id.value);
   superblock.set_store_database(log_id.get_next().value);
   auto log = disk.open_log(log_id, OpenMode::create);
@@ -484,16 +343,12 @@ Result<std::unique_ptr<Volume>> Volume::create_databases(Disk& disk, proto::Supe
   SEQLINK_RETURN_IF_ERROR(store);
   Result<consensus::LogMetadata> metadata = initialize ? initialize(*store) : consensus::LogMetadata{};
   SEQLINK_RETURN_IF_ERROR(metadata);
-  if (initialize) {
+  if (initialize && metadata->previous_write_id == 0) {
     std::random_device random_device;
     metadata->previous_write_id =
         std::uniform_int_distribution<std::uint64_t>(1, UINT64_MAX / 2)(random_device);
   }
   SEQLINK_RETURN_IF_ERROR((*log)->write_log({.metadata = *metadata}));
-  // A copy of an unused disk replaces the first segment. A reopened log continues in the second, whose
-  // directory ID then differs.
-  if (!initialize) log = disk.open_log(log_id, OpenMode::read_write);
-  SEQLINK_RETURN_IF_ERROR(log);
   std::unique_ptr<Volume> volume(
       new Volume(disk, superblock, {std::move(*log), std::move(*store)}, log_id.get_next().get_next()));
   SEQLINK_RETURN_IF_ERROR(volume->rewrite_superblock());
@@ -565,12 +420,6 @@ Result<void> Volume::rewrite_superblock() {
 
 Result<void> Volume::store_loss(const std::string& reason) {
   return update_superblock([&](proto::Superblock& superblock) { superblock.set_loss(reason); });
-}
-
-Result<void> Volume::store_quarantine_markers(const std::vector<std::uint64_t>& write_markers) {
-  return update_superblock([&](proto::Superblock& superblock) {
-    superblock.mutable_quarantine_write_markers()->Assign(write_markers.begin(), write_markers.end());
-  });
 }
 
 Result<void> Volume::store_rollback_report_time(std::int64_t time_us) {

@@ -19,17 +19,13 @@ struct DiskOwner {
   std::string monitor_name;
 };
 
+// Errors: invalid_argument if `expected` is set and differs.
+[[nodiscard]] Result<void> check_owner(const DiskOwner& actual, const std::optional<DiskOwner>& expected);
+
 struct NumberedDatabase {
   DatabaseId id;
   std::shared_ptr<Database> database;
 };
-
-// Like consensus::is_later_write, with four times its range: any number of consecutive starts whose first log
-// write fails can use up that range once. See Environment::reserve_write_id.
-[[nodiscard]] inline bool is_later_marker(const consensus::LogMetadata& metadata, std::uint64_t marker) {
-  const std::uint64_t last_id = get_last_write_id(metadata);
-  return marker > last_id && marker - last_id < std::uint64_t{1} << 42;
-}
 
 // What a verification has found in each component.
 struct VolumeDamage {
@@ -40,6 +36,9 @@ struct VolumeDamage {
 
 class Volume {
  public:
+  // Opens no database. Errors: as for `open`.
+  [[nodiscard]] static Result<proto::Superblock> read_owned_superblock(Disk& disk,
+                                                                       const std::optional<DiskOwner>& owner);
   // Repairs the damage that it meets. Errors: not_found (no superblock and no data), corrupt_data (nothing is
   // readable, or the store failed during the repair), invalid_argument (another format version, or an owner
   // other than `owner`), already_exists (the disk was copied over an earlier monitor's files).
@@ -70,10 +69,6 @@ class Volume {
   // A disk of an earlier release can lack a write ID. Each copy of it gets the same one, so that the write
   // marker shows whether another copy has run.
   [[nodiscard]] Result<consensus::LogMetadata> read_log_metadata() const;
-  // No peer can repair the log of a cluster's only voter, so it must not start on one that is known to be
-  // stale. Errors: corrupt_data.
-  [[nodiscard]] Result<void> verify_log_of_only_voter(consensus::LogIndex store_index,
-                                                      std::uint64_t write_marker) const;
   // Reads the superblock, the log and the store from the device.
   [[nodiscard]] Result<VolumeDamage> verify_files(const ReadPacer& pacer) const;
 
@@ -98,7 +93,6 @@ class Volume {
   [[nodiscard]] Result<void> store_loss(const std::string& reason);
   // An empty `reason` clears the mark.
   [[nodiscard]] Result<void> mark_diverged(const std::string& reason);
-  [[nodiscard]] Result<void> store_quarantine_markers(const std::vector<std::uint64_t>& write_markers);
   [[nodiscard]] Result<void> store_rollback_report_time(std::int64_t time_us);
 
  private:
@@ -111,7 +105,6 @@ class Volume {
                                                                         proto::Superblock superblock,
                                                                         const Initializer& initialize,
                                                                         DatabaseId log_id);
-  [[nodiscard]] static Result<void> repair_overwritten_files(Disk& disk, proto::Superblock& superblock);
   [[nodiscard]] static Result<void> resolve_unnamed_databases(Disk& disk, proto::Superblock& superblock,
                                                               bool is_superblock_lost);
   [[nodiscard]] Result<void> update_superblock(const std::function<void(proto::Superblock&)>& update);

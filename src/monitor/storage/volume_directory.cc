@@ -85,7 +85,7 @@ Result<fs::path> advance_volume(const fs::path& volume) {
     SEQLINK_LOG(warning, "the volume's previous name was not recorded: {}", recorded.error().message);
   VolumeName name = *parse_name(volume);
   name.count += draw_positive_number();
-  const fs::path path = volume.parent_path() / format_name(name);
+  fs::path path = volume.parent_path() / format_name(name);
   return rename_durably(volume, path).map([&] { return path; });
 }
 

@@ -5,34 +5,44 @@
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
 #include <climits>
+#include <cstring>
 #include <map>
-#include <random>
 
 #include "common/result.h"
 #include "monitor/storage/digest.h"
+#include "monitor/storage/list_directory.h"
 
 namespace seqlink::monitor {
 namespace {
 
 // The number is the format's version.
-constexpr std::string_view kFilePrefix = "seqlink-write-marker-1-";
-constexpr off_t kPathOffset = sizeof(std::uint64_t);
+constexpr std::string_view kFilePrefix = "seqlink-write-marker-2-";
+constexpr std::string_view kFormat1FilePrefix = "seqlink-write-marker-1-";
 
-// Past the longest trailer: the writer ID of a store, and its applied index.
-constexpr off_t kAppliedIndexOffset = off_t{2} * PATH_MAX;
-using AppliedIndexRecord = std::array<std::uint64_t, 2>;
-constexpr off_t kOwnerIdOffset = kAppliedIndexOffset + sizeof(AppliedIndexRecord);
-constexpr off_t kReservedWriteIdOffset = kOwnerIdOffset + sizeof(std::uint64_t);
+using Integers = std::array<std::uint64_t, 3>;
 
-// Returns 0 beyond the end of the file.
-std::uint64_t read_integer(const FileDescriptor& file, off_t offset) {
-  std::uint64_t value = 0;
-  return ::pread(file.get(), &value, sizeof(value), offset) == sizeof(value) ? value : 0;
+// A file starts with integers. Two strings follow, each up to a zero byte or the end of the file.
+struct FileContents {
+  Integers integers{};
+  std::string first_text;
+  std::string second_text;
+};
+
+FileContents read_contents(const FileDescriptor& file, std::size_t integer_count = Integers().size()) {
+  std::array<char, std::size_t{2} * PATH_MAX> bytes{};
+  if (::pread(file.get(), bytes.data(), bytes.size() - 2, 0) <= 0) return {};
+  FileContents contents;
+  const std::size_t integer_bytes = integer_count * sizeof(std::uint64_t);
+  std::memcpy(contents.integers.data(), bytes.data(), integer_bytes);
+  contents.first_text = &bytes[integer_bytes];
+  contents.second_text = &bytes[integer_bytes + contents.first_text.size() + 1];
+  return contents;
 }
 
 std::string get_canonical_path(const std::filesystem::path& directory) {
@@ -55,12 +65,6 @@ Result<FileDescriptor> open_private_file(const std::filesystem::path& path, int 
   return file;
 }
 
-Result<FileDescriptor> open_locked_file(const std::filesystem::path& path, int flags) {
-  Result<FileDescriptor> file = open_private_file(path, flags);
-  if (file && ::flock(file->get(), LOCK_EX | LOCK_NB) != 0) return make_system_error("lock " + path.string());
-  return file;
-}
-
 bool is_on_tmpfs(const FileDescriptor& file) {
   struct statfs status{};
   return ::fstatfs(file.get(), &status) == 0 && status.f_type == TMPFS_MAGIC;
@@ -71,148 +75,95 @@ bool is_deleted(const FileDescriptor& file) {
   return ::fstat(file.get(), &status) == 0 && status.st_nlink == 0;
 }
 
-template <typename Visitor>
-void visit_markers(const std::filesystem::path& marker_directory, const Visitor& visit) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(marker_directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::filesystem::path& path = entry->path();
-    if (!path.filename().string().starts_with(kFilePrefix)) continue;
-    // Read without the lock, which would make a concurrent start of that monitor fail.
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-    if (file) visit(path, file);
-  }
+// It holds the write ID of a proven disk, the data directory and, since release 0.3.0, the boot ID.
+WriteMarker read_format_1_marker(const std::filesystem::path& path, std::string_view boot_id) {
+  const Result<FileDescriptor> file = open_private_file(path, 0);
+  if (!file) return {};
+  const auto [integers, directory, stored_boot_id] = read_contents(*file, 1);
+  if (!stored_boot_id.empty() && stored_boot_id != boot_id) return {};
+  return {.write_id = integers[0], .is_proof = integers[0] != 0};
 }
 
 void remove_orphaned_markers(const std::filesystem::path& marker_directory) {
   std::multimap<std::filesystem::file_time_type, std::filesystem::path> orphans;
-  visit_markers(marker_directory, [&](const std::filesystem::path& path, const FileDescriptor& file) {
-    std::array<char, PATH_MAX + 1> directory{};
-    if (::pread(file.get(), directory.data(), PATH_MAX, kPathOffset) <= 0) return;
-    if (::access(directory.data(), F_OK) == 0 || errno != ENOENT) return;
-    std::error_code error;
-    orphans.emplace(last_write_time(path, error), path);
-  });
+  std::error_code error;
+  for (const auto& entry : list_directory(marker_directory, error)) {
+    if (!entry.path().filename().string().starts_with(kFilePrefix)) continue;
+    // Read without the lock, which would make a concurrent start of that monitor unproven.
+    const FileDescriptor file(::open(entry.path().c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    const std::string directory = read_contents(file).second_text;
+    if (directory.empty() || ::access(directory.c_str(), F_OK) == 0 || errno != ENOENT) continue;
+    orphans.emplace(entry.last_write_time(error), entry.path());
+  }
   for (; orphans.size() > WriteMarkerFile::kMaxOrphanedMarkerCount; orphans.erase(orphans.begin())) {
     const std::filesystem::path& path = orphans.begin()->second;
-    if (const auto lock = open_locked_file(path, 0)) ::unlink(path.c_str());
+    const Result<FileDescriptor> file = open_private_file(path, 0);
+    if (file && ::flock(file->get(), LOCK_EX | LOCK_NB) == 0) ::unlink(path.c_str());
   }
 }
 
 }  // namespace
 
-std::filesystem::path WriteMarkerFile::get_path(const std::filesystem::path& data_directory,
+std::filesystem::path WriteMarkerFile::get_path(const DiskOwner& owner,
                                                 const std::filesystem::path& marker_directory) {
-  return marker_directory /
-         fmt::format("{}{:016x}", kFilePrefix, compute_checksum(get_canonical_path(data_directory)));
+  return marker_directory / fmt::format("{}{:016x}", kFilePrefix,
+                                        compute_checksum(owner.cluster_id + '\0' + owner.monitor_name));
 }
 
-Result<WriteMarkerFile> WriteMarkerFile::open(const std::filesystem::path& data_directory,
+Result<WriteMarkerFile> WriteMarkerFile::open(const DiskOwner& owner,
+                                              const std::filesystem::path& data_directory,
                                               const std::filesystem::path& marker_directory,
                                               std::string_view boot_id) {
   if (boot_id.empty()) return make_error(ErrorCode::not_found, "the boot ID is unknown; mount /proc");
-  WriteMarkerFile marker_file(get_path(data_directory, marker_directory),
-                              (get_canonical_path(data_directory) + '\0').append(boot_id));
+  const std::string directory = get_canonical_path(data_directory);
+  WriteMarkerFile marker_file(get_path(owner, marker_directory),
+                              fmt::format("{1}{0}{2}{0}{3}{0}{4}{0}", '\0', boot_id, directory,
+                                          owner.cluster_id, owner.monitor_name));
   SEQLINK_RETURN_IF_ERROR(marker_file.open_file());
+  const bool is_locked = marker_file.try_lock_file();
+  const std::filesystem::path format_1_path =
+      marker_directory / fmt::format("{}{:016x}", kFormat1FilePrefix, compute_checksum(directory));
+  const auto [integers, stored_boot_id, stored_directory] = read_contents(marker_file.file_);
+  WriteMarker& marker = marker_file.initial_marker_;
+  marker = stored_boot_id == boot_id && integers[0] != 0
+               ? WriteMarker{integers[0], integers[1] != 0, {integers[2]}}
+               : read_format_1_marker(format_1_path, boot_id);
+  marker.is_proof &= is_locked;
+  // This also allocates the marker's page, so no later call needs free space.
+  SEQLINK_RETURN_IF_ERROR(marker_file.store_marker(marker));
+  // To an earlier release, it would prove a copy from before the upgrade to be current.
+  if (is_locked) ::unlink(format_1_path.c_str());
   remove_orphaned_markers(marker_directory);
   return marker_file;
 }
 
 Result<void> WriteMarkerFile::open_file() {
-  Result<FileDescriptor> file = open_locked_file(path_, O_CREAT);
+  Result<FileDescriptor> file = open_private_file(path_, O_CREAT);
   SEQLINK_RETURN_IF_ERROR(file);
   if (!is_on_tmpfs(*file)) {
     ::unlink(path_.c_str());
     return make_error(ErrorCode::invalid_argument, fmt::format("{} is not on a tmpfs", path_.string()));
   }
-  std::string contents(kPathOffset + trailer_.size(), '\0');
-  const ssize_t size = ::pread(file->get(), contents.data(), contents.size(), 0);
-  const std::string_view stored =
-      std::string_view(contents).substr(0, std::max(size, kPathOffset)).substr(kPathOffset);
-  // Release 0.2.0 wrote no boot ID. Its markers count, so that an upgrade is no unproven start.
-  const bool is_same_boot = stored == trailer_ || stored == trailer_.substr(0, trailer_.find('\0'));
-  contents = (is_same_boot ? contents.substr(0, kPathOffset) : std::string(kPathOffset, '\0')) + trailer_;
-  // This also allocates the marker's page, so store_marker needs no free space.
-  if (::pwrite(file->get(), contents.data(), contents.size(), 0) != std::ssize(contents))
-    return make_system_error("write " + path_.string());
   file_ = std::move(*file);
-  is_owner_stored_ = false;
+  is_locked_ = false;
   return {};
 }
 
-std::uint64_t WriteMarkerFile::load_marker() const { return read_integer(file_, 0); }
-
-std::vector<std::uint64_t> WriteMarkerFile::register_owner(std::uint64_t owner_id) {
-  owner_id_ = owner_id;
-  std::vector<std::uint64_t> markers;
-  visit_markers(path_.parent_path(), [&](const std::filesystem::path& path, const FileDescriptor& file) {
-    if (path != path_ && read_integer(file, kOwnerIdOffset) == owner_id)
-      markers.push_back(read_integer(file, 0));
-  });
-  return markers;
+bool WriteMarkerFile::try_lock_file() {
+  if (!is_locked_) is_locked_ = ::flock(file_.get(), LOCK_EX | LOCK_NB) == 0;
+  return is_locked_;
 }
 
-Result<void> WriteMarkerFile::store_marker(std::uint64_t marker) {
+Result<void> WriteMarkerFile::store_marker(const WriteMarker& marker) {
   // A failure only makes the next start unproven, and the next call tries again.
   if (is_deleted(file_)) std::ignore = open_file();
-  if (::pwrite(file_.get(), &marker, sizeof(marker), 0) != kPathOffset)
-    return make_system_error("store the write marker");
-  if (!is_owner_stored_)
-    is_owner_stored_ = ::pwrite(file_.get(), &owner_id_, sizeof(owner_id_), kOwnerIdOffset) > 0;
-  return {};
-}
-
-Result<void> WriteMarkerFile::reserve_write_id(std::uint64_t write_id) const {
-  const std::array record{owner_id_, write_id};
-  if (::pwrite(file_.get(), record.data(), sizeof(record), kOwnerIdOffset) == sizeof(record)) return {};
+  if (!try_lock_file()) return {};
+  Integers integers{marker.write_id, marker.is_proof ? 1U : 0U, marker.last_index.value};
+  const std::array<iovec, 2> parts{{{integers.data(), sizeof(integers)}, {trailer_.data(), trailer_.size()}}};
+  if (std::cmp_equal(::pwritev(file_.get(), parts.data(), parts.size(), 0),
+                     sizeof(integers) + trailer_.size()))
+    return {};
   return make_system_error("write " + path_.string());
-}
-
-std::vector<std::uint64_t> WriteMarkerFile::list_reserved_write_ids() const {
-  std::vector<std::uint64_t> write_ids;
-  visit_markers(path_.parent_path(), [&](const std::filesystem::path&, const FileDescriptor& file) {
-    if (read_integer(file, kOwnerIdOffset) == owner_id_)
-      write_ids.push_back(read_integer(file, kReservedWriteIdOffset));
-  });
-  return write_ids;
-}
-
-void WriteMarkerFile::outdate_original_markers(std::uint64_t write_id,
-                                               std::uint64_t previous_write_id) const {
-  if (write_id == 0) return;
-  visit_markers(path_.parent_path(), [&](const std::filesystem::path& path, const FileDescriptor& file) {
-    std::uint64_t marker = read_integer(file, 0);
-    if (marker == 0 || (marker != write_id && marker != previous_write_id)) return;
-    marker = write_id + 1;
-    // The lock fails for this directory's own marker.
-    if (const auto locked_file = open_locked_file(path, 0))
-      std::ignore = ::pwrite(locked_file->get(), &marker, sizeof(marker), 0);
-  });
-}
-
-std::optional<std::uint64_t> AppliedIndexMarker::find_index(std::uint64_t writer_id) {
-  std::optional<std::uint64_t> index;
-  visit_markers(kWriteMarkerDirectory, [&](const std::filesystem::path&, const FileDescriptor& file) {
-    AppliedIndexRecord record{};
-    if (::pread(file.get(), record.data(), sizeof(record), kAppliedIndexOffset) == sizeof(record) &&
-        record[0] == writer_id) {
-      index = record[1];
-    }
-  });
-  return index;
-}
-
-void AppliedIndexMarker::open_file(const std::filesystem::path& store_directory) {
-  auto file = open_private_file(WriteMarkerFile::get_path(store_directory.parent_path()), 0);
-  if (!file) return;
-  file_ = std::move(*file);
-  std::random_device random_device;
-  writer_id_ = std::uniform_int_distribution<std::uint64_t>(1)(random_device);
-}
-
-void AppliedIndexMarker::store_index(std::uint64_t index) {
-  const AppliedIndexRecord record{writer_id_, index};
-  if (file_) std::ignore = ::pwrite(file_.get(), record.data(), sizeof(record), kAppliedIndexOffset);
 }
 
 }  // namespace seqlink::monitor

@@ -1,13 +1,11 @@
 """What a monitor and the offline commands make of a disk that has lost files or writes, or was mixed up."""
 
-import contextlib
 import ctypes
 import json
 import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import tarfile
 from pathlib import Path
@@ -239,17 +237,6 @@ def test_lost_end_of_the_log_costs_nothing_if_the_store_holds_it(cluster, damage
     cluster.assert_serves_keys(["first", "second"])
 
 
-@pytest.mark.parametrize(("subdirectory", "expected_reason"), [("db-1", "LAST_BATCH"), (".", "write marker")])
-def test_earlier_copy_of_the_only_monitor_is_quarantined(cluster, tmp_path, subdirectory, expected_reason):
-    cluster.write_in_one_run("first")
-    shutil.copytree(find_volume(cluster.data_directory) / subdirectory, tmp_path / "copy")
-    cluster.write_in_one_run("second", signal_number=signal.SIGKILL)
-    directory = find_volume(cluster.data_directory) / subdirectory
-    shutil.rmtree(directory)
-    shutil.copytree(tmp_path / "copy", directory)
-    cluster.assert_quarantines(expected_reason)
-
-
 @pytest.mark.parametrize(
     "missing_names", [["db-1"], ["db-1", "db-2"], ["db-2", "superblock", "SUPERBLOCK_COPY"]]
 )
@@ -329,21 +316,6 @@ def test_failed_output_of_an_offline_command_is_an_error(cluster, tmp_path):
     assert "write standard output" in result.stderr
 
 
-@needs_root
-def test_root_keeps_its_write_marker_when_it_first_works_as_the_owner(cluster):
-    cluster.write_in_one_run("key")
-    run_program("chown", "-R", "4321:4322", cluster.data_directory)
-    assert "is_disk_current true" in cluster.start_monitor()
-
-
-def test_copy_of_the_only_monitor_from_before_its_first_start_is_quarantined(cluster, tmp_path):
-    shutil.copytree(cluster.data_directory, tmp_path / "copy")
-    cluster.write_in_one_run("key")
-    shutil.rmtree(cluster.data_directory)
-    (tmp_path / "copy").rename(cluster.data_directory)
-    cluster.assert_quarantines("write marker")
-
-
 def test_only_monitor_confirms_no_write_before_the_end_record_is_durable(cluster):
     cluster.write_in_one_run("key")
     # This file accepts each write, and fails each fdatasync.
@@ -378,204 +350,6 @@ def test_backup_distrusts_a_last_batch_that_a_lost_page_cache_has_outdated(clust
         assert b"second" in (tmp_path / "backup").read_bytes()
     else:
         assert "--uncommitted" in result.stderr
-
-
-def test_original_is_an_earlier_copy_once_its_copy_has_run_at_another_path(cluster):
-    cluster.write_in_one_run("first")
-    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("moved"))
-    config_path = cluster.directory / "monitor.0/seqlink.toml"
-    original_config = config_path.read_text()
-    config_path.write_text(original_config.replace('"data"', '"moved"'))
-    cluster.write_in_one_run("second")
-    cluster.assert_serves_keys(["first", "second"])
-    config_path.write_text(original_config)
-    cluster.assert_quarantines("earlier copy")
-    assert cluster.run_offline("reinstate").returncode == 0
-    cluster.assert_serves_keys(["first"])
-
-
-@pytest.mark.parametrize("final_name", ["data", "renamed"])
-def test_renamed_original_is_an_earlier_copy(cluster, final_name):
-    cluster.write_in_one_run("first")
-    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("moved"))
-    renamed_directory = cluster.data_directory.rename(cluster.data_directory.with_name("renamed"))
-    cluster.select_data_directory("moved")
-    cluster.write_in_one_run("second")
-    cluster.data_directory.rename(cluster.data_directory.with_name("unmounted"))
-    cluster.select_data_directory(final_name)
-    renamed_directory.rename(cluster.data_directory)
-    cluster.assert_quarantines("earlier copy")
-    assert cluster.run_offline("reinstate").returncode == 0
-    cluster.assert_serves_keys(["first"])
-
-
-def test_earlier_copy_of_the_only_monitor_is_quarantined_at_a_new_path(cluster):
-    cluster.write_in_one_run("first")
-    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("copy"))
-    cluster.write_in_one_run("second")
-    cluster.select_data_directory("copy")
-    cluster.assert_quarantines("earlier copy")
-    cluster.select_data_directory("data")
-    cluster.assert_serves_keys(["first", "second"])
-
-
-def test_earlier_copy_of_the_only_monitor_is_quarantined_at_a_former_path(cluster):
-    former_directory = cluster.data_directory
-    cluster.write_in_one_run("first")
-    former_directory.rename(former_directory.with_name("moved"))
-    cluster.select_data_directory("moved")
-    cluster.write_in_one_run("second")
-    shutil.copytree(cluster.data_directory, former_directory)
-    cluster.write_in_one_run("third")
-    cluster.select_data_directory(former_directory.name)
-    cluster.assert_quarantines("earlier copy")
-    assert cluster.run_offline("reinstate").returncode == 0
-    for _ in range(2):
-        cluster.assert_serves_keys(["first", "second"])
-
-
-def test_write_marker_outlasts_an_empty_directory_and_a_quarantine(cluster, tmp_path):
-    cluster.write_in_one_run("first")
-    shutil.copytree(cluster.data_directory, tmp_path / "copy")
-    cluster.write_in_one_run("second")
-    shutil.rmtree(cluster.data_directory)
-    assert "the disk is empty" in cluster.start_monitor()
-    wait_until(lambda: "not serving" in cluster.monitor.read_errors())
-    cluster.stop_monitor()
-    for _ in range(2):
-        shutil.rmtree(cluster.data_directory)
-        shutil.copytree(tmp_path / "copy", cluster.data_directory)
-        cluster.assert_quarantines("earlier copy")
-
-    # The operator accepts this loss, and no later one.
-    assert cluster.run_offline("reinstate").returncode == 0
-    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("reinstated"))
-    cluster.write_in_one_run("third")
-    cluster.select_data_directory("reinstated")
-    cluster.assert_quarantines("earlier copy")
-
-
-def test_given_up_copy_is_quarantined_after_the_reinstated_original_has_run(cluster):
-    cluster.write_in_one_run("first")
-    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("copy"))
-    cluster.select_data_directory("copy")
-    # Each start advances the write ID by a random step, and one step rarely exceeds the sum of five.
-    for _ in range(5):
-        cluster.write_in_one_run("given_up")
-    cluster.select_data_directory("data")
-    cluster.assert_quarantines("earlier copy")
-    assert cluster.run_offline("reinstate").returncode == 0
-    cluster.write_in_one_run("second")
-    cluster.select_data_directory("copy")
-    cluster.assert_quarantines("earlier copy")
-    cluster.select_data_directory("data")
-    cluster.assert_serves_keys(["first", "second"])
-
-
-def test_only_monitor_follows_its_directory_through_renames(cluster):
-    for name in ("a", "b", "data", "a"):
-        cluster.data_directory.rename(cluster.data_directory.with_name(name))
-        cluster.select_data_directory(name)
-        cluster.write_in_one_run(name, signal_number=signal.SIGKILL)
-    cluster.assert_serves_keys(["a", "b", "data"])
-
-
-def test_moved_directory_serves_after_its_first_log_write_has_failed(cluster):
-    cluster.write_in_one_run("first")
-    cluster.data_directory.rename(cluster.data_directory.with_name("moved"))
-    cluster.select_data_directory("moved")
-    # The store's files fit into this limit, and a new log segment does not.
-    command = ["env", "--ignore-signal=XFSZ", "prlimit", "--fsize=65536", SEQLINK_MONITOR, "run"]
-    config_path = cluster.directory / "monitor.0/seqlink.toml"
-    monitor = cluster.process_group.start_program(*command, "--config", config_path)
-    monitor.assert_exit_status(1)
-    assert "listens on" in monitor.read_errors()
-    cluster.assert_serves_keys(["first"])
-
-
-def kill_monitor_in_first_log_write(cluster):
-    """Leaves that write in the log, and no marker of it."""
-    if subprocess.run(["strace", "--output=/dev/null", "true"]).returncode != 0:
-        pytest.skip("needs ptrace")
-    # strace needs a path that the start does not rename.
-    link = find_volume(cluster.data_directory) / "db-1"
-    link.symlink_to(link.rename(cluster.directory / "log"))
-    last_segment = cluster.list_segments()[-1].resolve()
-    next_segment = last_segment.with_stem(f"{int(last_segment.stem) + 1:012}")
-    tracer = ["strace", "-f", "-P", next_segment, "--trace=fdatasync", "--inject=fdatasync:signal=KILL"]
-    config_path = cluster.directory / "monitor.0/seqlink.toml"
-    command = ["setpriv", "--pdeathsig=KILL", SEQLINK_MONITOR, "run", "--config", config_path]
-    cluster.process_group.start_program(*tracer, *command).assert_exit_status(-signal.SIGKILL)
-    assert next_segment.stat().st_size > 0
-    link = find_volume(cluster.data_directory) / "db-1"
-    link.unlink()
-    next_segment.parent.rename(link)
-
-
-@pytest.mark.parametrize("killed_directory", ["original", "copy"])
-@pytest.mark.parametrize("is_path_shared", [False, True])
-def test_directory_whose_start_was_killed_cannot_serve_after_its_copy(
-    cluster, killed_directory, is_path_shared
-):
-    cluster.write_in_one_run("key")
-    # Independent random steps would give the killed start the higher write ID in half of the trials.
-    for trial_index in range(5):
-        copy_directory = cluster.data_directory.with_name(f"copy{trial_index}")
-        shutil.copytree(cluster.data_directory, copy_directory)
-        directories = [cluster.data_directory, copy_directory]
-        stale_directory, current_directory = directories[:: 1 if killed_directory == "original" else -1]
-        cluster.select_data_directory(stale_directory.name)
-        kill_monitor_in_first_log_write(cluster)
-        if is_path_shared:
-            stale_directory = stale_directory.rename(stale_directory.with_name(f"stale{trial_index}"))
-            current_directory = current_directory.rename(cluster.data_directory)
-        cluster.select_data_directory(current_directory.name)
-        cluster.write_in_one_run("key")
-        cluster.select_data_directory(stale_directory.name)
-        cluster.assert_quarantines("earlier copy")
-        cluster.select_data_directory(current_directory.name)
-
-
-def test_original_stays_current_if_its_copy_cannot_bind_the_metrics_port(cluster):
-    cluster.write_in_one_run("first")
-    shutil.copytree(cluster.data_directory, cluster.data_directory.with_name("moved"))
-    config_path = cluster.directory / "monitor.0/seqlink.toml"
-    original_config = config_path.read_text()
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        config = re.sub(r"metrics_address = .*", "", original_config).replace('"data"', '"moved"')
-        config_path.write_text(f'metrics_address = "127.0.0.1:{listener.getsockname()[1]}"\n{config}')
-        cluster.start_monitor()
-        cluster.monitor.assert_exit_status(1)
-    assert "serve metrics" in cluster.monitor.read_errors()
-    config_path.write_text(original_config)
-    cluster.assert_serves_keys(["first"])
-
-
-def find_write_marker(pid):
-    for link in Path(f"/proc/{pid}/fd").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            if (path := link.readlink()).name.startswith("seqlink-write-marker"):
-                return path
-    raise AssertionError(f"process {pid} has no write marker")
-
-
-# A reboot leaves no marker, and that of release 0.3.0 is a random number.
-@known_issue
-@pytest.mark.parametrize("marker", [0, 2**64 - 1])
-def test_earlier_copy_of_the_only_monitor_is_quarantined_without_an_ordered_marker(cluster, tmp_path, marker):
-    cluster.write_in_one_run("first")
-    shutil.copytree(cluster.data_directory, tmp_path / "copy")
-    cluster.start_monitor()
-    cluster.put_value("second")
-    marker_path = find_write_marker(cluster.monitor.child.pid)
-    cluster.stop_monitor()
-    shutil.rmtree(cluster.data_directory)
-    (tmp_path / "copy").rename(cluster.data_directory)
-    with marker_path.open("r+b") as marker_file:
-        marker_file.write(marker.to_bytes(8, "little"))
-    errors = cluster.start_monitor()
-    assert "listens on" in errors
-    check_promise("quarantined" in errors, errors)
 
 
 def flip_bit_in_log(data_directory, text):

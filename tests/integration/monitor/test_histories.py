@@ -18,7 +18,8 @@ def test_reinstated_earlier_copy_reuses_no_version(process_group, tmp_path):
     cluster.stop_monitor()
     shutil.rmtree(cluster.data_directory)
     (tmp_path / "copy").rename(cluster.data_directory)
-    cluster.assert_quarantines("earlier copy")
+    assert "earlier copy" in cluster.start_monitor()
+    cluster.stop_monitor()
     assert cluster.run_offline("reinstate").returncode == 0
 
     cluster.start_monitor()

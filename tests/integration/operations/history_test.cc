@@ -5,7 +5,6 @@
 #include "config/config_loader.h"
 #include "monitor/offline/offline.h"
 #include "monitor/storage/data_directory.h"
-#include "monitor/storage/write_marker_file.h"
 #include "support/cluster/command_test.h"
 
 namespace seqlink::test {
@@ -148,7 +147,7 @@ TEST_F(HistoryTest, UnsettledWriteBeforeARebootRetiresNoDaemon) {
   names.push_back(wait_for_leader());
   for (const std::string& name : names) {
     stop_process(name);
-    std::filesystem::remove(monitor::WriteMarkerFile::get_path(get_layout().get_data_directory(name)));
+    remove_write_marker(name);
   }
   for (const char* name : {"monitor.1", "monitor.2"}) start_process(name);
   force_recovery();

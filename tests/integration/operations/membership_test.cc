@@ -34,8 +34,9 @@ class MonitorCommandTest : public CommandTest {
   }
 
   void simulate_power_loss(const std::string& name) {
+    const std::string cluster_id = get_monitor_status(name).cluster_id;
     kill_process(name);
-    EXPECT_TRUE(fs::remove(monitor::WriteMarkerFile::get_path(get_layout().get_data_directory(name))));
+    EXPECT_TRUE(fs::remove(monitor::WriteMarkerFile::get_path({cluster_id, name})));
   }
 
   nlohmann::json read_status() {

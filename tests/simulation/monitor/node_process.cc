@@ -52,6 +52,7 @@ NodeProcess::NodeProcess(Cluster& cluster, MonitorId id, History& history, Rolli
 
 void NodeProcess::initialize_disk(const consensus::Membership& membership) {
   erase_disk();
+  rollback_model_.forget_images();
   SEQLINK_ASSERT(monitor::initialize_disk(disk_, {kClusterId, names_[id_]}, membership).has_value());
 }
 
@@ -122,6 +123,9 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
   auto node = monitor::Node::create(config, disk_, *this);
   if (!node) return write_log(LogLevel::error, node.error().message);
   node_ = std::move(*node);
+  if (rollback_model_.observe_start(get_replica().get_metadata(), write_marker == 0))
+    cluster_.scheduler.report_violation(
+        fmt::format("stale_disk_counts: monitor {} ignores its write marker", id_));
   upgrade_.choose_release(cluster_.scheduler, id_, *node_);
   is_stopped_at_start_ = node_->is_stopped();
   has_started_with_edited_list_ = cluster_.has_edited_list(id_);
@@ -231,6 +235,7 @@ void NodeProcess::check_promotions() {
 
 void NodeProcess::flush_output() {
   node_->flush();
+  rollback_model_.observe_step(get_replica());
   check_promotions();
   upgrade_.check_step(cluster_.scheduler, id_, names_[id_], *node_);
   const std::uint64_t sync_count = node_->get_counters().sync_count;

@@ -7,6 +7,7 @@
 #include "monitor/node.h"
 #include "simulation/monitor/cluster.h"
 #include "simulation/monitor/history.h"
+#include "simulation/monitor/rollback_model.h"
 #include "simulation/monitor/rolling_upgrade.h"
 #include "support/monitor/memory_disk.h"
 
@@ -26,14 +27,24 @@ class NodeProcess final : public Process, monitor::Environment {
   }
   [[nodiscard]] bool has_conflict() const override;
   [[nodiscard]] bool ignores_other_log() const override;
-  void save_disk_image() override { images_.push_back(disk_.get_durable_image()); }
-  void restore_disk_image(std::size_t number) override { disk_ = monitor::MemoryDisk(images_.at(number)); }
-  void erase_disk() override { disk_ = monitor::MemoryDisk(); }
+  void save_disk_image() override {
+    images_.push_back(disk_.get_durable_image());
+    rollback_model_.observe_saved_image();
+  }
+  void restore_disk_image(std::size_t number) override {
+    disk_ = monitor::MemoryDisk(images_.at(number));
+    rollback_model_.observe_restored_image(number);
+  }
+  void erase_disk() override {
+    disk_ = monitor::MemoryDisk();
+    rollback_model_.observe_erased_disk();
+  }
   void initialize_disk(const consensus::Membership& membership) override;
   void edit_log(const std::function<void(consensus::LogWrite&)>& edit) override;
   void accept_lost_writes() override;
   void copy_disk_from(Process& source) override {
     disk_ = monitor::MemoryDisk(static_cast<NodeProcess&>(source).disk_.get_durable_image());
+    rollback_model_.forget_images();
   }
   void set_disk_full(bool is_full) override { disk_.set_full(is_full); }
   void fail_next_sync(bool is_data_kept) override { disk_.fail_next_sync(is_data_kept); }
@@ -64,9 +75,12 @@ class NodeProcess final : public Process, monitor::Environment {
   consensus::WallTime get_wall_time() override { return cluster_.get_wall_time(); }
   std::uint64_t draw_random() override { return cluster_.scheduler.draw_random(); }
   Incarnation get_incarnation() override { return incarnation_; }
-  std::uint64_t load_write_marker() override { return write_marker; }
-  Result<void> store_write_marker(std::uint64_t marker) override {
-    write_marker = marker;
+  monitor::WriteMarker load_write_marker() override {
+    return write_marker != 0 ? stored_marker_ : monitor::WriteMarker{};
+  }
+  Result<void> store_write_marker(const monitor::WriteMarker& marker) override {
+    stored_marker_ = marker;
+    write_marker = marker.write_id;
     return {};
   }
   void check_monitor_address(const std::string& monitor_name, const std::string& address,
@@ -110,6 +124,8 @@ class NodeProcess final : public Process, monitor::Environment {
   std::uint64_t sampled_sync_count_ = 0;
   bool is_stopped_at_start_ = false;
   bool has_started_with_edited_list_ = false;  // A later correction takes effect only at a restart.
+  monitor::WriteMarker stored_marker_;
+  RollbackModel rollback_model_;
 };
 
 }  // namespace seqlink::monitor_simulation

@@ -4,6 +4,8 @@
 
 #include "common/file.h"
 #include "monitor/offline/offline.h"
+#include "monitor/storage/checksummed_proto.h"
+#include "monitor/storage/rocksdb_disk.h"
 #include "support/monitor/volume_directory.h"
 #include "support/temporary_directory.h"
 
@@ -119,6 +121,38 @@ TEST_F(DataDirectoryTest, RefusesASecondProcessAlsoAfterTheLockFileWasReplaced) 
     EXPECT_EQ(open_data_directory(data_directory, OpenMode::create).error().code, ErrorCode::unavailable);
     EXPECT_EQ(find_volume(data_directory), volume);
   });
+}
+
+// A directory of format 5 into which the files of `init` or `restore` were copied.
+class MixedFlatDiskTest : public DataDirectoryTest {
+ protected:
+  MixedFlatDiskTest() {
+    fs::remove(data_directory / "seed");
+    EXPECT_TRUE(initialize_disk(*disk, owner));
+    superblock = Volume::read_owned_superblock(*disk, owner).value();
+    superblock.set_version(5);
+    superblock.set_is_first_volume(true);
+  }
+
+  std::unique_ptr<Disk> disk = make_rocksdb_disk(data_directory);
+  proto::Superblock superblock;
+};
+
+TEST_F(MixedFlatDiskTest, UnusedSuperblockBesideAUsedLogIsLeftToTheEarlierRelease) {
+  ASSERT_TRUE(disk->open_log({1}, OpenMode::read_write).value()->write_log({.metadata = {.write_id = 1}}));
+  superblock.set_is_unused(true);
+  ASSERT_TRUE(disk->write_superblock(encode_checksummed_proto(superblock)));
+  expect_refusal(ErrorCode::already_exists, "start release 0.4.0 once");
+}
+
+TEST_F(MixedFlatDiskTest, DatabasesOfAnEarlierMonitorAreKept) {
+  superblock.set_log_database(100);
+  superblock.set_store_database(101);
+  for (const bool is_unused : {false, true}) {
+    superblock.set_is_unused(is_unused);
+    ASSERT_TRUE(disk->write_superblock(encode_checksummed_proto(superblock)));
+    expect_refusal(ErrorCode::already_exists, "except db-100 and db-101");
+  }
 }
 
 TEST_F(DataDirectoryTest, AcceptsAPathWithATrailingSlash) {

@@ -108,93 +108,6 @@ class DiskRecoveryTest : public TemporaryDirectoryTest {
   fs::path lost_path;
 };
 
-// A copy of the directory from before its first start is copied over it again.
-class OverwrittenDiskTest : public DiskRecoveryTest {
- protected:
-  void SetUp() override {
-    DiskRecoveryTest::SetUp();
-    volume.reset();
-    disk = require_value(open_rocksdb_disk(directory / "data", OpenMode::create));
-    require_value(initialize_disk(*disk, kOwner));
-    fs::copy(directory / "data", directory / "unused", fs::copy_options::recursive);
-    restart_volume();
-    metadata.write_id = 1;
-    metadata.voted_for = 7;
-    write_log_through(4);
-    flush_through(4);
-    metadata.base = {{1}, {3}};
-    write_log_through(6);
-  }
-
-  Result<void> overwrite_and_open_volume() {
-    volume.reset();
-    fs::copy(directory / "unused", directory / "data",
-             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
-    return Volume::open(*disk, kOwner, OpenMode::read_write).map([&](std::unique_ptr<Volume> opened) {
-      volume = std::move(opened);
-    });
-  }
-
-  [[nodiscard]] std::uint64_t read_applied_index() const {
-    return require_value(read_store_state(*volume->get_store()->create_snapshot())).applied.index.value;
-  }
-};
-
-TEST_F(OverwrittenDiskTest, RepairKeepsTheVoteAndTheDivergence) {
-  require_value(volume->mark_diverged("conflict"));
-  ASSERT_TRUE(overwrite_and_open_volume());
-  EXPECT_EQ(volume->get_superblock().divergence(), "conflict");
-  EXPECT_EQ(require_value(volume->get_log().read_metadata()), metadata);
-  EXPECT_EQ(read_applied_index(), 4U);
-}
-
-TEST_F(OverwrittenDiskTest, DiskWithADamagedSuperblockCopyIsRefusedEvenIfItsLogIsUntrimmed) {
-  metadata.base = {};
-  write_log_through(7);
-  require_value(write_file_atomically(directory / "data/SUPERBLOCK_COPY", "damaged contents"));
-  const Result<void> result = overwrite_and_open_volume();
-  ASSERT_FALSE(result);
-  EXPECT_EQ(result.error().code, ErrorCode::already_exists);
-}
-
-TEST_F(OverwrittenDiskTest, RepairFindsTheStoreOfASync) {
-  require_value(volume->switch_store(require_value(volume->create_staging_store())));
-  flush_through(5);
-  ASSERT_TRUE(overwrite_and_open_volume());
-  EXPECT_EQ(read_applied_index(), 5U);
-}
-
-TEST_F(OverwrittenDiskTest, WipedDiskThatHasNotRestartedIsRefused) {
-  volume.reset();
-  fs::remove_all(directory / "data");
-  disk = require_value(open_rocksdb_disk(directory / "data", OpenMode::create));
-  volume = require_value(Volume::create(*disk, kOwner));
-  metadata.base = {};
-  metadata.last_index = {};
-  write_log_through(4);
-  flush_through(4);
-  const Result<void> result = overwrite_and_open_volume();
-  ASSERT_FALSE(result);
-  EXPECT_EQ(result.error().code, ErrorCode::already_exists);
-  // After a sync db-3 is the live store, so the error must not advise its removal.
-  require_value(disk->open_database({3}, OpenMode::create));
-  const Result<void> synced_result = overwrite_and_open_volume();
-  ASSERT_FALSE(synced_result);
-  EXPECT_EQ(synced_result.error().message, result.error().message);
-}
-
-TEST_F(OverwrittenDiskTest, StoreWithAWrongDigestIsRefused) {
-  const std::string state = require_value(volume->get_store()->create_snapshot()->read_metadata());
-  require_value(volume->get_store()->write_batch({.mutations = {{"extra", "value"}}, .metadata = state},
-                                                 Durability::synced));
-  for (int start_index = 0; start_index < 2; ++start_index) {
-    const Result<void> result = overwrite_and_open_volume();
-    ASSERT_FALSE(result);
-    EXPECT_EQ(result.error().code, ErrorCode::already_exists);
-    EXPECT_NE(result.error().message.find("digest"), std::string::npos);
-  }
-}
-
 TEST_F(DiskRecoveryTest, DumpReportsTheDamagedSegmentThatABackupSkipsAndAStartRepairs) {
   write_log_through(2);
   const fs::path damaged_path = list_segments().back();
@@ -335,9 +248,10 @@ TEST_F(DiskRecoveryTest, MarkerShowsThatACopyOfADiskWithoutAWriteIdHasRun) {
   metadata.previous_write_id = 0;  // As after `init` of release 0.3.0.
   write_log_through(0);
   const std::uint64_t marker = get_first_write_id(require_value(volume->read_log_metadata()), UINT64_MAX);
-  EXPECT_EQ(get_error_code(volume->verify_log_of_only_voter({}, marker)), ErrorCode::corrupt_data);
-  EXPECT_TRUE(volume->verify_log_of_only_voter({}, 0));
-  EXPECT_TRUE(volume->verify_log_of_only_voter({}, marker / 2));  // Of another cluster's disk.
+  const consensus::LogMetadata stored = require_value(volume->read_log_metadata());
+  EXPECT_TRUE(lacks_write(stored, marker));
+  EXPECT_FALSE(lacks_write(stored, 0));
+  EXPECT_FALSE(lacks_write(stored, marker / 2));  // Of another cluster's disk.
 }
 
 class EarlierSegmentsTest : public TemporaryDirectoryTest {

@@ -202,33 +202,6 @@ TEST_F(KilledDiskTest, ReinstateMakesAnArchiveLiveButNoVoter) {
   EXPECT_THAT(dump_to_string(*disk).error().message, HasSubstr("may lack confirmed writes"));
 }
 
-TEST_F(KilledDiskTest, RestoredDiskCopiedOverTheOldOneNeitherUsesNorDeletesOldFiles) {
-  require_value(write_backup(*disk, directory / "backup"));
-  const auto restored = require_value(open_rocksdb_disk(directory / "restored", OpenMode::create));
-  const StoreState state = require_value(restore_backup(*restored, kNewOwner, directory / "backup"));
-  using std::filesystem::copy_options;
-  std::filesystem::copy(directory / "restored", directory,
-                        copy_options::recursive | copy_options::overwrite_existing);
-  const auto merged = require_value(open_complete_volume(*disk, kNewOwner, OpenMode::read_only));
-  EXPECT_EQ(merged.state, state);
-  EXPECT_EQ(merged.metadata.base, state.applied);
-  EXPECT_THAT(Volume::open(*disk, kNewOwner, OpenMode::read_write).error().message,
-              HasSubstr("of an earlier monitor"));
-  EXPECT_EQ(require_value(disk->list_databases()).size(), 4);
-}
-
-TEST_F(KilledDiskTest, RestoredDiskThatHasRunElsewhereDeletesNoOldFile) {
-  require_value(write_backup(*disk, directory / "backup"));
-  const auto restored = require_value(open_rocksdb_disk(directory / "restored", OpenMode::create));
-  require_value(restore_backup(*restored, kNewOwner, directory / "backup"));
-  require_value(Volume::open(*restored, kNewOwner, OpenMode::read_write));
-  using std::filesystem::copy_options;
-  std::filesystem::copy(directory / "restored", directory,
-                        copy_options::recursive | copy_options::overwrite_existing);
-  EXPECT_EQ(get_error_code(Volume::open(*disk, kNewOwner, OpenMode::read_write)), ErrorCode::already_exists);
-  EXPECT_EQ(require_value(disk->list_databases()).size(), 4);
-}
-
 TEST_F(KilledDiskTest, DumpDetectsAFlippedBitInEveryTable) {
   int table_count = 0;
   for (const auto& file : std::vector(std::filesystem::directory_iterator(directory / "db-2"), {})) {

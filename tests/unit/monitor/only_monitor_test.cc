@@ -19,7 +19,7 @@ TEST(OnlyMonitorTest, MarkerOfARunInvalidatesACopyOfADiskWithoutAWriteId) {
   cluster.start_monitor(0, copy_disk.get_durable_image());
   cluster.write_keys(1);
   const std::uint64_t marker = cluster.get_node(0).get_replica().get_metadata().write_id;
-  EXPECT_EQ(get_error_code(copy->verify_log_of_only_voter({}, marker)), ErrorCode::corrupt_data);
+  EXPECT_TRUE(lacks_write(require_value(copy->read_log_metadata()), marker));
 }
 
 void change_member(NodeCluster& cluster, std::size_t leader_id,
