@@ -2,6 +2,7 @@
 #include <deque>
 #include <mutex>
 
+#include "bind_transaction.h"
 #include "call_site.h"
 #include "common/fork.h"
 #include "common/result.h"
@@ -172,7 +173,8 @@ void bind_watch(py::module_& module) {
   add_bytes_property(change_class, "key", &KeyChange::key);
   add_cached_property(change_class, "value",
                       [](const KeyChange& self) { return std::optional<py::bytes>(self.value); });
-  change_class.def_readonly("version", &KeyChange::version);
+  change_class.def_readonly("version", &KeyChange::version)
+      .def_readonly("is_last_in_batch", &KeyChange::is_last_in_batch);
 
   py::class_<BufferedWatch, std::shared_ptr<BufferedWatch>>(module, "Watch")
       .def("wait_for_change",
@@ -226,6 +228,8 @@ void bind_results(py::module_& module) {
       .def_readonly("term", &MonitorStatus::term)
       .def_readonly("applied_index", &MonitorStatus::applied_index)
       .def_readonly("version", &MonitorStatus::version)
+      .def_readonly("feature_version", &MonitorStatus::feature_version)
+      .def_readonly("session_refusal", &MonitorStatus::session_refusal)
       .def_readonly("member_list_mismatch", &MonitorStatus::member_list_mismatch)
       .def_readonly("is_rollback_reported", &MonitorStatus::is_rollback_reported);
   add_cached_property(status_class, "member_names", &MonitorStatus::member_names);
@@ -270,6 +274,15 @@ void bind_key_value_calls(py::class_<ClosableClient>& python_class) {
       .def("compare_and_set", &compare_and_set, "key"_a, "value"_a, py::kw_only(),
            "expected_version"_a = py::none(), "expected_value"_a = py::none())
       .def(
+          "commit_transaction",
+          [](Self self, std::vector<Transaction::Operation> operations,
+             std::vector<Transaction::Condition> conditions) {
+            return self.call_client([&](MonitorClient& client) {
+              return client.commit_transaction({std::move(conditions), std::move(operations)});
+            });
+          },
+          "operations"_a, py::kw_only(), "conditions"_a = py::tuple())
+      .def(
           "list_keys",
           [](Self self, std::string prefix, std::string start_after, std::uint32_t limit, bool keys_only) {
             return self.call_client([&](MonitorClient& client) {
@@ -297,6 +310,10 @@ void bind_administration_calls(py::class_<ClosableClient>& python_class) {
            })
       .def("write_backup", &ClosableClient::write_backup, "path"_a, py::kw_only(),
            "on_progress"_a = py::none())
+      .def("get_map_epoch",
+           [](Self self) {
+             return self.call_client([](MonitorClient& client) { return client.list_daemons(); }).epoch.value;
+           })
       .def("list_daemons",
            [](Self self) {
              return self.call_client([](MonitorClient& client) { return client.list_daemons(); }).daemons;
@@ -321,6 +338,7 @@ void bind_administration_calls(py::class_<ClosableClient>& python_class) {
 
 void bind_monitor_client(py::module_& module) {
   bind_results(module);
+  bind_transaction_types(module);
   bind_watch(module);
 
   py::class_<ClosableClient> client(module, "MonitorClient");

@@ -33,6 +33,15 @@ inline constexpr std::size_t kMaxValueBytes = std::size_t{16} << 20;
 inline constexpr std::uint32_t kMaxListEntries = 10000;
 inline constexpr std::size_t kMaxWatchesPerClient = 32768;
 inline constexpr std::chrono::seconds kMaxRequestTimeout{300};
+// The limits of one transaction. Its values, expected ones included, have at most kMaxValueBytes together.
+inline constexpr std::size_t kMaxTransactionConditionCount = 128;
+inline constexpr std::size_t kMaxTransactionOperationCount = 128;
+inline constexpr std::size_t kMaxTransactionReadBytes = std::size_t{1}
+                                                        << 20;  // The values that its gets return.
+// What its DeletePrefix operations may cover together.
+inline constexpr std::size_t kMaxPrefixDeleteKeyCount = 10000;
+inline constexpr std::size_t kMaxPrefixDeleteKeyBytes = std::size_t{4} << 20;
+inline constexpr std::size_t kMaxPrefixDeleteValueBytes = std::size_t{64} << 20;
 
 struct KeyValue {
   std::string key;
@@ -59,6 +68,49 @@ struct ExpectedValue {
 };
 using WriteCondition = std::variant<ExpectedVersion, ExpectedValue>;
 
+struct KeyVersionEquals {
+  std::string key;
+  std::uint64_t version = 0;  // 0: the key must not exist.
+};
+struct KeyValueEquals {
+  std::string key;
+  std::string value;
+};
+struct MapEpochEquals {
+  MapEpoch epoch;
+};
+
+struct GetValue {
+  std::string key;
+};
+struct PutValue {
+  std::string key;
+  std::string value;
+};
+struct DeleteKey {
+  std::string key;  // It need not exist.
+};
+struct DeletePrefix {
+  std::string prefix;  // Not empty.
+};
+
+// If all conditions hold, the operations run in order as one atomic write. Otherwise only the gets run.
+struct Transaction {
+  using Condition = std::variant<KeyVersionEquals, KeyValueEquals, MapEpochEquals>;
+  using Operation = std::variant<GetValue, PutValue, DeleteKey, DeletePrefix>;
+
+  std::vector<Condition> conditions;
+  std::vector<Operation> operations;
+};
+
+struct TransactionResult {
+  std::uint64_t index = 0;  // The write's number, which is the version of each key that it has set.
+  bool is_applied = false;
+  std::optional<std::size_t> failed_condition_index;  // Of the first that failed, unless is_applied.
+  std::uint64_t deleted_key_count = 0;                // The keys that existed before it, and not after it.
+  std::vector<std::optional<KeyValue>> entries;  // One for each GetValue. Empty if the key does not exist.
+};
+
 struct ListOptions {
   std::string prefix;
   std::string start_after;  // For the next page, the last key of the previous one.
@@ -77,6 +129,9 @@ struct KeyChange {
   std::string key;
   std::optional<std::string> value;  // Empty if the key was deleted.
   std::uint64_t version = 0;         // The number of the write.
+  // The changes of one write are a batch, with one change for each key, in key order. If this is false, the
+  // rest of the batch has arrived too, and wait_for_change returns it at once.
+  bool is_last_in_batch = true;
 };
 
 // Every change of the keys under one prefix, once and in order, across failovers and outages. It reads at
@@ -215,6 +270,9 @@ class MonitorClient {
   [[nodiscard]] Result<WriteResult> compare_and_set(std::string key, WriteCondition condition,
                                                     std::optional<std::string> value);
   [[nodiscard]] Result<ListPage> list_keys(ListOptions options);
+  // Conditions and gets need read access, and the other operations write access. While a monitor runs a
+  // release before 0.5.0, it fails at once with unavailable.
+  [[nodiscard]] Result<TransactionResult> commit_transaction(Transaction transaction);
 
   void get_value_async(std::string key, Callback<GetResult> callback);
   void put_value_async(std::string key, std::string value, Callback<WriteResult> callback);
@@ -222,6 +280,7 @@ class MonitorClient {
   void compare_and_set_async(std::string key, WriteCondition condition, std::optional<std::string> value,
                              Callback<WriteResult> callback);
   void list_keys_async(ListOptions options, Callback<ListPage> callback);
+  void commit_transaction_async(Transaction transaction, Callback<TransactionResult> callback);
 
   // Watches the keys under `prefix` for changes with versions above `after_version`, such as a
   // ListPage::index. By default it starts at the time of the call. Fails with resource_exhausted while this

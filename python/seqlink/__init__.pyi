@@ -328,6 +328,37 @@ class BackupStatus:
     copied_bytes: int
     total_bytes: int
 
+class KeyVersionEquals:
+    def __init__(self, key: _Text, version: int) -> None:
+        """Version 0 means that the key must not exist."""
+
+class KeyValueEquals:
+    def __init__(self, key: _Text, value: _Text) -> None: ...
+
+class MapEpochEquals:
+    def __init__(self, epoch: int) -> None: ...
+
+class GetValue:
+    def __init__(self, key: _Text) -> None: ...
+
+class PutValue:
+    def __init__(self, key: _Text, value: _Text) -> None: ...
+
+class DeleteKey:
+    def __init__(self, key: _Text) -> None: ...
+
+class DeletePrefix:
+    def __init__(self, prefix: _Text) -> None: ...
+
+class TransactionResult:
+    index: int  # The version of each key that it has set.
+    is_applied: bool
+    failed_condition_index: int | None
+    deleted_key_count: int
+    entries: list[KeyValue | None]  # One for each GetValue.
+    def __bool__(self) -> bool:
+        """Returns is_applied."""
+
 class ListPage:
     entries: list[KeyValue]
     has_more: bool
@@ -337,6 +368,7 @@ class KeyChange:
     key: bytes
     value: bytes | None  # None if the key was deleted.
     version: int
+    is_last_in_batch: bool  # If False, the next change is of the same transaction, and has arrived.
 
 class Watch:
     """Yields each change once, in order. Raises Error (not_found) if it falls behind the leader's log.
@@ -360,6 +392,8 @@ class MonitorStatus:
     term: int
     applied_index: int
     version: str
+    feature_version: int
+    session_refusal: str
     member_names: list[str]
     member_list_mismatch: str
     is_rollback_reported: bool
@@ -392,6 +426,13 @@ class MonitorClient:
         expected_value: _Text | None = None,
     ) -> WriteResult:
         """Sets the key, or deletes it if `value` is None. expected_version=0 means that it must not exist."""
+    def commit_transaction(
+        self,
+        operations: Sequence[GetValue | PutValue | DeleteKey | DeletePrefix],
+        *,
+        conditions: Sequence[KeyVersionEquals | KeyValueEquals | MapEpochEquals] = (),
+    ) -> TransactionResult:
+        """If all conditions hold, runs the operations in order, atomically. Otherwise only the gets run."""
     def list_keys(
         self, prefix: _Text = "", *, start_after: _Text = "", limit: int = 1000, keys_only: bool = False
     ) -> ListPage: ...
@@ -404,6 +445,7 @@ class MonitorClient:
 
         Needs an admin.* certificate. Any exception, also one from `on_progress`, leaves `path` unchanged.
         """
+    def get_map_epoch(self) -> int: ...
     def list_daemons(self) -> list[DaemonInfo]: ...
     def mark_daemons_down(self, names: Sequence[str]) -> int:
         """Returns the map epoch that holds the change."""

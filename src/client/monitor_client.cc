@@ -20,13 +20,9 @@ using client::proto::Request;
 using client::proto::Response;
 using map::proto::AdminRequest;
 
-KeyValue to_key_value(client::proto::Entry& entry) {
-  return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.version()};
-}
-
 GetResult to_get_result(Response&& response) {
   GetResult result{.index = response.index()};
-  if (response.entries_size() > 0) result.entry = to_key_value(*response.mutable_entries(0));
+  if (response.entries_size() > 0) result.entry = client::take_key_value(*response.mutable_entries(0));
   return result;
 }
 
@@ -36,7 +32,7 @@ WriteResult to_write_result(const Response& response) {
 
 ListPage to_list_page(Response&& response) {
   ListPage page{.has_more = response.has_more(), .index = response.index()};
-  for (auto& entry : *response.mutable_entries()) page.entries.push_back(to_key_value(entry));
+  for (auto& entry : *response.mutable_entries()) page.entries.push_back(client::take_key_value(entry));
   return page;
 }
 

@@ -17,6 +17,10 @@ struct seqlink::MonitorClient::State {
 
 namespace seqlink::client {
 
+[[nodiscard]] inline KeyValue take_key_value(proto::Entry& entry) {
+  return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.version()};
+}
+
 [[nodiscard]] inline Result<void> check_may_block() {
   if (!RequestRouter::is_in_completion()) return {};
   return make_error(ErrorCode::called_in_handler, "a blocking MonitorClient call was made in a callback");

@@ -1,6 +1,6 @@
 #include "client/protocol.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <google/protobuf/io/coded_stream.h>
 
 #include <array>
@@ -15,6 +15,7 @@ namespace {
 
 using EnvelopeHeader = std::array<std::uint8_t, 2>;
 
+constexpr int kMaxFieldCount = 32;
 constexpr int kMaxAdminNameCount = 10'000;
 constexpr std::size_t kMaxAdminRequestBytes = std::size_t{1} << 20;
 
@@ -81,14 +82,30 @@ bool check_fields(std::string_view encoded, int max_field_count,
   return input.ExpectAtEnd();
 }
 
+// The leader logs a transaction as it is, and a later release could give an unknown field a meaning.
+bool has_only_known_fields(std::string_view encoded_transaction) {
+  using proto::Transaction;
+  const auto is_known_item = [](std::uint32_t list_number, std::string_view item) {
+    const bool is_condition = list_number == Transaction::kConditionsFieldNumber;
+    const int last_number = is_condition ? int{Transaction::Condition::kNumberFieldNumber}
+                                         : int{Transaction::Operation::kValueFieldNumber};
+    return (is_condition || list_number == Transaction::kOperationsFieldNumber) &&
+           check_fields(item, last_number, [&](std::uint32_t field_number, std::string_view) {
+             return std::cmp_less_equal(field_number, last_number);
+           });
+  };
+  return check_fields(encoded_transaction, kMaxTransactionConditionCount + kMaxTransactionOperationCount,
+                      is_known_item);
+}
+
 // Millions of tiny fields would take seconds and gigabytes to parse, so only a write's values may be large.
 bool is_cheap_to_parse(std::string_view encoded) {
-  constexpr int kMaxFieldCount = 32;
   constexpr int kMaxAdminFieldCount = 2 * kMaxAdminNameCount;
   if (encoded.size() <= 4 * kMaxKeyBytes) return true;
   int admin_count = 0;
   const auto is_cheap_field = [&](std::uint32_t field_number, std::string_view bytes) {
     if (field_number == proto::Request::kWriteFieldNumber) return check_fields(bytes, kMaxFieldCount);
+    if (field_number == proto::Request::kTransactionFieldNumber) return has_only_known_fields(bytes);
     if (field_number != proto::Request::kAdminFieldNumber) return bytes.size() <= 4 * kMaxKeyBytes;
     return ++admin_count == 1 && bytes.size() <= kMaxAdminRequestBytes &&
            check_fields(bytes, kMaxAdminFieldCount);
@@ -99,6 +116,7 @@ bool is_cheap_to_parse(std::string_view encoded) {
 // Unknown and repeated fields can make an encoding arbitrarily longer than this.
 std::size_t get_max_encoded_bytes(const proto::Request& request) {
   if (request.has_admin()) return kMaxAdminRequestBytes;
+  if (request.has_transaction()) return kMaxRequestOverheadBytes + request.transaction().ByteSizeLong();
   const proto::Write& write = request.write();
   return kMaxRequestOverheadBytes +
          (request.has_write() ? write.key().size() + write.value().size() + write.expected_value().size()
@@ -109,6 +127,41 @@ Result<void> validate_write(const proto::Request& request) {
   SEQLINK_RETURN_IF_ERROR(validate_key(request.write().key()));
   SEQLINK_RETURN_IF_ERROR(validate_size("value", request.write().value().size(), kMaxValueBytes));
   return validate_size("expected value", request.write().expected_value().size(), kMaxValueBytes);
+}
+
+// Returns the size of the items' values.
+template <typename Item>
+Result<std::size_t> validate_items(const google::protobuf::RepeatedPtrField<Item>& items,
+                                   std::string_view item_name, std::size_t max_count) {
+  if (std::cmp_greater(items.size(), max_count)) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("the transaction has {} {}s, expected at most {}", items.size(), item_name, max_count));
+  }
+  std::size_t value_bytes = 0;
+  for (int index = 0; index < items.size(); ++index) {
+    const Item& item = items[index];
+    Result<void> checked =
+        has_key(item) ? validate_key(item.key()) : validate_size("key", item.key().size(), 0);
+    if (item.kind() == Item::UNSET || !Item::Kind_IsValid(item.kind()))
+      checked = make_error(ErrorCode::invalid_argument, "this release does not know its kind");
+    if (!checked) {
+      return make_error(ErrorCode::invalid_argument,
+                        fmt::format("{} {}: {}", item_name, index, checked.error().message));
+    }
+    value_bytes += item.value().size();
+  }
+  return value_bytes;
+}
+
+Result<void> validate_transaction(const proto::Transaction& transaction) {
+  const auto expected_bytes =
+      validate_items(transaction.conditions(), "condition", kMaxTransactionConditionCount);
+  SEQLINK_RETURN_IF_ERROR(expected_bytes);
+  const auto value_bytes =
+      validate_items(transaction.operations(), "operation", kMaxTransactionOperationCount);
+  SEQLINK_RETURN_IF_ERROR(value_bytes);
+  return validate_size("the transaction's total value size", *expected_bytes + *value_bytes, kMaxValueBytes);
 }
 
 proto::Code to_response_code(ErrorCode code) {
@@ -205,6 +258,8 @@ Result<void> validate_request(const proto::Request& request) {
       return validate_size("start_after", request.list().start_after().size(), kMaxKeyBytes);
     case proto::Request::kWrite:
       return validate_write(request);
+    case proto::Request::kTransaction:
+      return validate_transaction(request.transaction());
     case proto::Request::OPERATION_NOT_SET:
       return make_error(ErrorCode::invalid_argument, "request has no operation that this version supports");
     default:
@@ -220,6 +275,12 @@ Result<void> decode_request(const Message& message, proto::Request& request) {
   }
   SEQLINK_RETURN_IF_ERROR(decode_message(message, MessageType::request, request));
   SEQLINK_RETURN_IF_ERROR(validate_request(request));
+  const auto is_known_field = [](std::uint32_t field_number, std::string_view bytes) {
+    return field_number != proto::Request::kTransactionFieldNumber || has_only_known_fields(bytes);
+  };
+  if (request.has_transaction() && !check_fields(message.payload.get_text(), kMaxFieldCount, is_known_field))
+    return make_error(ErrorCode::invalid_argument,
+                      "the transaction has a field that this release does not know");
   return validate_size("encoded request", message.payload.size(), get_max_encoded_bytes(request));
 }
 
@@ -243,7 +304,7 @@ bool has_side_effect(const proto::Request& request) {
 
 Result<void> authorize_request(const proto::Request& request, std::string_view peer_name) {
   const bool needs_admin = request.has_get_access() || request.has_backup() ||
-                           (has_side_effect(request) && !request.has_write() && !request.has_membership());
+                           (has_side_effect(request) && !is_key_write(request) && !request.has_membership());
   if (!needs_admin || get_peer_role(peer_name) == PeerRole::admin) return {};
   return make_error(
       ErrorCode::permission_denied,
@@ -262,6 +323,13 @@ Result<void> check_response_size(const proto::Request& request, std::size_t size
                   subject, size_bytes, request.max_response_bytes()));
 }
 
+std::string describe_disabled_transactions(const std::vector<std::string>& monitor_names) {
+  return fmt::format(
+      "transactions are disabled until every monitor has run release 0.5.0 or later; upgrade, start or "
+      "remove {}",
+      fmt::join(monitor_names, ", "));
+}
+
 proto::Response make_response(const proto::Request& request) {
   proto::Response response;
   response.set_request_number(request.request_number());
@@ -273,6 +341,8 @@ proto::Response make_error_response(const proto::Request& request, const Error& 
   proto::Response response = make_response(request);
   response.set_code(to_response_code(error.code));
   response.set_error_message(error.message);
+  response.set_has_known_operation(response.code() == proto::INVALID_ARGUMENT &&
+                                   request.operation_case() != proto::Request::OPERATION_NOT_SET);
   return response;
 }
 

@@ -23,6 +23,7 @@ inline constexpr std::size_t kMaxListPageBytes = std::size_t{4} << 20;
 inline constexpr std::size_t kMaxReadResponseBytes =
     kMaxListPageBytes + kMaxValueBytes + (std::size_t{1} << 20);
 inline constexpr std::size_t kBackupWindowChunks = 32;
+inline constexpr std::size_t kMaxResponseOverheadBytes = 128;  // The fields beside its entries.
 inline constexpr Duration kMaxWatchWait = std::chrono::seconds(5);
 // Monitors keep a client's retry records for at least this long after its last write.
 inline constexpr auto kRetryRecordLifetime = 2 * kMaxRequestTimeout;
@@ -69,10 +70,17 @@ enum class MessageType : std::uint8_t {
 [[nodiscard]] Result<void> validate_request(const proto::Request& request);
 // Decodes and validates a request, and refuses one whose encoding is longer than its fields need.
 [[nodiscard]] Result<void> decode_request(const Message& message, proto::Request& request);
+[[nodiscard]] inline bool is_key_write(const proto::Request& request) {
+  return request.has_write() || request.has_transaction();
+}
 // Whether the request becomes a log entry that is applied once.
 [[nodiscard]] inline bool is_store_write(const proto::Request& request) {
-  return request.has_write() || request.has_change_access();
+  return is_key_write(request) || request.has_change_access();
 }
+[[nodiscard]] inline bool has_key(const proto::Transaction::Condition& condition) {
+  return condition.kind() != proto::Transaction::Condition::MAP_EPOCH;
+}
+[[nodiscard]] inline bool has_key(const proto::Transaction::Operation& /*operation*/) { return true; }
 // Whether the request changes the store or the map.
 [[nodiscard]] bool has_side_effect(const proto::Request& request);
 // Checks the role: all but key-value operations, statuses and reads of the map need an admin.* name.
@@ -81,6 +89,8 @@ enum class MessageType : std::uint8_t {
 // Errors: message_too_large, which names `subject`, if `size_bytes` exceeds request.max_response_bytes.
 [[nodiscard]] Result<void> check_response_size(const proto::Request& request, std::size_t size_bytes,
                                                std::string_view subject);
+
+[[nodiscard]] std::string describe_disabled_transactions(const std::vector<std::string>& monitor_names);
 
 // An OK response with the request's number and attempt.
 [[nodiscard]] proto::Response make_response(const proto::Request& request);

@@ -167,7 +167,7 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   const std::uint64_t number = next_request_number_++;
   pending.request.set_request_number(number);
   if (is_store_write(pending.request)) pending.request.set_client_id(client_id_);
-  if (!has_side_effect(pending.request))
+  if (!has_side_effect(pending.request) || pending.request.has_transaction())
     pending.request.set_max_response_bytes(messenger_->get_max_message_bytes(kReadChannel));
   pending.size_bytes = pending.request.ByteSizeLong() + kMessageOverheadBytes;
   Result<void> admission = validate_request(pending.request);
@@ -411,6 +411,14 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
     record_position(response);
     return complete_request(number, std::move(response));
   }
+  if (code == proto::INVALID_ARGUMENT && !response.has_known_operation() && is_leader_request &&
+      entry->second.request.has_transaction()) {
+    const std::string& leader_name = entry->second.request.unreachable_leader();
+    response.set_error_message(
+        describe_disabled_transactions({leader_name.empty() ? name : name + " or " + leader_name}));
+    return fail_with(ErrorCode::unavailable);
+  }
+  if (code == proto::FEATURE_DISABLED) return fail_with(ErrorCode::unavailable);
   if (code == proto::INVALID_ARGUMENT) return fail_with(ErrorCode::invalid_argument);
   if (code == proto::PERMISSION_DENIED || code == proto::WRONG_CLUSTER)
     return fail_with(ErrorCode::permission_denied);

@@ -47,6 +47,8 @@ class Watch::State : public std::enable_shared_from_this<State> {
     if (response) {
       is_change_waiting_ = stops_before_change_ && response->has_more();
       for (client::proto::Entry& entry : *response->mutable_entries()) {
+        if (!changes_.empty() && changes_.back().version == entry.version())
+          changes_.back().is_last_in_batch = false;
         changes_.push_back({.key = std::move(*entry.mutable_key()), .version = entry.version()});
         if (!entry.is_deleted()) changes_.back().value = std::move(*entry.mutable_value());
         buffered_bytes_ += get_charged_bytes(changes_.back());

@@ -27,8 +27,6 @@ std::uint64_t compute_digest(std::string_view command) {
   return std::max<std::uint64_t>(digest, 1);
 }
 
-std::string make_epoch_key(MapEpoch epoch) { return fmt::format("epoch/{:020}", epoch.value); }
-
 std::string make_skip_key(MapEpoch epoch) { return fmt::format("skip/{:020}", epoch.value); }
 
 void index_request_ids(const proto::MapMessage& command, std::map<std::uint64_t, MapEpoch>& epochs_by_id) {
@@ -53,6 +51,8 @@ ClusterRecord make_first_cluster_record(const DaemonMap& map, MapEpoch epoch, In
 }
 
 }  // namespace
+
+std::string make_epoch_key(MapEpoch epoch) { return fmt::format("{}{:020}", kEpochKeyPrefix, epoch.value); }
 
 Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   proto::MapUpdate whole_map;

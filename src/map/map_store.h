@@ -21,6 +21,10 @@
 namespace seqlink::map {
 
 inline constexpr std::uint64_t kRetainedEpochCount = 500;
+inline constexpr std::string_view kEpochKeyPrefix = "epoch/";
+
+// The last stored key with kEpochKeyPrefix is that of the current epoch.
+[[nodiscard]] std::string make_epoch_key(MapEpoch epoch);
 
 class MapStore {
  public:

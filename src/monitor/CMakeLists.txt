@@ -42,10 +42,13 @@ seqlink_add_library(monitor_core
     service/recent_changes.cc
     service/watch_table.cc
     state/access_policy.cc
+    state/command.cc
     state/feature_version.cc
+    state/key_values.cc
     state/log_replay.cc
     state/retry_records.cc
     state/state_machine.cc
+    state/transaction.cc
     state/write_history.cc
     storage/digest.cc
     storage/log_storage.cc

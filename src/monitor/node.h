@@ -114,7 +114,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   // The keys that the host's transport must refuse. The set only grows, and is current after each flush.
   [[nodiscard]] const std::set<std::string>& get_revoked_keys() const { return revocations_.get_keys(); }
   [[nodiscard]] const CrossCheck& get_cross_check() const { return cross_check_; }
-  [[nodiscard]] const FeatureGate& get_feature_gate() const { return feature_gate_; }
+  [[nodiscard]] const FeatureGate& get_feature_gate() const override { return feature_gate_; }
   [[nodiscard]] const SyncProvider& get_sync_provider() const { return provider_; }
 
  private:

@@ -54,7 +54,8 @@ inline void parse_command_line(CLI::App& app, int argc, char** argv) {
     if (argument[1].empty() && !option->get_type_name().starts_with("TEXT")) {
       option->check(make_non_empty_validator());
     }
-    if (option->get_items_expected_min() > 0) ++argument;  // The value, even if it looks like an option.
+    // The values, even if they look like options.
+    argument += std::min<std::ptrdiff_t>(option->get_items_expected_min(), arguments.end() - argument - 1);
   }
   std::ranges::reverse(unset_flag_indexes);
   for (const std::ptrdiff_t index : unset_flag_indexes) arguments.erase(arguments.begin() + index);

@@ -1,4 +1,6 @@
-// seqlink kv get|put|delete|cas|list|watch
+// seqlink kv get|put|delete|cas|list|watch. kv_transaction_command.cc has `kv transaction`.
+#include "cli/kv_command.h"
+
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -26,14 +28,6 @@ Result<std::string> read_value(const KeyValueArguments& arguments) {
   if (arguments.value_file.empty()) return arguments.value;
   if (arguments.value_file != "-") return config::read_limited_file(arguments.value_file, kMaxValueBytes);
   return config::read_limited_stream(STDIN_FILENO, "standard input", kMaxValueBytes);
-}
-
-Json to_json(KeyValue entry, bool has_value) {
-  Json json;
-  set_bytes_field(json, "key", std::move(entry.key));
-  if (has_value) set_bytes_field(json, "value", std::move(entry.value));
-  json["version"] = entry.version;
-  return json;
 }
 
 Error make_missing_key_error(const std::string& key) {
@@ -120,6 +114,7 @@ std::string format_change(KeyChange change, bool is_json) {
   }
   Json json = to_json({std::move(change.key), std::move(change.value).value_or(""), change.version}, is_put);
   json["is_deleted"] = !is_put;
+  json["is_last_in_batch"] = change.is_last_in_batch;
   return format_json(json) + "\n";
 }
 
@@ -208,6 +203,8 @@ void add_key_value_commands(CLI::App& app, int& exit_status) {
     return run_compare_and_set(context.client, *cas, *arguments);
   });
 
+  add_transaction_command(parent, exit_status);
+
   CLI::App& list = *parent.add_subcommand("list", "List keys in byte order");
   list.add_option("PREFIX", arguments->list.prefix, "Only keys that start with this");
   list.add_option("--start-after", arguments->list.start_after, "Only keys that sort after this");
@@ -233,4 +230,13 @@ void add_key_value_commands(CLI::App& app, int& exit_status) {
 const CommandRegistration kRegistration(add_key_value_commands);
 
 }  // namespace
+
+Json to_json(KeyValue entry, bool has_value) {
+  Json json;
+  set_bytes_field(json, "key", std::move(entry.key));
+  if (has_value) set_bytes_field(json, "value", std::move(entry.value));
+  json["version"] = entry.version;
+  return json;
+}
+
 }  // namespace seqlink::cli

@@ -40,7 +40,7 @@ class StoreRestorer {
   Result<void> restore_record(std::string_view key, std::string_view value) {
     const auto family = static_cast<Family>(key.front());
     if (family > Family::map) SEQLINK_RETURN_IF_ERROR(write_map_once());
-    if (family == Family::key_value && !old_ranges_.empty()) {
+    if ((family == Family::key_value || family == Family::large_value) && !old_ranges_.empty()) {
       const VersionedValue decoded = decode_versioned_value(value, old_ranges_);
       return write_record(key, concatenate(encode_integer(decoded.version), decoded.value));
     }

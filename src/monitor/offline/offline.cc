@@ -29,6 +29,8 @@ std::string_view get_family_name(Family family) {
       return "history";
     case Family::key_value:
       return "kv";
+    case Family::large_value:
+      return "large";
     case Family::map:
       return "map";
     case Family::membership:

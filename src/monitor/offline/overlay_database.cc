@@ -4,6 +4,7 @@
 
 #include "common/result.h"
 #include "monitor/state/state_machine.h"
+#include "monitor/storage/overlay_scan.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -28,21 +29,8 @@ class Overlay final : public Snapshot {
 
   Result<void> scan_range(std::string_view start_key, std::string_view end_key,
                           const RecordVisitor& visitor) const override {
-    auto change = changes_.lower_bound(start_key);
-    bool should_continue = true;
-    const auto visit_changes_before = [&](Changes::const_iterator end) {
-      for (; should_continue && change != end; ++change) {
-        if (change->second) should_continue = visitor(change->first, *change->second);
-      }
-    };
-    SEQLINK_RETURN_IF_ERROR(
-        base_->scan_range(start_key, end_key, [&](std::string_view key, std::string_view value) {
-          visit_changes_before(changes_.upper_bound(key));
-          if (should_continue && !changes_.contains(key)) should_continue = visitor(key, value);
-          return should_continue;
-        }));
-    visit_changes_before(end_key.empty() ? changes_.end() : changes_.lower_bound(end_key));
-    return {};
+    return scan_overlay(
+        *base_, changes_, [](const auto& value) { return &value; }, start_key, end_key, visitor);
   }
 
  private:

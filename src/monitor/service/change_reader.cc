@@ -4,8 +4,7 @@
 
 #include "client/protocol.h"
 #include "common/result.h"
-#include "monitor/state/state_machine.h"
-#include "monitor/storage/encoding.h"
+#include "monitor/state/transaction.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -52,9 +51,11 @@ Result<void> ChangeReader::scan_log(std::string_view prefix, const ChangePlan& p
              entry == entries_.end() ? last : std::min(last, consensus::LogIndex{entry->first.value - 1})}));
         entry = entries_.find(index);
       }
-      const auto& [log_bytes, change] = entry->second;
-      scanned_bytes += log_bytes;
-      if (change && change->key().starts_with(prefix)) *response.add_entries() = *change;
+      const auto& [size_bytes, changes] = entry->second;
+      scanned_bytes += size_bytes;
+      for (auto change = std::ranges::lower_bound(changes, prefix, {}, &client::proto::Entry::key);
+           change != changes.end() && change->key().starts_with(prefix); ++change)
+        *response.add_entries() = *change;
     }
   }
   response.set_index(plan.last_index.value + version_offset_);
@@ -67,29 +68,30 @@ Result<void> ChangeReader::load_entries(consensus::IndexRange range) {
   for (const consensus::Entry& entry : *entries) {
     Result<DecodedEntry> decoded = decode_entry(entry);
     SEQLINK_RETURN_IF_ERROR(decoded);
-    cached_bytes_ += decoded->log_bytes;
+    cached_bytes_ += decoded->size_bytes;
     entries_.emplace(entry.index, std::move(*decoded));
   }
   return {};
 }
 
 Result<ChangeReader::DecodedEntry> ChangeReader::decode_entry(const consensus::Entry& entry) {
-  DecodedEntry decoded{.log_bytes = get_charged_bytes(entry)};
-  const std::optional<std::string_view> body = match_command(entry, CommandKind::write);
-  if (!body) return decoded;
-  std::optional<client::proto::Request> request = parse_proto<client::proto::Request>(*body);
-  if (!request || !request->has_proposal())
+  DecodedEntry decoded{.size_bytes = get_charged_bytes(entry)};
+  const Result<bool> is_client_command = decode_client_command(entry, command_);
+  SEQLINK_RETURN_IF_ERROR(is_client_command);
+  if (!*is_client_command) return decoded;
+  if (!command_.request.has_proposal())
     return make_error(ErrorCode::not_found, "its effect was not recorded");
   const std::uint64_t version = entry.index.value + version_offset_;
   const Result<bool> has_changed_key = effects_.has_changed_key({version});
   SEQLINK_RETURN_IF_ERROR(has_changed_key);
   if (!*has_changed_key) return decoded;
-  client::proto::Write& write = *request->mutable_write();
-  client::proto::Entry& change = decoded.change.emplace();
-  change.set_version(version);
-  change.set_is_deleted(!write.has_value());
-  change.set_key(std::move(*write.mutable_key()));
-  change.set_value(std::move(*write.mutable_value()));
+  auto changes = read_transaction_changes(snapshot_, command_.transaction, version);
+  SEQLINK_RETURN_IF_ERROR(changes);
+  decoded.changes = std::move(*changes);
+  std::size_t change_bytes = 0;
+  for (const client::proto::Entry& change : decoded.changes)
+    change_bytes += sizeof(change) + change.key().size() + change.value().size();
+  decoded.size_bytes = std::max(decoded.size_bytes, change_bytes);
   return decoded;
 }
 

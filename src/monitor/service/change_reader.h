@@ -5,6 +5,7 @@
 #include <map>
 
 #include "monitor/service/recent_changes.h"
+#include "monitor/state/command.h"
 #include "monitor/state/write_history.h"
 
 namespace seqlink::monitor {
@@ -13,7 +14,7 @@ class ChangeReader {
  public:
   // `snapshot` has applied the planned entries. The results are valid only if the monitor leads throughout.
   ChangeReader(LogStorage& log, const Snapshot& snapshot, std::uint64_t version_offset)
-      : log_(log), effects_(snapshot), version_offset_(version_offset) {}
+      : log_(log), snapshot_(snapshot), effects_(snapshot), version_offset_(version_offset) {}
 
   // Sets the entries and the index of `response`. Errors: not_found (the log has been trimmed into the plan),
   // and those of storage. Precondition: `plan` has a range.
@@ -23,8 +24,8 @@ class ChangeReader {
 
  private:
   struct DecodedEntry {
-    std::size_t log_bytes = 0;
-    std::optional<client::proto::Entry> change;
+    std::size_t size_bytes = 0;                 // In the log, or of its changes if that is more.
+    std::vector<client::proto::Entry> changes;  // In key order.
   };
 
   [[nodiscard]] Result<void> scan_log(std::string_view prefix, const ChangePlan& plan,
@@ -33,6 +34,8 @@ class ChangeReader {
   [[nodiscard]] Result<DecodedEntry> decode_entry(const consensus::Entry& entry);
 
   LogStorage& log_;
+  const Snapshot& snapshot_;
+  ClientCommand command_;  // A buffer of decode_entry.
   WriteEffectReader effects_;
   std::uint64_t version_offset_;  // See StoreState.
   std::map<consensus::LogIndex, DecodedEntry> entries_;

@@ -36,6 +36,19 @@ Request copy_identity(const Request& request) {
   return identity;
 }
 
+// Copies what GrantTable::check_access reads.
+void copy_accessed_keys(const Request& request, Request& copy) {
+  if (request.has_write()) copy.mutable_write()->set_key(request.write().key());
+  const auto copy_item = [](const auto& item, auto* item_copy) {
+    item_copy->set_kind(item.kind());
+    item_copy->set_key(item.key());
+  };
+  for (const auto& condition : request.transaction().conditions())
+    copy_item(condition, copy.mutable_transaction()->add_conditions());
+  for (const auto& operation : request.transaction().operations())
+    copy_item(operation, copy.mutable_transaction()->add_operations());
+}
+
 bool is_grant_change(const Request& request) {
   return request.has_change_access() && !request.change_access().has_revoke_certificate();
 }
@@ -189,7 +202,7 @@ void ClientService::handle_tick() {
 void ClientService::submit_change(Change change) {
   // A write may overtake a revocation that waits for service calls, because it does not delay that
   // revocation.
-  if ((queued_changes_.empty() || change.request.has_write()) && can_start_change(change))
+  if ((queued_changes_.empty() || client::is_key_write(change.request)) && can_start_change(change))
     return start_change(std::move(change));
   if (!queue_quota_.try_admit_request(change.client_name, change.size_bytes)) {
     return send_error(change.client_name, change.request,
@@ -225,7 +238,24 @@ void ClientService::start_change(Change change) {
   if (change.request.has_membership())
     return serve_membership_request(change.client_name, change.client_keys, change.request);
   if (change.request.has_admin()) return serve_admin_request(change.client_name, change.request);
+  if (change.request.has_transaction()) return start_transaction(std::move(change));
   propose_write(std::move(change));
+}
+
+void ClientService::start_transaction(Change change) {
+  if (const Result<void> checked = check_map_history(); !checked)
+    return send_error(change.client_name, change.request, checked.error());
+  if (host_.get_feature_gate().get_enabled_version() >= kTransactionFeatureVersion)
+    return propose_write(std::move(change));
+  const std::vector<std::string> names =
+      host_.get_feature_gate().list_members_below(replica_.get_membership(), kTransactionFeatureVersion);
+  if (names.empty())
+    return send_error(change.client_name, change.request,
+                      {ErrorCode::would_block, "it is enabling transactions"});
+  Response response = client::make_response(change.request);
+  response.set_code(client::proto::FEATURE_DISABLED);
+  response.set_error_message(client::describe_disabled_transactions(names));
+  send_response(change.client_name, response);
 }
 
 Result<void> ClientService::check_policy_limits(const Request& request) const {
@@ -238,9 +268,10 @@ Result<void> ClientService::check_policy_limits(const Request& request) const {
 void ClientService::propose_write(Change write) {
   auto& [client_name, client_keys, request, size_bytes] = write;
   Request identity = copy_identity(request);
+  if (request.has_transaction()) identity.set_client_id(request.client_id());
   if (request.has_change_access()) *identity.mutable_change_access() = request.change_access();
   if (!grants_.check_access(get_certificate_name(client_name), request) || !check_policy_limits(request)) {
-    if (request.has_write()) identity.mutable_write()->set_key(request.write().key());
+    copy_accessed_keys(request, identity);
     return reads_.add_read(client_name, std::move(client_keys),
                            std::move(identity));  // See answer_from_memory.
   }
@@ -253,7 +284,7 @@ void ClientService::propose_write(Change write) {
   client::proto::Proposal& proposal = *request.mutable_proposal();
   proposal.set_leadership_id(*leadership_id_);
   proposal.set_needs_upgrade_grant(last_write_position_.index.value == 0 && !policy_->grants().empty());
-  Payload command = encode_command(CommandKind::write, request);
+  Payload command = encode_client_command(request);
   // Only a damaged disk is worth blocking reads on the node's thread.
   if (host_.is_disk_damaged()) {
     const Result<void> applied = apply_command_to_overlay(volume_.get_store()->create_snapshot(), command);
@@ -293,6 +324,7 @@ void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entr
 void ClientService::confirm_write(const PendingWrite& write, const Result<WriteResult>& result) {
   write_quota_.release_request(write.client_name, write.size_bytes);
   if (!result) return send_error(write.client_name, write.identity, result.error());
+  if (result->has_details) return reads_.add_result_read(write.client_name, write.identity, *result);
   if (write.identity.has_change_access() && result->is_applied) {
     environment_.write_log(LogLevel::warning,
                            fmt::format("access policy: {} {}", get_certificate_name(write.client_name),
@@ -358,10 +390,15 @@ void ClientService::serve_membership_request(const std::string& client_name, con
   host_.handle_membership_request(client_name, request.membership(), send_reply);
 }
 
-void ClientService::serve_admin_request(const std::string& client_name, const Request& request) {
+Result<void> ClientService::check_map_history() const {
   // Until the next commit, the map has an epoch that the given-up history may have used or passed.
-  if (map_service_.get_epoch().value < store_state_.first_version)
-    return send_error(client_name, request, {ErrorCode::unavailable, "it is starting the map's new history"});
+  if (map_service_.get_epoch().value >= store_state_.first_version) return {};
+  return make_error(ErrorCode::unavailable, "it is starting the map's new history");
+}
+
+void ClientService::serve_admin_request(const std::string& client_name, const Request& request) {
+  if (const Result<void> checked = check_map_history(); !checked)
+    return send_error(client_name, request, checked.error());
   const auto send_reply = [this, client_name, request](Result<map::proto::AdminReply> reply) {
     --service_call_count_;
     if (!reply) return send_error(client_name, request, reply.error());

@@ -14,6 +14,7 @@
 #include <deque>
 
 #include "map/map_service.h"
+#include "monitor/feature_gate.h"
 #include "monitor/service/read_queue.h"
 #include "monitor/state/access_policy.h"
 #include "monitor/state/write_history.h"
@@ -29,6 +30,7 @@ class ClientServiceHost {
   // Whether this monitor follows `leader_name`, and that serves forwarded requests.
   [[nodiscard]] virtual bool can_forward_to(const std::string& leader_name) const = 0;
   [[nodiscard]] virtual client::proto::MonitorStatus get_status() const = 0;
+  [[nodiscard]] virtual const FeatureGate& get_feature_gate() const = 0;
   // After corrupt_data, the service keeps running.
   virtual void handle_client_read_error(const Error& error) = 0;
   [[nodiscard]] virtual bool is_disk_damaged() const = 0;
@@ -107,7 +109,7 @@ class ClientService final : ReadQueueHost {
     std::string client_name;
     consensus::Position position;
     std::size_t size_bytes = 0;
-    client::proto::Request identity;  // The fields that a response echoes, and change_access.
+    client::proto::Request identity;  // The echoed fields, change_access, and a transaction's client_id.
   };
 
   [[nodiscard]] bool has_applied_current_term() const;
@@ -126,6 +128,9 @@ class ClientService final : ReadQueueHost {
   void start_change(Change change);
   // Errors: invalid_argument (the request would add to a full list of the applied policy).
   [[nodiscard]] Result<void> check_policy_limits(const client::proto::Request& request) const;
+  // Errors: unavailable.
+  [[nodiscard]] Result<void> check_map_history() const;
+  void start_transaction(Change change);
   void propose_write(Change write);
   void confirm_write(const PendingWrite& write, const Result<WriteResult>& result);
   void serve_membership_request(const std::string& client_name, const ClientKeys& client_keys,

@@ -127,7 +127,9 @@ void RequestForwarder::handle_leader_message(const std::string& leader_name, For
   if (message.channel != client::kReadChannel) {
     environment_.send_to_client(client_name, std::move(message));
   } else if (!environment_.try_send_to_client(client_name, std::move(message))) {
-    send_error(pending->first, {ErrorCode::would_block, "the client's send queue is full"});
+    send_error(pending->first,
+               {pending->second.has_side_effect ? ErrorCode::outcome_unknown : ErrorCode::would_block,
+                "the client's send queue is full"});
   }
   get_quota(pending->second.is_watch).release_request(client_name, pending->second.size_bytes);
   requests_.erase(pending);

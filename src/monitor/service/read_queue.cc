@@ -27,6 +27,13 @@ constexpr std::size_t kStepsPerRead = 128;
 constexpr Duration kWatchExpiryInterval = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMaxTimeoutMs = UINT32_MAX;  // Prevents an overflow.
 
+// The changes of the largest transaction fit in one response.
+constexpr std::size_t kMaxChangeOverheadBytes = 32;
+static_assert(client::kMaxResponseOverheadBytes + kMaxValueBytes + kMaxPrefixDeleteKeyBytes +
+                  kMaxTransactionOperationCount * (kMaxKeyBytes + kMaxChangeOverheadBytes) +
+                  kMaxPrefixDeleteKeyCount * kMaxChangeOverheadBytes <=
+              client::kMaxReadResponseBytes);
+
 Result<void> verify_seen_position(const Snapshot& snapshot, const client::proto::WritePosition& seen,
                                   Response& response) {
   const Result<bool> is_included = contains_write(snapshot, {seen.leadership_id(), {seen.index()}});
@@ -41,29 +48,47 @@ Result<void> verify_seen_position(const Snapshot& snapshot, const client::proto:
   return {};
 }
 
-// Ends a List or a Watch before the first entry that the client cannot or need not receive. Errors:
-// message_too_large (that is the first entry).
+Result<void> read_write_result(const Snapshot& snapshot, const VersionRanges& ranges, const PendingRead& read,
+                               Response& response) {
+  auto details =
+      read_result_details(snapshot, ranges, {read.request.client_id(), read.request.request_number()});
+  SEQLINK_RETURN_IF_ERROR(details);
+  response.set_index(read.write_result->index.value);
+  response.set_is_applied(read.write_result->is_applied);
+  *response.mutable_transaction_result() = std::move(*details);
+  return {};
+}
+
+// Any other code would tell the client that its committed transaction had no effect.
+Error get_reported_error(const PendingRead& read, const Error& error) {
+  return read.write_result ? Error{ErrorCode::outcome_unknown, error.message} : error;
+}
+
+// Ends a List before the first entry that the client cannot receive, and a Watch before the first version
+// that it cannot or need not receive whole. Errors: message_too_large (nothing would remain).
 Result<void> fit_entries(const Request& request, Response& response) {
-  constexpr std::size_t kMaxOtherFieldBytes = 128;
   constexpr std::size_t kMaxEntryHeaderBytes = 6;
   if (request.watch().stops_before_change() && !response.entries().empty()) {
     response.set_index(response.entries(0).version() - 1);
     response.set_has_more(true);
     response.clear_entries();
   }
-  if (!request.has_max_response_bytes()) return {};
-  std::size_t size_bytes = kMaxOtherFieldBytes;
-  for (int index = 0; index < response.entries_size(); ++index) {
+  const std::uint64_t max_bytes =
+      std::min<std::uint64_t>(client::kMaxReadResponseBytes,
+                              request.has_max_response_bytes() ? request.max_response_bytes() : UINT64_MAX);
+  std::size_t size_bytes = client::kMaxResponseOverheadBytes;
+  for (int index = 0, kept_count = 0; index < response.entries_size(); ++index) {
     const client::proto::Entry& entry = response.entries(index);
+    if (request.has_list() || entry.version() != response.entries(kept_count).version()) kept_count = index;
     size_bytes += kMaxEntryHeaderBytes + entry.ByteSizeLong();
-    if (size_bytes <= request.max_response_bytes()) continue;
-    if (index == 0) {
+    if (size_bytes <= max_bytes) continue;
+    if (kept_count == 0) {
       return client::check_response_size(request, size_bytes,
                                          fmt::format("key {:?} at version {}", entry.key(), entry.version()));
     }
     if (request.has_watch()) response.set_index(entry.version() - 1);
     response.set_has_more(request.has_list());
-    response.mutable_entries()->DeleteSubrange(index, response.entries_size() - index);
+    response.mutable_entries()->DeleteSubrange(kept_count, response.entries_size() - kept_count);
   }
   return {};
 }
@@ -83,20 +108,26 @@ std::deque<PendingRead>& ReadQueue::get_confirmed_queue(const PendingRead& read)
   return read.request.has_watch() ? confirmed_watches_ : confirmed_reads_;
 }
 
+bool ReadQueue::admit_read(PendingRead& read) {
+  read.size_bytes = read.request.ByteSizeLong();
+  RequestQuota& quota = get_quota(read.request);
+  if (quota.try_admit_request(read.client_name, read.size_bytes)) return true;
+  send_error(read, {ErrorCode::would_block, fmt::format("{} {} are pending", quota.get_request_count(),
+                                                        read.request.has_watch() ? "watches" : "reads")});
+  return false;
+}
+
+void ReadQueue::add_result_read(const std::string& client_name, Request identity, const WriteResult& result) {
+  PendingRead read{.client_name = client_name, .request = std::move(identity), .write_result = result};
+  if (admit_read(read)) confirmed_reads_.push_back(std::move(read));
+}
+
 void ReadQueue::add_read(const std::string& client_name, ClientKeys client_keys, Request request) {
-  const std::size_t size_bytes = request.ByteSizeLong();
-  if (RequestQuota& quota = get_quota(request); !quota.try_admit_request(client_name, size_bytes)) {
-    return host_.send_error(
-        client_name, request,
-        {ErrorCode::would_block, fmt::format("{} {} are pending", quota.get_request_count(),
-                                             request.has_watch() ? "watches" : "reads")});
-  }
   const Duration max_wait =
       std::min<Duration>(std::chrono::milliseconds(request.watch().max_wait_ms()), client::kMaxWatchWait);
-  PendingRead read{.client_name = client_name,
-                   .request = std::move(request),
-                   .size_bytes = size_bytes,
-                   .client_keys = std::move(client_keys)};
+  PendingRead read{
+      .client_name = client_name, .request = std::move(request), .client_keys = std::move(client_keys)};
+  if (!admit_read(read)) return;
   if (max_wait.count() > 0) read.wait_deadline = environment_.get_time() + max_wait;
   if (read.request.has_timeout_ms()) {
     read.client_deadline = environment_.get_time() +
@@ -122,14 +153,14 @@ void ReadQueue::handle_confirmed_reads(const consensus::ConfirmedReads& confirme
 }
 
 void ReadQueue::handle_applied_entry(const AppliedEntry& entry) {
-  if (!entry.changed_key.empty()) {
-    for (PendingRead& watch : watches_.take_matching_watches(entry.changed_key)) {
+  for (const std::string& key : entry.changed_keys) {
+    for (PendingRead& watch : watches_.take_matching_watches(key)) {
       watch.request.mutable_watch()->set_after_version(store_state_.get_version());
       confirmed_watches_.push_back(std::move(watch));
     }
   }
   store_state_ = entry.state;
-  recent_changes_.add_entry(store_state_.applied.index, entry.changed_key, entry.log_bytes);
+  recent_changes_.add_entry(store_state_.applied.index, entry.changed_keys, entry.log_bytes);
   log_bytes_since_watch_progress_ += entry.log_bytes;
   // The entry may promote a monitor that has just synced, whose log starts shortly before it.
   is_watch_progress_due_ |= store_state_.applied.index == replica_.get_committed_membership().index;
@@ -274,13 +305,15 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
     const auto set_message = [&](std::optional<Message> found) { results.back().message = std::move(found); };
     const Result<void> executed =
         request.has_watch() ? change_reader.read_changes(request.watch(), read.plan, response)
+        : read.write_result ? read_write_result(*snapshot, state->version_ranges, read, response)
         : request.has_find_leader()
             ? verify_seen_position(*snapshot, request.find_leader().seen_position(), response)
         : request.has_list()
             ? execute_list(*snapshot, state->version_ranges, request.list(), response)
             : execute_get(*snapshot, state->version_ranges, request.get().key(), response).map(set_message);
-    if (!executed && request.has_watch() && executed.error().code == ErrorCode::not_found) {
-      response = client::make_error_response(request, executed.error());
+    if (!executed && (request.has_watch() || read.write_result) &&
+        executed.error().code == ErrorCode::not_found) {
+      response = client::make_error_response(request, get_reported_error(read, executed.error()));
       continue;
     }
     if (!executed && executed.error().code == ErrorCode::corrupt_data) {
@@ -291,7 +324,7 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
     SEQLINK_RETURN_IF_ERROR(executed);
     if (const Result<void> fitted = fit_entries(request, response); !fitted)
       response = client::make_error_response(request, fitted.error());
-    if (!response.entries().empty()) {
+    if (!response.entries().empty() || !response.transaction_result().entries().empty()) {
       message = client::encode_message(client::MessageType::response, std::exchange(response, {}),
                                        client::kReadChannel);
     }
@@ -361,8 +394,12 @@ void ReadQueue::release_read(const PendingRead& read) {
   get_quota(read.request).release_request(read.client_name, read.size_bytes);
 }
 
+void ReadQueue::send_error(const PendingRead& read, const Error& error) {
+  host_.send_error(read.client_name, read.request, get_reported_error(read, error));
+}
+
 void ReadQueue::fail_read(const PendingRead& read, const Error& error) {
-  host_.send_error(read.client_name, read.request, error);
+  send_error(read, error);
   release_read(read);
 }
 

@@ -61,6 +61,10 @@ class ReadQueue {
   // Call at the start, and after a sync has replaced the store.
   void set_store_state(const StoreState& state);
   void add_read(const std::string& client_name, ClientKeys client_keys, client::proto::Request request);
+  // Answers an applied transaction whose result has details, which may be as large as the response to a read.
+  // `identity` has its client_id. Every error becomes outcome_unknown, so that the client retries.
+  void add_result_read(const std::string& client_name, client::proto::Request identity,
+                       const WriteResult& result);
   void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed);
   void handle_applied_entry(const AppliedEntry& entry);
   void handle_policy_change();
@@ -87,6 +91,9 @@ class ReadQueue {
 
   [[nodiscard]] RequestQuota& get_quota(const client::proto::Request& request);
   [[nodiscard]] std::deque<PendingRead>& get_confirmed_queue(const PendingRead& read);
+  // Returns false after it has refused `read`.
+  [[nodiscard]] bool admit_read(PendingRead& read);
+  void send_error(const PendingRead& read, const Error& error);
   void request_read_index(PendingRead read);
   void start_read(PendingRead read, Batch& batch);
   void start_watch(PendingRead watch, Batch& batch);

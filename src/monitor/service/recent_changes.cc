@@ -15,19 +15,22 @@ constexpr std::uint64_t kMinSkippedBytes = std::uint64_t{256} << 10;
 
 }  // namespace
 
-void RecentChanges::add_entry(consensus::LogIndex index, std::string_view changed_key,
+void RecentChanges::add_entry(consensus::LogIndex index, const std::vector<std::string>& changed_keys,
                               std::size_t log_bytes) {
   applied_index_ = index;
+  for (const std::string& key : changed_keys) add_change(key);
   log_offset_ += log_bytes;
-  if (changed_key.empty()) return;
+}
+
+void RecentChanges::add_change(std::string_view key) {
   if (blocks_.empty() || blocks_.back().changes.size() == kBlockChangeCount)
     blocks_.emplace_back().changes.reserve(kBlockChangeCount);
   Block& block = blocks_.back();
-  block.changes.push_back({index, log_offset_ - log_bytes, static_cast<std::uint32_t>(block.keys.size()),
-                           static_cast<std::uint32_t>(changed_key.size())});
-  block.keys += changed_key;
-  block.last_index = index;
-  byte_count_ += sizeof(Change) + changed_key.size();
+  block.changes.push_back({applied_index_, log_offset_, static_cast<std::uint32_t>(block.keys.size()),
+                           static_cast<std::uint32_t>(key.size())});
+  block.keys += key;
+  block.last_index = applied_index_;
+  byte_count_ += sizeof(Change) + key.size();
   for (; byte_count_ > capacity_bytes_; blocks_.pop_front()) {
     byte_count_ -= blocks_.front().changes.size() * sizeof(Change) + blocks_.front().keys.size();
     base_index_ = blocks_.front().last_index;
@@ -72,6 +75,9 @@ ChangePlan RecentChanges::plan_read(std::string_view prefix, consensus::LogIndex
       plan.ranges.push_back({change.index, change.index});
     plan.ranges.back().last = change.index;
   }
+  // The next block may hold a matching change of that entry.
+  if (matches.size() >= kMaxPlannedChangeCount && plan.ranges.back().last < plan.last_index)
+    plan.ranges.push_back({plan.last_index, plan.last_index});
   return plan;
 }
 

@@ -27,8 +27,9 @@ class RecentChanges {
                          std::size_t capacity_bytes = kDefaultCapacityBytes)
       : capacity_bytes_(capacity_bytes), base_index_(applied_index), applied_index_(applied_index) {}
 
-  // Call for each applied entry, in order. `changed_key` is empty if the entry changed none.
-  void add_entry(consensus::LogIndex index, std::string_view changed_key, std::size_t log_bytes);
+  // Call for each applied entry, in order.
+  void add_entry(consensus::LogIndex index, const std::vector<std::string>& changed_keys,
+                 std::size_t log_bytes);
   // Without a range, the plan reaches the applied index. Precondition: `after_index` is not above that.
   [[nodiscard]] ChangePlan plan_read(std::string_view prefix, consensus::LogIndex after_index);
 
@@ -41,7 +42,7 @@ class RecentChanges {
   };
 
   struct Block {
-    consensus::LogIndex last_index;
+    consensus::LogIndex last_index;  // The changes of that entry can continue in the next block.
     std::string keys;
     std::vector<Change> changes;
     bool is_sorted = false;  // By key. A full block is sorted when a plan first needs it.
@@ -53,6 +54,8 @@ class RecentChanges {
     std::size_t find_changes(std::string_view prefix, consensus::LogIndex after_index,
                              std::vector<Change>& matches);
   };
+
+  void add_change(std::string_view key);
 
   std::size_t capacity_bytes_;
   consensus::LogIndex base_index_;

@@ -13,6 +13,7 @@
 #include "client/protocol.pb.h"
 #include "monitor/service/recent_changes.h"
 #include "monitor/state/access_policy.h"
+#include "monitor/state/retry_records.h"
 
 namespace seqlink::monitor {
 
@@ -28,6 +29,8 @@ struct PendingRead {
   ClientKeys client_keys;
   // Set if the client has lost its access while the read was in a batch. The batch's lane does not read it.
   std::optional<Error> denial;
+  // Set if it reads the details of this committed transaction. `request` then has only its identity.
+  std::optional<WriteResult> write_result;
 };
 
 // The take functions remove and return watches.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/storage/encoding.h"
 
@@ -35,14 +36,6 @@ Result<bool> append_item(google::protobuf::RepeatedPtrField<Item>& list, const I
   }
   *list.Add() = item;
   return true;
-}
-
-// Every key that the request touches starts with the result. Null if it touches none.
-const std::string* get_accessed_prefix(const Request& request) {
-  if (request.has_write()) return &request.write().key();
-  if (request.has_get()) return &request.get().key();
-  if (request.has_list()) return &request.list().prefix();
-  return request.has_watch() ? &request.watch().prefix() : nullptr;
 }
 
 }  // namespace
@@ -115,12 +108,6 @@ std::string describe_access_change(const ChangeAccess& change) {
                      grant.can_write() ? "write" : "read", grant.prefix());
 }
 
-bool needs_grant(std::string_view certificate_name, const Request& request) {
-  const std::string* prefix = get_accessed_prefix(request);
-  if (prefix == nullptr || get_peer_role(certificate_name) == PeerRole::admin) return false;
-  return !prefix->starts_with(certificate_name) || (*prefix)[certificate_name.size()] != '/';
-}
-
 tl::unexpected<Error> make_revocation_error(const std::string& key_fingerprint) {
   return make_error(ErrorCode::unavailable,
                     fmt::format("the certificate of this connection is revoked (key {})", key_fingerprint));
@@ -146,10 +133,28 @@ Result<void> GrantTable::check_keys(const ClientKeys& keys) const {
 }
 
 Result<void> GrantTable::check_access(std::string_view certificate_name, const Request& request) const {
-  if (!needs_grant(certificate_name, request)) return {};
-  const std::string& prefix = *get_accessed_prefix(request);
+  if (get_peer_role(certificate_name) == PeerRole::admin) return {};
+  if (request.has_write()) return check_prefix(certificate_name, request.write().key(), /*is_write=*/true);
+  if (request.has_get()) return check_prefix(certificate_name, request.get().key(), /*is_write=*/false);
+  if (request.has_list()) return check_prefix(certificate_name, request.list().prefix(), /*is_write=*/false);
+  if (request.has_watch())
+    return check_prefix(certificate_name, request.watch().prefix(), /*is_write=*/false);
+  for (const auto& condition : request.transaction().conditions()) {
+    if (client::has_key(condition))
+      SEQLINK_RETURN_IF_ERROR(check_prefix(certificate_name, condition.key(), /*is_write=*/false));
+  }
+  for (const auto& operation : request.transaction().operations()) {
+    const bool is_write = operation.kind() != client::proto::Transaction::Operation::GET;
+    SEQLINK_RETURN_IF_ERROR(check_prefix(certificate_name, operation.key(), is_write));
+  }
+  return {};
+}
+
+Result<void> GrantTable::check_prefix(std::string_view certificate_name, const std::string& prefix,
+                                      bool is_write) const {
+  if (prefix.starts_with(certificate_name) && prefix[certificate_name.size()] == '/') return {};
   const auto covers_request = [&](const Grant& grant) {
-    return prefix.starts_with(grant.prefix()) && (grant.can_write() || !request.has_write());
+    return prefix.starts_with(grant.prefix()) && (grant.can_write() || !is_write);
   };
   for (const Grant& grant : wildcard_grants_) {
     if (certificate_name.starts_with(grant.name()) && covers_request(grant)) return {};
@@ -159,7 +164,7 @@ Result<void> GrantTable::check_access(std::string_view certificate_name, const R
   return make_error(ErrorCode::permission_denied,
                     fmt::format("{0} has no {1} grant that covers {2:?}; an administrator can add one with "
                                 "`seqlink auth grant {0} {1} PREFIX`",
-                                certificate_name, request.has_write() ? "write" : "read", prefix));
+                                certificate_name, is_write ? "write" : "read", prefix));
 }
 
 }  // namespace seqlink::monitor

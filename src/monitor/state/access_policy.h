@@ -25,9 +25,6 @@ inline constexpr std::size_t kMaxRevocationListBytes = std::size_t{1} << 20;
                                                const client::proto::ChangeAccess& change);
 [[nodiscard]] std::string describe_access_change(const client::proto::ChangeAccess& change);
 
-// Whether the request touches keys that `certificate_name` can access only through a grant.
-[[nodiscard]] bool needs_grant(std::string_view certificate_name, const client::proto::Request& request);
-
 // The key fingerprints of the certificate chain with which a client has connected.
 using ClientKeys = std::vector<std::string>;
 
@@ -48,6 +45,9 @@ class GrantTable {
   [[nodiscard]] Result<void> check_keys(const ClientKeys& keys) const;
 
  private:
+  [[nodiscard]] Result<void> check_prefix(std::string_view certificate_name, const std::string& prefix,
+                                          bool is_write) const;
+
   std::set<std::string> revoked_keys_;
   std::multimap<std::string, client::proto::Grant, std::less<>> grants_by_name_;
   std::vector<client::proto::Grant> wildcard_grants_;

@@ -16,6 +16,11 @@ Result<void> check_support(FeatureVersion version) {
                   version.value, kLatestFeatureVersion.value));
 }
 
+Result<FeatureVersion> decode_record(const std::optional<std::string>& stored) {
+  const FeatureVersion version = decode_feature_version(stored.value_or(""));
+  return check_support(version).map([version] { return version; });
+}
+
 }  // namespace
 
 std::string encode_feature_version(FeatureVersion version) { return encode_integer(version.value); }
@@ -25,17 +30,20 @@ FeatureVersion decode_feature_version(std::string_view encoded) {
 }
 
 Result<FeatureVersion> read_feature_version(const Snapshot& snapshot) {
-  const auto stored = snapshot.read_value(make_store_key(Family::feature, ""));
-  SEQLINK_RETURN_IF_ERROR(stored);
-  const FeatureVersion version = decode_feature_version(stored->value_or(""));
-  return check_support(version).map([version] { return version; });
+  return snapshot.read_value(make_store_key(Family::feature, "")).and_then(decode_record);
+}
+
+Result<FeatureVersion> read_feature_version(StoreTransaction& transaction) {
+  return transaction.read_value(Family::feature, "").and_then([](const auto* stored) {
+    return decode_record(*stored);
+  });
 }
 
 Result<void> raise_feature_version(StoreTransaction& transaction, FeatureVersion version) {
   SEQLINK_RETURN_IF_ERROR(check_support(version));
-  const auto stored = transaction.read_value(Family::feature, "");
-  SEQLINK_RETURN_IF_ERROR(stored);
-  if (version <= decode_feature_version((*stored)->value_or(""))) return {};
+  const Result<FeatureVersion> stored_version = read_feature_version(transaction);
+  SEQLINK_RETURN_IF_ERROR(stored_version);
+  if (version <= *stored_version) return {};
   return transaction.write_value(Family::feature, "", encode_feature_version(version));
 }
 

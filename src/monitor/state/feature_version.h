@@ -12,6 +12,8 @@ namespace seqlink::monitor {
 using FeatureVersion = Counter<struct FeatureVersionTag>;
 
 inline constexpr FeatureVersion kInitialFeatureVersion{1};  // All that release 0.4.0 supports.
+inline constexpr FeatureVersion kTransactionFeatureVersion{2};
+inline constexpr FeatureVersion kLargeValueFeatureVersion{2};  // See key_values.h.
 inline constexpr FeatureVersion kLatestFeatureVersion{2};
 
 // The body of CommandKind::enable_features, and the stored record.
@@ -19,8 +21,9 @@ inline constexpr FeatureVersion kLatestFeatureVersion{2};
 // Returns kInitialFeatureVersion if `encoded` is empty.
 [[nodiscard]] FeatureVersion decode_feature_version(std::string_view encoded);
 
-// Errors of both: those of storage, and protocol_error if the version exceeds kLatestFeatureVersion.
+// Errors of these: those of storage, and protocol_error if the version exceeds kLatestFeatureVersion.
 [[nodiscard]] Result<FeatureVersion> read_feature_version(const Snapshot& snapshot);
+[[nodiscard]] Result<FeatureVersion> read_feature_version(StoreTransaction& transaction);
 [[nodiscard]] Result<void> raise_feature_version(StoreTransaction& transaction, FeatureVersion version);
 
 }  // namespace seqlink::monitor

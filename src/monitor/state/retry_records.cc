@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::string_view kClientPrefix = "c";
 constexpr std::string_view kPagePrefix = "p";
+constexpr std::string_view kDetailsPrefix = "d";
 constexpr std::string_view kExpiryFloorKey = "e";
 
 struct ClientRecord {
@@ -25,6 +26,10 @@ std::string make_client_key(std::string_view client_id) { return concatenate(kCl
 
 std::string make_page_key(std::string_view client_id, std::uint64_t page) {
   return concatenate(kPagePrefix, client_id, encode_integer(page));
+}
+
+std::string make_details_key(std::string_view client_id, std::uint64_t request_number) {
+  return concatenate(kDetailsPrefix, client_id, encode_integer(request_number));
 }
 
 ClientRecord decode_client(std::string_view encoded) {
@@ -58,18 +63,20 @@ Result<std::uint64_t> read_expiry_floor(StoreTransaction& transaction) {
   });
 }
 
-// A result is one byte with the slot in its low bits and is_applied in its top bit, and two integers.
+// A result is one byte with the slot in its low bits and two flags in its high bits, and two integers.
 constexpr std::size_t kResultBytes = 17;
 constexpr std::uint8_t kAppliedBit = 0x80;
+constexpr std::uint8_t kDetailsBit = 0x40;
 
 std::optional<WriteResult> find_result(std::string_view page, std::uint64_t slot) {
   for (; page.size() >= kResultBytes; page.remove_prefix(kResultBytes)) {
     std::string_view fields = page;
-    const std::uint8_t flags = *consume_integer<std::uint8_t>(fields);
+    const std::uint8_t flags = consume_integer<std::uint8_t>(fields).value_or(0);
     if (flags % kResultsPerPage != slot) continue;
-    return WriteResult{{*consume_integer<std::uint64_t>(fields)},
+    return WriteResult{{consume_integer<std::uint64_t>(fields).value_or(0)},
                        (flags & kAppliedBit) != 0,
-                       *consume_integer<std::uint64_t>(fields)};
+                       consume_integer<std::uint64_t>(fields).value_or(0),
+                       (flags & kDetailsBit) != 0};
   }
   return std::nullopt;
 }
@@ -78,7 +85,8 @@ std::string add_result(std::string_view page, std::uint64_t slot, const WriteRes
   std::string extended;
   extended.reserve(page.size() + kResultBytes);
   extended.append(page);
-  append_integer(extended, static_cast<std::uint8_t>(slot | (result.is_applied ? kAppliedBit : 0)));
+  append_integer(extended, static_cast<std::uint8_t>(slot | (result.is_applied ? kAppliedBit : 0) |
+                                                     (result.has_details ? kDetailsBit : 0)));
   append_integer(extended, result.index.value);
   append_integer(extended, result.previous_version);
   return extended;
@@ -87,8 +95,17 @@ std::string add_result(std::string_view page, std::uint64_t slot, const WriteRes
 Result<void> delete_pages(StoreTransaction& transaction, std::string_view client_id,
                           std::span<const std::uint64_t> pages) {
   for (const std::uint64_t page : pages) {
-    SEQLINK_RETURN_IF_ERROR(
-        transaction.write_value(Family::retry, make_page_key(client_id, page), std::nullopt));
+    const std::string page_key = make_page_key(client_id, page);
+    const Result<std::string_view> results = read_record(transaction, page_key);
+    SEQLINK_RETURN_IF_ERROR(results);
+    for (std::size_t offset = 0; offset < results->size(); offset += kResultBytes) {
+      const auto flags = static_cast<std::uint8_t>((*results)[offset]);
+      if ((flags & kDetailsBit) == 0) continue;
+      const std::uint64_t request_number = page * kResultsPerPage + flags % kResultsPerPage;
+      SEQLINK_RETURN_IF_ERROR(
+          transaction.write_value(Family::retry, make_details_key(client_id, request_number), std::nullopt));
+    }
+    SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, page_key, std::nullopt));
   }
   return {};
 }
@@ -139,6 +156,26 @@ Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdent
   SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, page_key, add_result(*page, slot, *result)));
   SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, client_key, encode_client(*record)));
   return result;
+}
+
+Result<void> write_result_details(StoreTransaction& transaction, const RequestIdentity& identity,
+                                  const client::proto::TransactionResult& details) {
+  return transaction.write_value(Family::retry, make_details_key(identity.client_id, identity.request_number),
+                                 details.SerializeAsString());
+}
+
+Result<client::proto::TransactionResult> read_result_details(const Snapshot& snapshot,
+                                                             const VersionRanges& ranges,
+                                                             const RequestIdentity& identity) {
+  const auto stored = snapshot.read_value(
+      make_store_key(Family::retry, make_details_key(identity.client_id, identity.request_number)));
+  SEQLINK_RETURN_IF_ERROR(stored);
+  if (!*stored) return make_error(ErrorCode::not_found, "the transaction's result is no longer stored");
+  auto details = parse_proto<client::proto::TransactionResult>(**stored);
+  if (!details) return make_error(ErrorCode::corrupt_data, "the stored result of a transaction is malformed");
+  for (client::proto::Entry& entry : *details->mutable_entries())
+    entry.set_version(get_current_version(ranges, entry.version()));
+  return std::move(*details);
 }
 
 Result<std::string> list_idle_clients(const Snapshot& snapshot, consensus::LogIndex index,

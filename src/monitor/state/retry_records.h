@@ -2,7 +2,8 @@
 // store, so they survive a failover and a sync. Stateless.
 //
 // Each client has one record that lists its pages. A page holds the results of 32 consecutive request
-// numbers, so a write costs two point updates however many are in flight.
+// numbers, so a write costs two point updates however many are in flight. The details of a transaction's
+// result can be large, so they have a record of their own, which is deleted with the page.
 //
 // Records expire, and no clock bounds how late a suspended client retries. So the store keeps an expiry
 // floor: every expired result has an index at or below it. Each attempt of a write is logged above the
@@ -10,6 +11,7 @@
 // the floor.
 #pragma once
 
+#include "client/protocol.pb.h"
 #include "monitor/storage/store.h"
 
 namespace seqlink::monitor {
@@ -18,6 +20,7 @@ struct WriteResult {
   consensus::LogIndex index;  // Of the entry that first carried the write.
   bool is_applied = false;
   std::uint64_t previous_version = 0;
+  bool has_details = false;  // write_result_details has stored them.
 
   friend bool operator==(const WriteResult&, const WriteResult&) = default;
 };
@@ -42,6 +45,16 @@ inline constexpr std::size_t kMaxPagesPerClient = 4096;
 [[nodiscard]] Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdentity& identity,
                                              consensus::LogIndex index,
                                              const std::function<Result<WriteResult>()>& apply_write);
+
+// Only for the `apply_write` of apply_once, whose result must then have has_details.
+[[nodiscard]] Result<void> write_result_details(StoreTransaction& transaction,
+                                                const RequestIdentity& identity,
+                                                const client::proto::TransactionResult& details);
+// `ranges` are the store's. Errors: not_found (the client has finished the request, or its records have
+// expired).
+[[nodiscard]] Result<client::proto::TransactionResult> read_result_details(const Snapshot& snapshot,
+                                                                           const VersionRanges& ranges,
+                                                                           const RequestIdentity& identity);
 
 // Returns the concatenated IDs of up to `max_count` clients whose last write is at or below `index`, in
 // ascending order from the first ID above `after_client_id`.

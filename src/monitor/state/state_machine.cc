@@ -7,34 +7,33 @@
 #include "monitor/state/access_policy.h"
 #include "monitor/state/feature_version.h"
 #include "monitor/state/first_version.h"
+#include "monitor/state/transaction.h"
 #include "monitor/state/write_history.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
 namespace {
 
-using client::proto::Request;
-using client::proto::Response;
-using client::proto::Write;
+constexpr std::size_t kMaxBatchBytes = std::size_t{64} << 20;  // Exceeded by at most one entry.
 
-Result<WriteResult> apply_write(StoreTransaction& transaction, const Write& write,
-                                consensus::LogIndex index) {
-  const Result<RecordSummary> old = transaction.read_summary(Family::key_value, write.key());
-  SEQLINK_RETURN_IF_ERROR(old);
-  const VersionRanges& ranges = transaction.get_state().version_ranges;
-  WriteResult result{.index = index, .previous_version = get_current_version(ranges, old->leading_integer)};
-  if (write.has_expected_version() && write.expected_version() != result.previous_version) return result;
-  if ((write.has_expected_value() || !write.has_value()) && !old->has_record()) return result;
-  if (write.has_expected_value()) {
-    const auto stored = transaction.read_value(Family::key_value, write.key());
-    SEQLINK_RETURN_IF_ERROR(stored);
-    if (write.expected_value() != decode_versioned_value(***stored, ranges).value) return result;
+Result<WriteResult> write_keys(StoreTransaction& store, const ClientCommand& command,
+                               const RequestIdentity& identity, consensus::LogIndex index,
+                               AppliedEntry& applied) {
+  const auto& [request, transaction] = command;
+  WriteResult result{.index = index};
+  if (request.has_write()) {
+    const Result<KeySummary> previous = read_key_summary(store, transaction.operations(0).key());
+    SEQLINK_RETURN_IF_ERROR(previous);
+    result.previous_version = previous->version;
   }
-
-  std::optional<std::string> value;
-  if (write.has_value()) value = concatenate(encode_integer(index.value), write.value());
-  SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::key_value, write.key(), std::move(value)));
-  result.is_applied = true;
+  Result<TransactionOutcome> outcome =
+      execute_transaction(store, transaction, index.value,
+                          request.has_max_response_bytes() ? request.max_response_bytes() : UINT64_MAX);
+  SEQLINK_RETURN_IF_ERROR(outcome);
+  applied.changed_keys = std::move(outcome->changed_keys);
+  result.is_applied = request.has_write() ? !applied.changed_keys.empty() : outcome->is_applied;
+  result.has_details = !request.has_write() && outcome->result.ByteSizeLong() > 0;
+  if (result.has_details) SEQLINK_RETURN_IF_ERROR(write_result_details(store, identity, outcome->result));
   return result;
 }
 
@@ -60,8 +59,9 @@ Result<WriteResult> change_access(StoreTransaction& transaction, const client::p
   return WriteResult{.index = index, .is_applied = *has_changed};
 }
 
-Result<WriteResult> apply_request(StoreTransaction& transaction, const Request& request,
+Result<WriteResult> apply_request(StoreTransaction& transaction, const ClientCommand& command,
                                   consensus::LogIndex index, AppliedEntry& applied) {
+  const client::proto::LoggedRequest& request = command.request;
   if (request.has_proposal()) {
     applied.leadership_id = request.proposal().leadership_id();
     const Result<WritePosition> previous = record_write(transaction, {*applied.leadership_id, index});
@@ -75,31 +75,28 @@ Result<WriteResult> apply_request(StoreTransaction& transaction, const Request& 
     applied.access_policy = std::make_shared<const client::proto::AccessPolicy>(
         make_initial_policy(/*needs_upgrade_grant=*/true));
   }
-  const auto execute_request = [&] {
-    if (request.has_change_access())
-      return change_access(transaction, request.change_access(), index, applied);
-    Result<WriteResult> result = apply_write(transaction, request.write(), index);
-    if (result && result->is_applied) applied.changed_key = request.write().key();
-    return result;
-  };
   const RequestIdentity identity{request.client_id(),
                                  request.request_number(),
                                  request.first_pending_number(),
                                  {request.first_seen_index()}};
+  const auto execute_request = [&] {
+    return request.has_change_access() ? change_access(transaction, request.change_access(), index, applied)
+                                       : write_keys(transaction, command, identity, index, applied);
+  };
   Result<WriteResult> result = apply_once(transaction, identity, index, std::cref(execute_request));
   // The stored result of a retried write may precede a fork.
   if (const VersionRanges& ranges = transaction.get_state().version_ranges; result) {
     result->index = {get_current_version(ranges, result->index.value)};
     result->previous_version = get_current_version(ranges, result->previous_version);
   }
-  if (request.has_proposal() && applied.changed_key.empty())
+  if (request.has_proposal() && applied.changed_keys.empty())
     SEQLINK_RETURN_IF_ERROR(record_write_without_change(transaction, index));
   return result;
 }
 
-// `request` is only a buffer, which keeps its allocations from one entry to the next.
+// `command` is only a buffer, which keeps its allocations from one entry to the next.
 Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEntry& committed,
-                                Request& request, AppliedEntry& applied) {
+                                ClientCommand& command, AppliedEntry& applied) {
   const consensus::Entry& entry = committed.entry;
   if (entry.index.value == 1) transaction.set_log_id(decode_log_id(entry));
   if (entry.data.empty() || is_log_id_entry(entry)) return {};
@@ -132,52 +129,31 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
     if (kind == CommandKind::expire) SEQLINK_RETURN_IF_ERROR(raise_expiry_floor(transaction, idle_index));
     return {};
   }
-  const auto body = match_command(entry, CommandKind::write);
-  if (!body || !request.ParseFromArray(body->data(), static_cast<int>(body->size())) ||
-      !client::is_store_write(request)) {
+  const Result<bool> is_client_command = decode_client_command(entry, command);
+  SEQLINK_RETURN_IF_ERROR(is_client_command);
+  if (!*is_client_command) {
     // Skipping it would make this store diverge from those that understand it.
     return make_error(ErrorCode::protocol_error,
                       fmt::format("log entry {} is not a command of this version", entry.index.value));
   }
-  return apply_request(transaction, request, {last_version + 1}, applied);
-}
-
-void add_entry(Response& response, std::string_view key, const VersionedValue& decoded, bool is_key_only) {
-  client::proto::Entry& entry = *response.add_entries();
-  entry.mutable_key()->assign(key);
-  entry.set_version(decoded.version);
-  if (!is_key_only) entry.mutable_value()->assign(decoded.value);
+  return apply_request(transaction, command, {last_version + 1}, applied);
 }
 
 }  // namespace
-
-Payload encode_command(CommandKind kind, std::string_view body) {
-  PayloadBuffer buffer(1 + body.size());
-  buffer.get_bytes().front() = static_cast<std::byte>(kind);
-  body.copy(reinterpret_cast<char*>(buffer.get_bytes().data() + 1), body.size());
-  return std::move(buffer).to_payload();
-}
-
-Payload encode_command(CommandKind kind, const google::protobuf::MessageLite& body) {
-  PayloadBuffer buffer(1 + body.ByteSizeLong());
-  buffer.get_bytes().front() = static_cast<std::byte>(kind);
-  body.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(buffer.get_bytes().data() + 1));
-  return std::move(buffer).to_payload();
-}
-
-std::optional<std::string_view> match_command(const consensus::Entry& entry, CommandKind kind) {
-  const std::string_view data = entry.data.get_text();
-  if (!data.starts_with(static_cast<char>(kind))) return std::nullopt;
-  return data.substr(1);
-}
 
 Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vector<CommittedEntry>& entries) {
   Result<StoreTransaction> transaction = StoreTransaction::begin(store);
   SEQLINK_RETURN_IF_ERROR(transaction);
   std::vector<AppliedEntry> applied;
   applied.reserve(entries.size());
-  Request request;
+  ClientCommand command;
   for (const CommittedEntry& committed : entries) {
+    // A small transaction can read and store megabytes.
+    if (transaction->get_cached_bytes() > kMaxBatchBytes) {
+      SEQLINK_RETURN_IF_ERROR(std::move(*transaction).commit());
+      transaction = StoreTransaction::begin(store);
+      SEQLINK_RETURN_IF_ERROR(transaction);
+    }
     // A batch that follows a failed one must not leave a hole.
     if (const consensus::LogIndex index = transaction->get_state().applied.index;
         committed.entry.index != index.get_next()) {
@@ -185,7 +161,7 @@ Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vect
                                                          committed.entry.index.value, index.value));
     }
     AppliedEntry& outcome = applied.emplace_back();
-    outcome.result = apply_entry(*transaction, committed, request, outcome);
+    outcome.result = apply_entry(*transaction, committed, command, outcome);
     if (!outcome.result && !is_refusal(outcome.result.error())) SEQLINK_RETURN_IF_ERROR(outcome.result);
     transaction->count_entry(!committed.map_writes.empty());
     transaction->set_applied(committed.entry.get_position());
@@ -194,30 +170,6 @@ Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vect
   }
   SEQLINK_RETURN_IF_ERROR(std::move(*transaction).commit());
   return applied;
-}
-
-VersionedValue decode_versioned_value(std::string_view stored, const VersionRanges& ranges) {
-  const std::uint64_t version = consume_integer<std::uint64_t>(stored).value_or(0);
-  return {get_current_version(ranges, version), stored};
-}
-
-Result<void> execute_list(const Snapshot& snapshot, const VersionRanges& ranges,
-                          const client::proto::List& list, Response& response) {
-  const std::uint32_t limit = list.limit() == 0 ? kMaxListEntries : std::min(list.limit(), kMaxListEntries);
-  const std::string start_key = std::max(list.prefix(), list.start_after() + '\0');
-  std::size_t visited_bytes = 0;  // Includes omitted values, which cost as much to scan.
-  return scan_prefix(
-      snapshot, Family::key_value, list.prefix(), start_key,
-      [&](std::string_view key, std::string_view stored) {
-        const std::size_t max_bytes = client::kMaxListPageBytes;
-        if (static_cast<std::uint32_t>(response.entries_size()) >= limit || visited_bytes > max_bytes) {
-          response.set_has_more(true);
-          return false;
-        }
-        add_entry(response, key, decode_versioned_value(stored, ranges), list.keys_only());
-        visited_bytes += key.size() + stored.size();
-        return true;
-      });
 }
 
 }  // namespace seqlink::monitor

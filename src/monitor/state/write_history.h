@@ -4,6 +4,7 @@
 //    share no later ID, so a client's WritePosition tells exactly whether this history includes what it saw.
 // 2. A bitmap of the writes that changed no key. With it, the log itself is the history that watches read, so
 //    a watcher that lags costs the monitor neither memory nor a second copy of the values.
+// 3. The keys that recent transactions have deleted, where their log entries do not show them.
 #pragma once
 
 #include "client/protocol.pb.h"
@@ -28,6 +29,15 @@ struct WritePosition {
                                                        consensus::LogIndex index);
 [[nodiscard]] Result<WritePosition> read_last_write_position(const Snapshot& snapshot);
 [[nodiscard]] Result<bool> contains_write(const Snapshot& snapshot, WritePosition position);
+
+// Beyond this, record_deleted_keys discards the oldest lists. A part of the store's format.
+inline constexpr std::size_t kMaxDeletedKeyBytes = std::size_t{16} << 20;
+
+[[nodiscard]] Result<void> record_deleted_keys(StoreTransaction& transaction, consensus::LogIndex index,
+                                               const std::vector<std::string_view>& keys);
+// Returns nothing if no list was recorded for `index`. Errors: not_found (it may have been discarded).
+[[nodiscard]] Result<std::optional<std::vector<std::string>>> read_deleted_keys(const Snapshot& snapshot,
+                                                                                consensus::LogIndex index);
 
 // Reads the bitmap, and keeps its current page.
 class WriteEffectReader {

@@ -4,8 +4,27 @@
 
 #include "common/result.h"
 #include "monitor/storage/encoding.h"
+#include "monitor/storage/overlay_scan.h"
 
 namespace seqlink::monitor {
+namespace {
+
+// read_summary discards a larger value, because one transaction can ask for hundreds of summaries.
+constexpr std::size_t kMaxKeptValueBytes = std::size_t{64} << 10;
+
+// scan_range has the parameters of Snapshot::scan_range.
+Result<void> scan_prefix_with(const auto& scan_range, Family family, std::string_view prefix,
+                              std::string_view start_key, const RecordVisitor& visitor) {
+  std::string end_key = make_store_key(family, prefix);
+  end_key.erase(end_key.find_last_not_of('\xff') + 1);
+  end_key.back() = static_cast<char>(static_cast<unsigned char>(end_key.back()) + 1);
+  if (start_key > prefix && !start_key.starts_with(prefix)) return {};
+  return scan_range(
+      make_store_key(family, std::max(prefix, start_key)), end_key,
+      [&](std::string_view key, std::string_view value) { return visitor(key.substr(1), value); });
+}
+
+}  // namespace
 
 std::string make_store_key(Family family, std::string_view key) {
   return std::string(1, static_cast<char>(family)).append(key);
@@ -18,12 +37,14 @@ Result<void> scan_family(const Snapshot& snapshot, Family family, std::string_vi
 
 Result<void> scan_prefix(const Snapshot& snapshot, Family family, std::string_view prefix,
                          std::string_view start_key, const RecordVisitor& visitor) {
-  std::string end_key = make_store_key(family, prefix);
-  end_key.erase(end_key.find_last_not_of('\xff') + 1);
-  end_key.back() = static_cast<char>(static_cast<unsigned char>(end_key.back()) + 1);
-  if (start_key > prefix && !start_key.starts_with(prefix)) return {};
+  return scan_prefix_with(std::bind_front(&Snapshot::scan_range, &snapshot), family, prefix, start_key,
+                          visitor);
+}
+
+Result<void> scan_keys(const Snapshot& snapshot, Family family, std::string_view start_key,
+                       std::string_view end_key, const RecordVisitor& visitor) {
   return snapshot.scan_range(
-      make_store_key(family, std::max(prefix, start_key)), end_key,
+      make_store_key(family, start_key), make_store_key(family, end_key),
       [&](std::string_view key, std::string_view value) { return visitor(key.substr(1), value); });
 }
 
@@ -95,11 +116,13 @@ Result<StoreTransaction::Cache::iterator> StoreTransaction::load_record(Family f
   store_key_.assign(1, static_cast<char>(family)).append(key);
   const auto position = cache_.lower_bound(store_key_);
   if (position != cache_.end() && position->first == store_key_) return position;
+  cached_bytes_ += sizeof(Cache::value_type) + store_key_.size();
   if (const RecordSummary* summary = database_->get_summary_cache().find_summary(store_key_))
     return cache_.emplace_hint(position, store_key_, CachedValue{*summary});
   auto value = snapshot_->read_value(store_key_);
   SEQLINK_RETURN_IF_ERROR(value);
   const RecordSummary summary = RecordSummary::compute(store_key_, *value);
+  cached_bytes_ += summary.digest.byte_count;
   return cache_.emplace_hint(position, store_key_, CachedValue{summary, std::move(*value)});
 }
 
@@ -113,12 +136,29 @@ Result<const std::optional<std::string>*> StoreTransaction::read_value(Family fa
     if (!*value)
       return make_error(ErrorCode::corrupt_data, "the store has lost a record that was written to it");
     cached.value = std::move(*value);
+    cached_bytes_ += cached.value->size();
   }
   return &cached.value;
 }
 
 Result<RecordSummary> StoreTransaction::read_summary(Family family, std::string_view key) {
-  return load_record(family, key).map([](Cache::iterator position) { return position->second.summary; });
+  return load_record(family, key).map([](Cache::iterator position) {
+    CachedValue& cached = position->second;
+    if (!cached.is_modified && cached.summary.digest.byte_count > kMaxKeptValueBytes) cached.value.reset();
+    return cached.summary;
+  });
+}
+
+Result<void> StoreTransaction::scan_prefix(Family family, std::string_view prefix, std::string_view start_key,
+                                           const RecordVisitor& visitor) const {
+  const auto get_change = [](const CachedValue& cached) {
+    return cached.is_modified ? &cached.value : nullptr;
+  };
+  const auto scan_range = [&](std::string_view first_key, std::string_view end_key,
+                              const RecordVisitor& visit) {
+    return scan_overlay(*snapshot_, cache_, get_change, first_key, end_key, visit);
+  };
+  return scan_prefix_with(scan_range, family, prefix, start_key, visitor);
 }
 
 Result<void> StoreTransaction::write_value(Family family, std::string_view key,
@@ -129,6 +169,7 @@ Result<void> StoreTransaction::write_value(Family family, std::string_view key,
   const RecordSummary summary = RecordSummary::compute(store_key, value);
   state_.digest -= cached.summary.digest;
   state_.digest += summary.digest;
+  cached_bytes_ += summary.digest.byte_count;
   cached = {summary, std::move(value), true};
   return {};
 }

@@ -18,6 +18,7 @@ enum class Family : char {
   feature = 'f',
   history = 'h',
   key_value = 'k',
+  large_value = 'l',
   map = 'm',
   membership = 'c',
   retry = 'r'
@@ -32,6 +33,10 @@ enum class Family : char {
 // Like scan_family, for the keys that start with `prefix`.
 [[nodiscard]] Result<void> scan_prefix(const Snapshot& snapshot, Family family, std::string_view prefix,
                                        std::string_view start_key, const RecordVisitor& visitor);
+
+// Like scan_family, up to but excluding `end_key`, whose value it does not read.
+[[nodiscard]] Result<void> scan_keys(const Snapshot& snapshot, Family family, std::string_view start_key,
+                                     std::string_view end_key, const RecordVisitor& visitor);
 
 struct StoreState {
   consensus::Position applied;
@@ -66,10 +71,13 @@ class StoreTransaction {
  public:
   [[nodiscard]] static Result<StoreTransaction> begin(Database& database);
 
-  // The result is valid until the key is next written.
+  // The result is valid until the next write_value or read_summary of the key.
   [[nodiscard]] Result<const std::optional<std::string>*> read_value(Family family, std::string_view key);
   // Cheaper than read_value for a recently written key.
   [[nodiscard]] Result<RecordSummary> read_summary(Family family, std::string_view key);
+  // Like the function for a Snapshot. `visitor` must not call this object.
+  [[nodiscard]] Result<void> scan_prefix(Family family, std::string_view prefix, std::string_view start_key,
+                                         const RecordVisitor& visitor) const;
   // An empty `value` deletes the key.
   [[nodiscard]] Result<void> write_value(Family family, std::string_view key,
                                          std::optional<std::string> value);
@@ -87,6 +95,8 @@ class StoreTransaction {
   }
   void set_applied(consensus::Position position) { state_.applied = position; }
   [[nodiscard]] const StoreState& get_state() const { return state_; }
+  // An upper bound on the keys and values that it holds in memory.
+  [[nodiscard]] std::size_t get_cached_bytes() const { return cached_bytes_; }
   [[nodiscard]] Result<void> commit() &&;
 
  private:
@@ -105,6 +115,7 @@ class StoreTransaction {
   std::shared_ptr<const Snapshot> snapshot_;
   StoreState state_;
   Cache cache_;
+  std::size_t cached_bytes_ = 0;
   std::string store_key_;  // A buffer of load_record.
 };
 

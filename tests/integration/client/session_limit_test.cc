@@ -48,7 +48,7 @@ TEST_F(SessionLimitTest, ClientAndStatusNameTheLimitWhileItIsExceeded) {
     return !result && result.error().message.find("session limit") != std::string::npos;
   });
   EXPECT_THAT(refused_client->get_value("client.0/key").error().message, testing::Not(HasSubstr("quorum")));
-  EXPECT_THAT(get_monitor_status("monitor.0").session_refusal,
+  EXPECT_THAT(run_json({"status"}, /*expected_status=*/5).at("monitors").at(0).at("session_refusal"),
               HasSubstr("refused a session of client.0, which has 20 of the 20 sessions"));
 
   clients.clear();

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import seqlink
-from processes import TIMEOUT_SECONDS, ProcessGroup
+from processes import TIMEOUT_SECONDS, ProcessGroup, wait_until
 
 
 def create_client(directory: Path, request_timeout: float = TIMEOUT_SECONDS) -> seqlink.MonitorClient:
@@ -46,6 +46,48 @@ def test_key_value_and_administration_calls(process_group: ProcessGroup, tmp_pat
             client.compare_and_set("pool/a", None)
     with pytest.raises(seqlink.ClosedError):
         client.get_value("pool/a")
+
+
+def test_transaction_is_atomic_and_reaches_a_watch_as_one_batch(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    with create_client(tmp_path) as client:
+        wait_until(lambda: any(status.feature_version >= 2 for status in client.get_monitor_statuses()))
+        version = client.commit_transaction(
+            [seqlink.PutValue("pool/a", b"\xff"), seqlink.PutValue("pool/b", "")]
+        ).index
+        watch = client.watch_prefix("pool/")
+        result = client.commit_transaction(
+            [
+                seqlink.GetValue("pool/a"),
+                seqlink.DeletePrefix("pool/"),
+                seqlink.GetValue("pool/a"),
+                seqlink.PutValue("pool/b", "new"),
+            ],
+            conditions=[
+                seqlink.KeyVersionEquals("pool/b", version),
+                seqlink.KeyValueEquals("pool/a", b"\xff"),
+                seqlink.MapEpochEquals(client.get_map_epoch()),
+            ],
+        )
+        assert (bool(result), result.failed_condition_index, result.deleted_key_count) == (True, None, 1)
+        assert [entry and entry.value for entry in result.entries] == [b"\xff", None]
+        assert [(change.key, change.value, change.is_last_in_batch) for change in islice(watch, 2)] == [
+            (b"pool/a", None, False),
+            (b"pool/b", b"new", True),
+        ]
+
+        failure = client.commit_transaction(
+            [seqlink.DeleteKey("pool/b")], conditions=[seqlink.MapEpochEquals(7)]
+        )
+        assert (bool(failure), failure.failed_condition_index) == (False, 0)
+        assert client.get_value("pool/b") is not None
+        with pytest.raises(seqlink.InvalidArgumentError, match="operation 0"):
+            client.commit_transaction([seqlink.DeletePrefix("")])
+        for wrong_item in (None, "pool/b", seqlink.MapEpochEquals(0)):
+            with pytest.raises(TypeError):
+                client.commit_transaction([wrong_item])  # type: ignore[list-item]
 
 
 def test_threads_increment_a_counter_exactly(process_group: ProcessGroup, tmp_path: Path) -> None:

@@ -166,6 +166,29 @@ TEST_F(MonitorHistoryTest, DetectsAWriteThatSawItsOwnEarlierAttempt) {
   EXPECT_THAT(find_violation({{put}}), StartsWith("not_linearizable"));
 }
 
+TEST_F(MonitorHistoryTest, DetectsAWatchWithAPartOfATransactionAndAWrongResult) {
+  Operation transaction{
+      .commit_index_at_start = 5, .response = client::proto::Response(), .commit_index_at_end = 6};
+  Operation watch = transaction;
+  watch.request.mutable_watch()->set_after_version(5);
+  watch.response->set_index(6);
+  transaction.response->set_index(6);
+  transaction.response->set_is_applied(true);
+  for (const char* key : {"first", "second"}) {
+    auto& operation = *transaction.request.mutable_transaction()->add_operations();
+    operation.set_kind(client::proto::Transaction::Operation::PUT);
+    operation.set_key(key);
+    client::proto::Entry& change = *watch.response->add_entries();
+    change.set_key(key);
+    change.set_version(6);
+  }
+  EXPECT_EQ(find_violation({{put, transaction, watch}}), "");
+  watch.response->mutable_entries()->RemoveLast();
+  EXPECT_THAT(find_violation({{put, transaction, watch}}), StartsWith("wrong_changes"));
+  transaction.response->mutable_transaction_result()->set_deleted_key_count(1);
+  EXPECT_THAT(find_violation({{put, transaction}}), StartsWith("not_linearizable"));
+}
+
 TEST_F(MonitorHistoryTest, DetectsAStoreWithoutAConfirmedWrite) {
   EXPECT_EQ(find_violation({{put}, {{4, {}}}}), "");
   EXPECT_THAT(find_violation({{put}, {{5, {}}}}), StartsWith("diverged_store"));

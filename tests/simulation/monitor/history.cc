@@ -7,6 +7,8 @@
 namespace seqlink::monitor_simulation {
 namespace {
 
+using client::proto::Transaction;
+
 bool replay_write(KeyValues& model, const client::proto::Write& write,
                   const client::proto::Response& response) {
   const auto found = model.find(write.key());
@@ -16,6 +18,43 @@ bool replay_write(KeyValues& model, const client::proto::Write& write,
   if (is_applied && write.has_value()) model[write.key()] = {response.index(), write.value()};
   if (is_applied && !write.has_value()) model.erase(found);
   return response.is_applied() == is_applied && response.previous_version() == version;
+}
+
+bool is_condition_met(const KeyValues& model, const Transaction::Condition& condition) {
+  const auto found = model.find(condition.key());
+  if (condition.kind() == Transaction::Condition::KEY_VALUE)
+    return found != model.end() && found->second.value == condition.value();
+  return condition.number() == (found == model.end() ? 0 : found->second.version);
+}
+
+bool replay_transaction(KeyValues& model, const Transaction& transaction,
+                        const client::proto::Response& response) {
+  const auto& conditions = transaction.conditions();
+  const auto failed_condition = std::find_if_not(conditions.begin(), conditions.end(),
+                                                 std::bind_front(is_condition_met, std::cref(model)));
+  const bool is_applied = failed_condition == conditions.end();
+  client::proto::TransactionResult expected;
+  if (!is_applied) expected.set_failed_condition_index(failed_condition - conditions.begin());
+  const KeyValues previous = model;
+  for (const Transaction::Operation& operation : transaction.operations()) {
+    const std::string& key = operation.key();
+    if (operation.kind() == Transaction::Operation::GET) {
+      client::proto::Entry& entry = *expected.add_entries();
+      if (!model.contains(key)) continue;
+      entry.set_key(key);
+      entry.set_value(model[key].value);
+      entry.set_version(model[key].version);
+    }
+    if (!is_applied) continue;
+    if (operation.kind() == Transaction::Operation::PUT) model[key] = {response.index(), operation.value()};
+    if (operation.kind() == Transaction::Operation::DELETE) model.erase(key);
+    if (operation.kind() == Transaction::Operation::DELETE_PREFIX)
+      std::erase_if(model, [&](const auto& item) { return item.first.starts_with(key); });
+  }
+  expected.set_deleted_key_count(
+      std::ranges::count_if(previous, [&](const auto& item) { return !model.contains(item.first); }));
+  return response.is_applied() == is_applied &&
+         response.transaction_result().SerializeAsString() == expected.SerializeAsString();
 }
 
 bool replay_read(const KeyValues& model, const Operation& operation) {
@@ -29,19 +68,31 @@ bool replay_read(const KeyValues& model, const Operation& operation) {
   return actual == expected;
 }
 
-// A watch must return exactly the applied writes under its prefix, between its version and its index.
-bool is_watch_complete(const Operation& watch, const std::vector<const Operation*>& ordered) {
+// By version and key: the new value, or nothing for a deletion.
+using Changes = std::map<std::pair<std::uint64_t, std::string>, std::optional<std::string>>;
+
+void record_changes(Changes& changes, const KeyValues& previous, const KeyValues& current,
+                    std::uint64_t version) {
+  for (const auto& [key, entry] : previous) {
+    if (!current.contains(key)) changes[{version, key}] = std::nullopt;
+  }
+  for (const auto& [key, entry] : current) {
+    if (entry.version == version) changes[{version, key}] = entry.value;
+  }
+}
+
+// A watch must return exactly the changes under its prefix, between its version and its index.
+bool is_watch_complete(const Operation& watch, const Changes& changes) {
   const auto& entries = watch.response->entries();
   auto entry = entries.begin();
-  for (const Operation* operation : ordered) {
-    const client::proto::Write& write = operation->request.write();
-    const std::uint64_t index = operation->response->index();
-    if (!operation->response->is_applied() || index <= watch.request.watch().after_version() ||
-        index > watch.response->index() || !write.key().starts_with(watch.request.watch().prefix())) {
+  for (const auto& [position, value] : changes) {
+    const auto& [version, key] = position;
+    if (version <= watch.request.watch().after_version() || version > watch.response->index() ||
+        !key.starts_with(watch.request.watch().prefix())) {
       continue;
     }
-    if (entry == entries.end() || entry->version() != index || entry->key() != write.key() ||
-        entry->value() != write.value() || entry->is_deleted() == write.has_value()) {
+    if (entry == entries.end() || entry->version() != version || entry->key() != key ||
+        entry->value() != value.value_or("") || entry->is_deleted() == value.has_value()) {
       return false;
     }
     ++entry;
@@ -49,16 +100,20 @@ bool is_watch_complete(const Operation& watch, const std::vector<const Operation
   return entry == entries.end();
 }
 
-std::string replay_operation(KeyValues& model, const Operation& operation) {
-  const bool is_write = operation.request.has_write();
+std::string replay_operation(KeyValues& model, const Operation& operation, Changes& changes) {
+  const client::proto::Request& request = operation.request;
+  const bool is_write = client::is_key_write(request);
   const std::uint64_t index = operation.response->index();
   if (index < operation.commit_index_at_start + (is_write ? 1 : 0) || index > operation.commit_index_at_end) {
     return fmt::format("{}: index {}, while the commit index went from {} to {}",
                        is_write ? "misordered_write" : "stale_read", index, operation.commit_index_at_start,
                        operation.commit_index_at_end);
   }
-  if (is_write ? replay_write(model, operation.request.write(), *operation.response)
-               : replay_read(model, operation)) {
+  const KeyValues previous = model;
+  if (request.has_write() ? replay_write(model, request.write(), *operation.response)
+      : is_write          ? replay_transaction(model, request.transaction(), *operation.response)
+                          : replay_read(model, operation)) {
+    if (is_write) record_changes(changes, previous, model, index);
     return {};
   }
   return fmt::format("not_linearizable: the {} at index {} differs from the model",
@@ -72,26 +127,28 @@ std::string find_violation(const History& history) {
   ordered.reserve(history.operations.size());
   for (const Operation& operation : history.operations) ordered.push_back(&operation);
   std::ranges::sort(ordered, {}, [](const Operation* operation) {
-    return std::pair(operation->response->index(), !operation->request.has_write());
+    return std::pair(operation->response->index(), !client::is_key_write(operation->request));
   });
-  for (const Operation* operation : ordered) {
-    if (!operation->request.has_watch() || is_watch_complete(*operation, ordered)) continue;
-    return fmt::format("wrong_changes: the watch from version {} to {} differs from the applied writes",
-                       operation->request.watch().after_version(), operation->response->index());
-  }
   std::erase_if(ordered, [](const Operation* operation) { return operation->request.has_watch(); });
   KeyValues model;
+  Changes changes;
   auto sample = history.store_samples.begin();
   for (auto next = ordered.begin(); next != ordered.end() || sample != history.store_samples.end();) {
     if (next != ordered.end() &&
         (sample == history.store_samples.end() || (*next)->response->index() <= sample->first)) {
-      if (std::string violation = replay_operation(model, **next++); !violation.empty()) return violation;
+      if (std::string violation = replay_operation(model, **next++, changes); !violation.empty())
+        return violation;
     } else if (sample->second == model) {
       ++sample;
     } else {
       return fmt::format("diverged_store: a store at index {} differs from the confirmed writes",
                          sample->first);
     }
+  }
+  for (const Operation& operation : history.operations) {
+    if (!operation.request.has_watch() || is_watch_complete(operation, changes)) continue;
+    return fmt::format("wrong_changes: the watch from version {} to {} differs from the applied writes",
+                       operation.request.watch().after_version(), operation.response->index());
   }
   return {};
 }

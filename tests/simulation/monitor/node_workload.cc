@@ -13,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 using client::proto::Request;
 using client::proto::Response;
+using client::proto::Transaction;
 
 constexpr Duration kRetryInterval = 80ms;
 constexpr std::size_t kMaxUnansweredCount = 12;
@@ -26,6 +27,18 @@ bool has_suspended_client(std::size_t index) { return index % 16 == 15; }
 
 std::string make_suspended_client_id(std::size_t index) {
   return fmt::format("{:0{}}", index, client::kClientIdBytes);
+}
+
+// Pairs of keys share a prefix.
+std::string draw_key(Scheduler& random) {
+  const std::uint32_t number = random.draw_below(kKeyCount);
+  return fmt::format("key{}{}", number / 2, number % 2);
+}
+
+bool has_put(const Request& request, const std::string& key, const std::string& value) {
+  const auto is_match = [&](const auto& write) { return write.key() == key && write.value() == value; };
+  const auto& operations = request.transaction().operations();
+  return is_match(request.write()) || std::any_of(operations.begin(), operations.end(), is_match);
 }
 
 VersionModel make_version_model(const Cluster& cluster) {
@@ -44,6 +57,8 @@ std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorI
       [this, &cluster, id](const std::string& client_name, const Message& message) {
         if (client_name.starts_with(kClientPrefix) && !cluster.has_old_disk(id))
           handle_response(cluster, message);
+        if (client_name == "admin.backup" && !cluster.has_old_disk(id))
+          handle_backup_response(cluster, message);
       });
   processes_.push_back(process.get());
   return process;
@@ -154,7 +169,8 @@ void NodeWorkload::handle_outdated_request(Cluster& cluster, const Response& res
 // These properties also hold if the operator has given up entries.
 void NodeWorkload::check_versions(Cluster& cluster, std::size_t index, const Response& response) {
   const Request& request = history_.operations[index].request;
-  if (request.has_write() && version_owners_.try_emplace(response.index(), index).first->second != index)
+  if (client::is_key_write(request) &&
+      version_owners_.try_emplace(response.index(), index).first->second != index)
     cluster.scheduler.report_violation(
         fmt::format("reused_version: two writes have version {}", response.index()));
   const std::uint64_t first_version = make_version_model(cluster).get_first_version();
@@ -174,8 +190,7 @@ void NodeWorkload::check_sampled_versions(Cluster& cluster) {
     for (const auto& [key, entry] : sample->second) {
       const auto owner = version_owners_.find(entry.version);
       if (owner == version_owners_.end()) continue;
-      const client::proto::Write& write = history_.operations[owner->second].request.write();
-      if (write.key() != key || write.value() != entry.value)
+      if (!has_put(history_.operations[owner->second].request, key, entry.value))
         cluster.scheduler.report_violation(
             fmt::format("reused_version: {} has version {} of another write", key, entry.version));
     }
@@ -201,6 +216,7 @@ void NodeWorkload::forget_history() {
   history_ = {};
   send_times_.clear();
   suspended_indexes_.clear();
+  disabled_indexes_.clear();
   version_owners_.clear();
 }
 
@@ -210,13 +226,20 @@ void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
   Response response;
   SEQLINK_ASSERT(client::decode_message(message, client::MessageType::response, response).has_value());
   if (intercept_response) return intercept_response(response);
+  if (cluster.scheduler.trace)
+    cluster.scheduler.trace(fmt::format("request {} gets code {} {}", response.request_number(),
+                                        static_cast<int>(response.code()), response.error_message()));
+  disabled_indexes_.erase(response.request_number() - 1);
+  if (response.code() == client::proto::FEATURE_DISABLED &&
+      send_times_.contains(response.request_number() - 1))
+    disabled_indexes_.insert(response.request_number() - 1);
   response.clear_position();  // It differs between the responses to one write.
   if (response.code() == client::proto::RECORD_EXPIRED || response.code() == client::proto::NOT_FOUND)
     return handle_outdated_request(cluster, response);
   if (response.code() != client::proto::OK || cluster.scheduler.draw_chance(response_loss_per_mille)) return;
   const std::size_t index = response.request_number() - 1;
   Operation& operation = history_.operations.at(index);
-  const bool is_write = operation.request.has_write();
+  const bool is_write = client::is_key_write(operation.request);
   if (operation.request.has_watch() && response.attempt() != operation.request.watch().after_version())
     return;
   response.clear_attempt();  // A delayed earlier attempt gets the result of the one that was applied.
@@ -232,6 +255,8 @@ void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
                                                           response.index()));
   }
   if (is_write && response.is_applied()) known_versions_[operation.request.write().key()] = response.index();
+  for (const client::proto::Entry& entry : response.transaction_result().entries())
+    known_versions_[entry.key()] = entry.version();
   if (!is_write) ++cluster.checker.coverage.read_count;
   operation.response = std::move(response);
   operation.commit_index_at_end = get_commit_version(cluster);
@@ -271,6 +296,29 @@ void NodeWorkload::submit_boot(Cluster& cluster) {
   send_to_any_leader(cluster, status.name() + "#1", map::encode_map_message(body));
 }
 
+Transaction NodeWorkload::draw_transaction(Scheduler& random) {
+  Transaction transaction;
+  for (int count = random.draw_choice({0, 0, 1, 2}); count > 0; --count) {
+    Transaction::Condition& condition = *transaction.add_conditions();
+    condition.set_key(draw_key(random));
+    condition.set_kind(
+        random.draw_choice({Transaction::Condition::KEY_VERSION, Transaction::Condition::KEY_VALUE}));
+    condition.set_number(random.draw_chance(700) ? known_versions_[condition.key()] : 0);
+  }
+  for (std::uint32_t count = 1 + random.draw_below(5); count > 0; --count) {
+    Transaction::Operation& operation = *transaction.add_operations();
+    operation.set_kind(random.draw_choice({Transaction::Operation::GET, Transaction::Operation::PUT,
+                                           Transaction::Operation::PUT, Transaction::Operation::DELETE,
+                                           Transaction::Operation::DELETE_PREFIX}));
+    operation.set_key(draw_key(random));
+    if (operation.kind() == Transaction::Operation::DELETE_PREFIX) operation.mutable_key()->pop_back();
+    // The conditions on values expect an empty one.
+    if (operation.kind() == Transaction::Operation::PUT && random.draw_chance(700))
+      operation.set_value(fmt::format("{}.{}", history_.operations.size(), count));
+  }
+  return transaction;
+}
+
 void NodeWorkload::submit_operation(Cluster& cluster) {
   Scheduler& random = cluster.scheduler;
   retry_requests(cluster);
@@ -280,11 +328,12 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
     const MonitorId requester = (id + 1) % cluster.get_name_count();
     cluster.deliver_input(id, [this, id, requester] { processes_[id]->request_transfer(requester); });
   }
-  if (send_times_.size() >= kMaxUnansweredCount) return;
+  // A real client fails a disabled transaction at once, so that delays none of its other requests.
+  if (send_times_.size() >= kMaxUnansweredCount + disabled_indexes_.size()) return;
 
   const std::uint32_t choice = random.draw_below(100);
   if (choice < 10) return submit_boot(cluster);
-  const std::string key = fmt::format("key{}", random.draw_below(kKeyCount));
+  const std::string key = draw_key(random);
   Request request;
   if (choice < 15) {
     request.mutable_list();
@@ -297,6 +346,8 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
     watch.set_max_wait_ms(random.draw_choice({0, 50}));
   } else if (choice < 40) {
     request.mutable_get()->set_key(key);
+  } else if (disabled_indexes_.empty() && random.draw_chance(400)) {
+    *request.mutable_transaction() = draw_transaction(random);
   } else {
     client::proto::Write& write = *request.mutable_write();
     write.set_key(key);
@@ -306,9 +357,20 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
   submit_request(cluster, std::move(request));
 }
 
+// A member that stays down may never report its upgrade, and then the refusal of a transaction is final.
+bool NodeWorkload::has_all_responses(const Cluster& cluster) const {
+  MonitorSet down_members = cluster.checker.get_members().all;
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
+    if (cluster.is_running(id)) down_members.reset(cluster.get_monitor_id(id));
+  }
+  return std::ranges::all_of(send_times_, [&](const auto& item) {
+    return down_members.any() && disabled_indexes_.contains(item.first);
+  });
+}
+
 bool NodeWorkload::wait_for_responses(Cluster& cluster, Duration timeout) {
   const TimePoint deadline = cluster.scheduler.get_time() + timeout;
-  while (!cluster.scheduler.run_until([this] { return send_times_.empty(); }, kRetryInterval)) {
+  while (!cluster.scheduler.run_until([&] { return has_all_responses(cluster); }, kRetryInterval)) {
     if (cluster.scheduler.get_time() >= deadline || !cluster.scheduler.get_violation().empty()) return false;
     retry_requests(cluster);
   }
@@ -341,8 +403,11 @@ void NodeWorkload::verify_history(Cluster& cluster) {
   if (epochs.size() > 1)
     scheduler.report_violation("diverged_map: equal stores have maps at different epochs");
   check_sampled_versions(cluster);
+  History answered = history_;
+  std::erase_if(answered.operations, [](const Operation& operation) { return !operation.response; });
   if (!cluster.checker.has_given_up_entries())
-    scheduler.report_violation(find_violation(make_version_model(cluster).renumber_history(history_)));
+    scheduler.report_violation(
+        find_violation(make_version_model(cluster).renumber_history(std::move(answered))));
 }
 
 }  // namespace seqlink::monitor_simulation

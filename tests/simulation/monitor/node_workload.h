@@ -31,13 +31,16 @@ class NodeWorkload final : public Workload {
   int response_loss_per_mille = 100;
   // If set, receives each response instead of the history.
   std::function<void(const client::proto::Response&)> intercept_response;
+  std::function<void(Cluster&, const Message&)> handle_backup_response;
 
  private:
   static constexpr std::size_t kClientCount = 3;
 
   // An operation's index in the history, plus 1, is its request number, and determines its client.
   void submit_request(Cluster& cluster, client::proto::Request request);
+  [[nodiscard]] client::proto::Transaction draw_transaction(Scheduler& random);
   void send_request(Cluster& cluster, std::size_t index);
+  [[nodiscard]] bool has_all_responses(const Cluster& cluster) const;
   void retry_requests(Cluster& cluster);
   void send_through_any_follower(Cluster& cluster, const std::string& client_name,
                                  client::proto::Request request);
@@ -54,6 +57,7 @@ class NodeWorkload final : public Workload {
   History history_;
   std::map<std::size_t, TimePoint> send_times_;  // Of the unanswered operations, by index.
   std::vector<std::size_t> suspended_indexes_;   // The operations whose retry records expire next.
+  std::set<std::size_t> disabled_indexes_;       // The operations whose last response was FEATURE_DISABLED.
   std::map<std::string, std::uint64_t> known_versions_;
   std::map<std::uint64_t, std::size_t> version_owners_;  // The operation of each confirmed write.
   std::uint64_t boot_count_ = 0;

@@ -30,7 +30,9 @@ void VersionModel::Renumbering::map_response(client::proto::Response& response) 
   if (response.index() >= first_version) return;
   response.set_index(map_version(response.index()));
   response.set_previous_version(map_version(response.previous_version()));
-  for (client::proto::Entry& entry : *response.mutable_entries())
+  for (client::proto::Entry& entry :
+       *(response.has_transaction_result() ? response.mutable_transaction_result()->mutable_entries()
+                                           : response.mutable_entries()))
     entry.set_version(map_version(entry.version()));
 }
 
@@ -42,6 +44,10 @@ void VersionModel::Renumbering::map_operation(Operation& operation) const {
   client::proto::Request& request = operation.request;
   if (request.write().has_expected_version())
     request.mutable_write()->set_expected_version(map_version(request.write().expected_version()));
+  if (request.has_transaction()) {
+    for (auto& condition : *request.mutable_transaction()->mutable_conditions())
+      condition.set_number(map_version(condition.number()));
+  }
   if (request.has_watch())
     request.mutable_watch()->set_after_version(map_version(request.watch().after_version()));
 }

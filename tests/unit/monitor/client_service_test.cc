@@ -312,7 +312,7 @@ TEST(RecentChangesTest, PlansExactlyTheEntriesUnderThePrefixThatItStillKnows) {
   RecentChanges changes({}, /*capacity_bytes=*/60'000);
   const auto get_key = [](std::uint64_t index) { return std::to_string(index * 7919 % 1000); };
   for (std::uint64_t index = 1; index <= kEntryCount; ++index)
-    changes.add_entry({index}, get_key(index), 1 << 20);
+    changes.add_entry({index}, {get_key(index)}, 1 << 20);
   const ChangePlan evicted = changes.plan_read("12", {5});
   ASSERT_EQ(evicted.ranges.size(), 1);
   EXPECT_EQ(evicted.ranges[0].first.value, 6);

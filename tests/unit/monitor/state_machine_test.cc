@@ -142,6 +142,20 @@ TEST_F(StateMachineTest, FeatureVersionOnlyRisesAndAnUnsupportedOneIsAnError) {
   EXPECT_EQ(get_error_code(read_feature_version(*store->create_snapshot())), ErrorCode::protocol_error);
 }
 
+// During an upgrade, monitors of both releases apply these entries. Release 0.4.0 has computed the digest.
+TEST_F(StateMachineTest, EveryKindOfWriteGivesTheStoreOfThePreviousRelease) {
+  for (std::uint64_t number = 1; number <= 500; ++number) {
+    const std::string value(number % 4 * 10'000, 'v');
+    Request request = make_write(number, "key" + std::to_string(number % 3), value);
+    request.mutable_proposal()->set_leadership_id(number / 100);
+    if (number % 5 < 2) request.mutable_write()->clear_value();
+    if (number % 7 == 0) request.mutable_write()->set_expected_version(number % 2 * (number - 3));
+    if (number % 7 == 1) request.mutable_write()->set_expected_value("");
+    write(request);
+  }
+  EXPECT_EQ(to_string(get_digest()), "9bb6d1e61574b1cebf1aa943a03fc94f");
+}
+
 TEST_F(StateMachineTest, UnknownCommandAndIndexGapAreErrors) {
   EXPECT_EQ(get_error_code(apply_entries(*store, {{{{1}, {1}, Payload::copy_from("?")}}})),
             ErrorCode::protocol_error);

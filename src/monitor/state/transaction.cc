@@ -1,0 +1,222 @@
+#include "monitor/state/transaction.h"
+
+#include <algorithm>
+#include <list>
+
+#include "client/protocol.h"
+#include "common/result.h"
+#include "map/map_store.h"
+#include "monitor/state/key_values.h"
+#include "monitor/state/write_history.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using client::proto::Transaction;
+using client::proto::TransactionResult;
+using Condition = Transaction::Condition;
+using Operation = Transaction::Operation;
+
+// The new value of each key, or null for its deletion.
+using Changes = std::map<std::string_view, const std::string*>;
+
+bool is_deletion(const Changes::value_type& change) { return change.second == nullptr; }
+
+// What the log entry alone shows: it assumes that each DELETE has found its key, and each DELETE_PREFIX none
+// that existed before the transaction. Where that is wrong, the store records the deleted keys.
+Changes list_logged_changes(const Transaction& transaction) {
+  Changes changes;
+  for (const Operation& operation : transaction.operations()) {
+    if (operation.kind() == Operation::DELETE_PREFIX) {
+      std::erase_if(changes, [&](const auto& change) { return change.first.starts_with(operation.key()); });
+    } else if (operation.kind() != Operation::GET) {
+      changes[operation.key()] = operation.kind() == Operation::PUT ? &operation.value() : nullptr;
+    }
+  }
+  return changes;
+}
+
+// Whether list_logged_changes is right for every execution that changes a key.
+bool has_certain_changes(const Transaction& transaction) {
+  return std::ranges::none_of(transaction.operations(), [&](const Operation& operation) {
+    return operation.kind() == Operation::DELETE_PREFIX ||
+           (operation.kind() == Operation::DELETE && transaction.operations_size() > 1);
+  });
+}
+
+std::vector<std::string_view> list_deleted_keys(const Changes& changes) {
+  std::vector<std::string_view> keys;
+  for (const auto& change : changes) {
+    if (is_deletion(change)) keys.push_back(change.first);
+  }
+  return keys;
+}
+
+// Collects the changes in memory, so that a limit can still reject all of them.
+class Execution {
+ public:
+  Execution(StoreTransaction& store, std::uint64_t version, TransactionResult& result)
+      : store_(store), version_(version), result_(result) {}
+
+  Result<bool> check_condition(const Condition& condition) {
+    if (condition.kind() == Condition::MAP_EPOCH) return is_current_epoch({condition.number()});
+    const Result<KeySummary> summary = read_key_summary(store_, condition.key());
+    SEQLINK_RETURN_IF_ERROR(summary);
+    if (condition.kind() == Condition::KEY_VERSION) return summary->version == condition.number();
+    if (summary->version == 0 || summary->value_bytes != condition.value().size()) return false;
+    return read_key_value(store_, condition.key()).map([&](std::string_view value) {
+      return value == condition.value();
+    });
+  }
+
+  Result<void> run_operation(const Operation& operation) {
+    if (operation.kind() == Operation::GET) return get_key(operation.key());
+    if (operation.kind() == Operation::DELETE_PREFIX) return delete_prefix(operation.key());
+    changes_[operation.key()] = operation.kind() == Operation::PUT ? &operation.value() : nullptr;
+    return {};
+  }
+
+  // Also drops the deletions of keys that the store lacks.
+  Result<void> count_deleted_keys() {
+    for (const std::string_view key : list_deleted_keys(changes_)) {
+      const Result<KeySummary> summary = read_key_summary(store_, key);
+      SEQLINK_RETURN_IF_ERROR(summary);
+      if (summary->version == 0) changes_.erase(key);
+    }
+    result_.set_deleted_key_count(std::ranges::count_if(changes_, is_deletion));
+    return {};
+  }
+
+  [[nodiscard]] const Changes& get_changes() const { return changes_; }
+
+ private:
+  // The map in memory runs ahead of the store, so only the stored epochs are in log order.
+  Result<bool> is_current_epoch(MapEpoch epoch) {
+    const std::string epoch_key = map::make_epoch_key(epoch);
+    bool is_last = epoch == MapEpoch{};  // Epoch 0 has no record.
+    const auto compare_key = [&](std::string_view key, std::string_view) {
+      is_last = key == epoch_key;
+      return is_last;
+    };
+    return store_.scan_prefix(Family::map, map::kEpochKeyPrefix, epoch_key, compare_key).map([&] {
+      return is_last;
+    });
+  }
+
+  Result<void> get_key(const std::string& key) {
+    const auto change = changes_.find(key);
+    const bool is_changed = change != changes_.end();
+    const Result<KeySummary> summary = !is_changed            ? read_key_summary(store_, key)
+                                       : is_deletion(*change) ? KeySummary{}
+                                                              : KeySummary{version_, change->second->size()};
+    SEQLINK_RETURN_IF_ERROR(summary);
+    client::proto::Entry& entry = *result_.add_entries();
+    if (summary->version == 0) return {};
+    read_bytes_ += summary->value_bytes;
+    if (read_bytes_ > kMaxTransactionReadBytes) {
+      result_.set_exceeded_limit(TransactionResult::READ_BYTES);
+      return {};
+    }
+    const Result<std::string_view> value =
+        is_changed ? std::string_view(*change->second) : read_key_value(store_, key);
+    SEQLINK_RETURN_IF_ERROR(value);
+    entry.set_key(key);
+    entry.set_version(summary->version);
+    entry.mutable_value()->assign(*value);
+    return {};
+  }
+
+  // The limits bound the work of the scans, so a key counts once for each prefix that covers it.
+  Result<void> delete_prefix(const std::string& prefix) {
+    for (auto change = changes_.lower_bound(prefix);
+         change != changes_.end() && change->first.starts_with(prefix); ++change)
+      change->second = nullptr;
+    const auto delete_record = [this](std::string_view key, std::string_view stored) {
+      changes_[scanned_keys_.emplace_back(key)] = nullptr;
+      scanned_key_bytes_ += key.size();
+      scanned_value_bytes_ += decode_versioned_value(stored, {}).value.size();
+      const bool is_within_limits = scanned_keys_.size() <= kMaxPrefixDeleteKeyCount &&
+                                    scanned_key_bytes_ <= kMaxPrefixDeleteKeyBytes &&
+                                    scanned_value_bytes_ <= kMaxPrefixDeleteValueBytes;
+      if (!is_within_limits) result_.set_exceeded_limit(TransactionResult::PREFIX_DELETES);
+      return is_within_limits;
+    };
+    return store_.scan_prefix(Family::key_value, prefix, "", delete_record);
+  }
+
+  StoreTransaction& store_;
+  const std::uint64_t version_;
+  TransactionResult& result_;
+  Changes changes_;  // Points into the transaction and into scanned_keys_.
+  std::list<std::string> scanned_keys_;
+  std::size_t scanned_key_bytes_ = 0;
+  std::size_t scanned_value_bytes_ = 0;
+  std::size_t read_bytes_ = 0;
+};
+
+TransactionOutcome make_limit_outcome(TransactionResult::Limit limit) {
+  TransactionOutcome outcome;
+  outcome.result.set_exceeded_limit(limit);
+  return outcome;
+}
+
+}  // namespace
+
+Result<TransactionOutcome> execute_transaction(StoreTransaction& store, const Transaction& transaction,
+                                               std::uint64_t version, std::uint64_t max_response_bytes) {
+  TransactionOutcome outcome{.is_applied = true};
+  TransactionResult& result = outcome.result;
+  Execution execution(store, version, result);
+  for (int index = 0; index < transaction.conditions_size() && outcome.is_applied; ++index) {
+    const Result<bool> is_met = execution.check_condition(transaction.conditions(index));
+    SEQLINK_RETURN_IF_ERROR(is_met);
+    outcome.is_applied = *is_met;
+    if (!*is_met) result.set_failed_condition_index(index);
+  }
+  for (const Operation& operation : transaction.operations()) {
+    if (!outcome.is_applied && operation.kind() != Operation::GET) continue;
+    SEQLINK_RETURN_IF_ERROR(execution.run_operation(operation));
+    if (result.exceeded_limit() != TransactionResult::NONE)
+      return make_limit_outcome(result.exceeded_limit());
+  }
+  SEQLINK_RETURN_IF_ERROR(execution.count_deleted_keys());
+  if (!result.entries().empty() &&
+      result.ByteSizeLong() + client::kMaxResponseOverheadBytes > max_response_bytes)
+    return make_limit_outcome(TransactionResult::RESPONSE_BYTES);
+
+  const Changes& changes = execution.get_changes();
+  for (const auto& [key, value] : changes) {
+    SEQLINK_RETURN_IF_ERROR(write_key(store, key, value, version));
+    outcome.changed_keys.emplace_back(key);
+  }
+  if (changes.empty() || has_certain_changes(transaction)) return outcome;
+  if (const std::vector<std::string_view> deleted_keys = list_deleted_keys(changes);
+      deleted_keys != list_deleted_keys(list_logged_changes(transaction)))
+    SEQLINK_RETURN_IF_ERROR(record_deleted_keys(store, {version}, deleted_keys));
+  return outcome;
+}
+
+Result<std::vector<client::proto::Entry>> read_transaction_changes(const Snapshot& snapshot,
+                                                                   const Transaction& transaction,
+                                                                   std::uint64_t version) {
+  Changes changes = list_logged_changes(transaction);
+  const auto deleted_keys =
+      has_certain_changes(transaction) ? std::nullopt : read_deleted_keys(snapshot, {version});
+  SEQLINK_RETURN_IF_ERROR(deleted_keys);
+  if (*deleted_keys) {
+    std::erase_if(changes, is_deletion);
+    for (const std::string& key : **deleted_keys) changes[key] = nullptr;
+  }
+  std::vector<client::proto::Entry> entries;
+  entries.reserve(changes.size());
+  for (const auto& [key, value] : changes) {
+    client::proto::Entry& entry = entries.emplace_back();
+    entry.set_version(version);
+    entry.set_is_deleted(value == nullptr);
+    entry.mutable_key()->assign(key);
+    if (value != nullptr) entry.set_value(*value);
+  }
+  return entries;
+}
+
+}  // namespace seqlink::monitor
