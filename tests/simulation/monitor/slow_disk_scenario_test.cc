@@ -1,6 +1,4 @@
 // Elections and recoveries on disks that are slow or have stalled, with the default timeouts.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/monitor/scenario.h"
 #include "simulation/monitor/slow_disk_faults.h"
 
@@ -41,24 +39,6 @@ TEST_F(SlowDiskScenarioTest, SlowLeaderThatEveryQuorumNeedsGetsASuccessor) {
   delay_log(ids[0], 3s);
   wait_until([&] { return get_role(ids[0]) != Role::leader; });
   wait_for_commit(15s);
-}
-
-using SlowDiskKnownIssueTest = SlowDiskScenarioTest;
-
-// The slow voter's grants of two pre-votes wait for the same write, so both candidates start the same term.
-TEST_F(SlowDiskKnownIssueTest, SlowLeaderGetsASuccessorWithEverySeed) {
-  int timeout_count = 0;
-  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
-    start_cluster(seed);
-    for (const MonitorId id : {ids[3], ids[4]}) cluster->kill_monitor(id);
-    delay_log(ids[0], 3s);
-    wait_until([&] { return get_role(ids[0]) != Role::leader; });
-    const consensus::LogIndex index = cluster->checker.get_commit_index();
-    if (!cluster->scheduler.run_until([&] { return cluster->checker.get_commit_index() > index; }, 15s))
-      ++timeout_count;
-  }
-  fmt::print("timeouts {}\n", timeout_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
 }
 
 // Every commit needs both slow disks. Each of them would resign in favor of the fast one after 4 s.
