@@ -41,6 +41,7 @@ void LivenessTracker::set_peer_connection_timeout(Duration timeout) {
   idle_interval_ = keepalive_interval_ * (may_idle ? kKeepaliveIntervalsPerIdleInterval : 1);
   first_idle_interval_ = keepalive_interval_ + (idle_interval_ - keepalive_interval_) / 256 *
                                                    static_cast<int>(context_.random() % 256);
+  update_observation();
 }
 
 void LivenessTracker::start_streaming(TimePoint now) {
@@ -72,9 +73,8 @@ void LivenessTracker::write_frames(wire::FrameWriter& writer, TimePoint now) {
   connection_.last_written_at = now;
   connection_.is_idle = connection_.keepalive == Keepalive::due_while_idle;
   if (waiting_since_ > now && is_waiting_for_peer()) waiting_since_ = now;
-  if (const bool is_observing = needs_observation();
-      std::exchange(connection_.is_observing, is_observing) != is_observing)
-    writer.write_frame(wire::Observe{static_cast<std::uint8_t>(is_observing)});
+  if (std::exchange(connection_.is_observing, needs_observation_) != needs_observation_)
+    writer.write_frame(wire::Observe{static_cast<std::uint8_t>(needs_observation_)});
   if (std::exchange(connection_.keepalive, Keepalive::none) != Keepalive::none) write_keepalive(writer);
   if (std::exchange(connection_.is_ping_pending, false)) {
     last_ping_at_ = std::max(now, last_ping_at_ + Duration(1));
@@ -181,21 +181,21 @@ void LivenessTracker::add_status(TimePoint now, SessionStatus& status) const {
   status.peer_dispatch_stall = peer_dispatch_stall_;
 }
 
-bool LivenessTracker::needs_observation() const {
-  return idle_interval_ > keepalive_interval_ &&
-         (is_closely_observed_ ||
-          context_.settings.session_timeout < kMinIdleIntervalsPerSessionTimeout * idle_interval_);
+void LivenessTracker::update_observation() {
+  needs_observation_ = idle_interval_ > keepalive_interval_ &&
+                       (is_closely_observed_ || context_.settings.session_timeout <
+                                                    kMinIdleIntervalsPerSessionTimeout * idle_interval_);
 }
 
 bool LivenessTracker::is_waiting_for_peer() const {
-  return !is_streaming() || needs_observation() || connection_.has_partial_record ||
+  return !is_streaming() || needs_observation_ || connection_.has_partial_record ||
          context_.session->channels.has_channel([](const ChannelState& channel) {
            return channel.sender.get_confirmed() < channel.sender.get_last_accepted() ||
                   channel.sender.has_refusal() || channel.receiver.needs_tick();
          });
 }
 
-bool LivenessTracker::is_peer_waiting() const {
+inline bool LivenessTracker::is_peer_waiting() const {
   if (connection_.is_observed_by_peer || connection_.has_partial_record ||
       idle_interval_ == keepalive_interval_)
     return true;

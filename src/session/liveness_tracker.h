@@ -30,7 +30,10 @@ class LivenessTracker {
   // The peer's Resume has arrived.
   void start_streaming(TimePoint now);
   void end_connection();
-  void set_closely_observed(bool is_observed) { is_closely_observed_ = is_observed; }
+  void set_closely_observed(bool is_observed) {
+    is_closely_observed_ = is_observed;
+    update_observation();
+  }
 
   // Input.
 
@@ -60,7 +63,7 @@ class LivenessTracker {
   // Output. Precondition: the connection is streaming.
 
   [[nodiscard]] bool has_output() const {
-    return connection_.keepalive >= Keepalive::due || connection_.is_observing != needs_observation() ||
+    return connection_.keepalive >= Keepalive::due || connection_.is_observing != needs_observation_ ||
            connection_.is_ping_pending || connection_.unanswered_ping;
   }
   void write_frames(wire::FrameWriter& writer, TimePoint now);
@@ -134,7 +137,6 @@ class LivenessTracker {
   };
 
   [[nodiscard]] bool is_streaming() const { return condition_.is_connected; }
-  [[nodiscard]] bool needs_observation() const;
   [[nodiscard]] bool is_waiting_for_peer() const;
   [[nodiscard]] bool is_peer_waiting() const;
   [[nodiscard]] TimePoint get_silence_start() const;
@@ -148,6 +150,7 @@ class LivenessTracker {
     has_probe_ = false;
     condition_.unanswered_time = {};
   }
+  void update_observation();
   void update_silence(TimePoint now);
   void update_send_progress(TimePoint now);
   // Returns for how long the peer has received none of the message bytes on the active connection.
@@ -157,6 +160,7 @@ class LivenessTracker {
   PeerContext& context_;
   flow::PeerCondition condition_;
   bool is_closely_observed_ = false;
+  bool needs_observation_ = false;  // This side requests keepalives while the session is idle.
   bool is_silent_ = false;
   bool has_probe_ = false;       // condition_.unanswered_time is running.
   bool has_first_ping_ = false;  // Since stop_probing.

@@ -116,8 +116,9 @@ void Peer::handle_local_pause(Duration duration, TimePoint now) {
 TimePoint Peer::get_next_deadline() const {
   // The host removes a client instance without a session at a tick.
   if (!context_.session) return context_.is_peer_client ? kNextTick : connections_.get_next_deadline();
-  return std::min({connections_.get_next_deadline(), calls_.get_next_deadline(), flow_.get_next_deadline(),
-                   liveness_.get_next_deadline()});
+  TimePoint deadline = std::min(connections_.get_next_deadline(), calls_.get_next_deadline());
+  if (deadline != kNextTick) deadline = std::min(deadline, flow_.get_next_deadline());
+  return deadline != kNextTick ? std::min(deadline, liveness_.get_next_deadline()) : deadline;
 }
 
 void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {

@@ -33,7 +33,7 @@ std::size_t ReceiveChannel::get_padded_cost(std::size_t cost, std::size_t paddin
   return cost + std::min(padding_bytes, flow::subtract_saturating(max_cost, cost));
 }
 
-std::size_t ReceiveChannel::get_max_padded_cost(std::size_t cost) const {
+inline std::size_t ReceiveChannel::get_max_padded_cost(std::size_t cost) const {
   const std::size_t alignment_bytes = account_.get_budget().get_alignment_bytes();
   return cost > flow::get_message_cost(alignment_bytes) ? get_padded_cost(cost, alignment_bytes - 1) : cost;
 }
