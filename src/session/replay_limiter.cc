@@ -69,8 +69,10 @@ void ReplayLimiter::update_budget(SendPosition position, TimePoint now) {
   recent_acked_bytes_ += static_cast<double>(position.acked_bytes - position_.acked_bytes);
   update_halving_count(position, now);
 
+  // This connection's own minimum may be a longer path or a queue, so loss shortens it too.
+  const Duration queue_delay = kMaxQueueDelay + 2 * position.min_round_trip_time;
   const auto delay_limit = kRoundTripCount * std::min(base_round_trip_time_, position.min_round_trip_time) +
-                           kMaxQueueDelay * std::exp2(-std::min(halving_count_, kMaxEffectiveHalvingCount));
+                           queue_delay * std::exp2(-std::min(halving_count_, kMaxEffectiveHalvingCount));
   const double window_bytes = std::max<double>(
       kMinWriteBytes, (recent_acked_bytes_ + kExtraWindowBytes) * (delay_limit / kMaxQueueDelay));
   const double unacked_bytes =

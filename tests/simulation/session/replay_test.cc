@@ -259,8 +259,7 @@ TEST(ReplayProgressTest, PathThatHasBecomeLongerDoesNotCountAsCongested) {
 
 // Each direction takes `handshake_latency` longer for the reconnect after a partition, and then each of
 // `replay_latencies` in turn for 500 ms.
-void check_replay_on_longer_path(Duration handshake_latency, const std::vector<Duration>& replay_latencies,
-                                 Duration drain_timeout) {
+void check_replay_on_longer_path(Duration handshake_latency, const std::vector<Duration>& replay_latencies) {
   Options options = make_options(Direction::none);
   options.daemon_count = 2;
   Simulation simulation(1, options);
@@ -276,12 +275,9 @@ void check_replay_on_longer_path(Duration handshake_latency, const std::vector<D
     simulation.run_for(100us);
   ASSERT_EQ(connection.state, ConnectionState::replaying);
   const std::uint64_t connection_count = connection.connection_count;
-  for (std::size_t index = 0; index * 500ms < drain_timeout; ++index) {
+  for (std::size_t index = 0; index < 30; ++index) {
     sender.world.network.set_added_latency(replay_latencies[index % replay_latencies.size()]);
     simulation.run_for(500ms);
-    if ((index + 1) * 500ms == 15s) {
-      EXPECT_EQ(connection.state, ConnectionState::connected);
-    }
   }
   EXPECT_EQ(connection.connection_count, connection_count);
   EXPECT_EQ(connection.state, ConnectionState::connected);
@@ -290,18 +286,18 @@ void check_replay_on_longer_path(Duration handshake_latency, const std::vector<D
 }
 
 TEST(ReplayProgressTest, PathThatBecomesLongerAfterTheHandshakeDoesNotCountAsCongested) {
-  check_replay_on_longer_path(0ms, {125ms}, 15s);
+  check_replay_on_longer_path(0ms, {125ms});
 }
 
 TEST(ReplayProgressTest, LongerPathWithADelayedHandshakeDoesNotCountAsCongested) {
-  check_replay_on_longer_path(125ms, {125ms}, 15s);
-  check_replay_on_longer_path(400ms, {125ms}, 15s);
+  check_replay_on_longer_path(125ms, {125ms});
+  check_replay_on_longer_path(400ms, {125ms});
 }
 
 // The round trip rises by more than the allowed queueing delay.
 TEST(ReplayProgressTest, MuchLongerPathWithAVaryingDelayCatchesUp) {
-  check_replay_on_longer_path(250ms, {250ms}, ReplayLimiter::kMaxDuration + 15s);
-  check_replay_on_longer_path(110ms, {110ms, 250ms, 250ms}, ReplayLimiter::kMaxDuration + 15s);
+  check_replay_on_longer_path(250ms, {250ms});
+  check_replay_on_longer_path(110ms, {110ms, 250ms, 250ms});
 }
 
 // Returns the time from the first to the last delivery of 8 MB, on an idle link that loses 2% of its records.

@@ -31,7 +31,8 @@ class ReplayLimiterTest : public testing::Test {
         write_segment(bytes);
       std::ignore = limiter->take_poll_time();
     }
-    return static_cast<double>(position.acked_bytes - first_acked_bytes) / (duration / 1.0s);
+    return static_cast<double>(position.acked_bytes - first_acked_bytes) /
+           std::chrono::duration<double>(duration).count();
   }
 
   void write_segment(std::size_t bytes) {
