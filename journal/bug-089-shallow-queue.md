@@ -19,3 +19,6 @@
 
 A later sweep ran 400 seeds with each drop rule, and about 290 more runs after the idle keepalives had changed. **None replaced a connection,** so there is no seed to pin and nothing was changed.
 Seven of the 800 exceeded the test's drop count, by 2 to 32%: seed 163 of `record_must_fit`, and 27, 47, 66, 82, 100 and 197 of `queue_is_overfull`. Those drops were not traced.
+
+**Later.** [One limit for each connection](replay-pacing.md#one-limit-for-each-connection) replaced the window. With it, none of 193 seeds of `record_must_fit` replaces a connection.
+A full queue still drops packets, so one of them can be dropped five times in a row.

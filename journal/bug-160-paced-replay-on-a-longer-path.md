@@ -31,4 +31,4 @@ The rule was chosen on those 120 cases, so they do not validate it independently
 `ReplayKnownIssueTest` has an expected failure for each.
 
 **Later.** [One limit for each connection](replay-pacing.md#one-limit-for-each-connection) replaced these rules, and those three cases are ordinary tests. A path that becomes
-over 400 ms longer still counts as congested. Its backlog then shrinks at the minimum rate, and the limit ends after 120 s.
+over 400 ms longer during a replay still counts as congested. Its backlog then shrinks at the minimum rate, and the limit ends after 120 s.

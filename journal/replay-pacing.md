@@ -181,6 +181,42 @@ The simulator's shallow queue, of 48 kB for 23 connections, set the remaining co
 | Up to 4, or 8, losses in 100 ms count | 2 and 3 of 10. A record of 4 KiB never fitted into a queue that smaller ones kept full |
 | Records of 1,400 bytes while the budget is small, and 2 losses | 2 of 10 |
 | 67 segments for a doubling | 0 of 10, but a path with 5% loss drained too slowly |
-| Six base round trips (chosen) | 1 of 93 with the prototype |
+| Six base round trips | 1 of 93 |
+| The delay starts at 50 ms, not 100 ms | 0 of 93, but a lossy path drained at 0.65 times the rate without an outage |
+| It never falls below 25 ms | 1 of 93 |
+| The poll interval halves when a quarter of the window is unused | 1 of 93. The lossy path passes |
+| Records of 1,024 bytes, and 3 losses (undone) | 3 of 93 |
+| **Small segments do not count toward a doubling** | 0 of 93, and later 0 of 100 new seeds |
 
-The constants were chosen on the test's own seeds. The simulator reports a path's true base round trip, which a connection that starts in a full queue does not know.
+The last row was the cause, and the rows before it mostly changed which seed failed. The daemon acknowledged its peers' replays in many small segments, each of which
+counted as delivered, so all its connections reached 400 ms at once. The first drop of nearly every failure was in the first 3 s, which should have shown that earlier.
+The simulator reports a path's true minimum round trip, which a connection that starts in a full queue does not know.
+
+Two more defects needed a rule each:
+
+| Defect | Found by | Rule |
+| --- | --- | --- |
+| A session with little load, whose acknowledgements waited in a queue, needed up to 10 s for one message | `replay_isolation`, 3 of 3 seeds | At least 12 KiB/s |
+| A path that was 400 ms longer after the outage drained in 120 s, where 0.4.0 needed under 15 s | A review, by a model | The halved delay includes twice the connection's own minimum round trip |
+
+### Results
+
+Each figure is one run. The drains precede the last rule, and the scenarios follow it. The drains have 2% loss, MTU 1,500, 10 MB and a link of 3 MB/s by default.
+
+| Round trip and jitter, ms | Congestion control | Rate over that of plain TCP |
+| --- | --- | --- |
+| 2 + 10; 2 + 30; 20 + 20; 80 + 20 | BBR | 0.92; 0.83; 0.94; 0.97 |
+| 2 + 2; 80 + 20 with 2 MB | CUBIC | 0.99; 0.99 |
+| 2 + 2 with 60 MB at 30 MB/s; 80 + 20 with 40 MB at 100 MB/s, to a receiver of 0.4.0 | BBR, MTU 60,000 | 0.89; 1.62 |
+
+| Scenario | Last reconnect: 0.4.0, now | Backlog gone: 0.4.0, now |
+| --- | --- | --- |
+| `replay_deep` | 1.9 s, 1.1 s | 19.3 s, 18.9 s |
+| `replay_pause` | 1.0 s, 0.1 s | 19.1 s, 18.8 s |
+| `replay_shallow` | 1.6 s, 1.1 s | 27.0 s, 28.4 s. It drops 1,339 packets, against 449 |
+
+### Limits
+
+- The 20 namespaces and the fleet were not run again. There, 2,160 minimum rates are 26 MB/s of a link's 60 MB/s.
+- If the minimum rates together exceed a link, only TCP limits them, and handshakes can time out. So can they if a backlog fills a link for over 120 s.
+- If a round trip rises by over 400 ms on a connection that already replays, its backlog shrinks at the minimum rate until the limit ends.
