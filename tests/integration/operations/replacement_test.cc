@@ -29,23 +29,22 @@ class ReplacementTest : public CommandTest {
   }
 };
 
-// Releases up to 0.3.0 report no generation. No reported one exceeds this one either.
-TEST_F(ReplacementTest, SuccessorIsFoundWithoutItsGeneration) {
+TEST_F(ReplacementTest, SuccessorIsConfirmedByItsGenerationAndPossibleBesideAMajority) {
   start_cluster();
   const monitor::ServerConfig config =
       unwrap_result(monitor::load_server_config(get_layout().get_config_path("monitor.2")));
-  const auto wait_for_state = [&](monitor::SuccessorState state) {
+  const auto wait_for_state = [&](std::uint64_t own_generation, monitor::SuccessorState state) {
     wait_until("the successor's state", [&] {
-      return monitor::check_successor(config, {std::numeric_limits<std::uint64_t>::max()},
+      return monitor::check_successor(config, {own_generation},
                                       consensus::make_initial_membership(config.node.monitor_addresses)) ==
              state;
     });
   };
-  wait_for_state(monitor::SuccessorState::confirmed);
+  wait_for_state(0, monitor::SuccessorState::confirmed);
   kill_process("monitor.2");
-  wait_for_state(monitor::SuccessorState::possible);
+  wait_for_state(UINT64_MAX, monitor::SuccessorState::possible);
   kill_process("monitor.1");
-  wait_for_state(monitor::SuccessorState::impossible);
+  wait_for_state(UINT64_MAX, monitor::SuccessorState::impossible);
 }
 
 // A process of release 0.3.0 would exit if it were superseded.
