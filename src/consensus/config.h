@@ -16,9 +16,6 @@ struct Config {
   // At most a minority of the voters takes effect.
   std::uint32_t max_stale_disks = kMaxMonitors / 2;
 
-  // The number of write IDs to skip before the random step of get_first_write_id.
-  std::uint64_t skipped_write_id_count = 0;
-
   // Whether the leader may make a learner that has caught up a voter. It must not call the replica.
   std::function<bool(const Member&)> may_promote_learner = [](const Member&) { return true; };
 

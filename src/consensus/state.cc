@@ -29,7 +29,7 @@ State::State(const Config& initial_config, const LogMetadata& metadata, Log init
       draw_random_(std::move(draw_random)),
       metadata_(metadata),
       origin_(metadata.initial_membership.compute_fingerprint()),
-      next_write_id_(get_first_write_id(metadata, draw_random_()) + initial_config.skipped_write_id_count),
+      next_write_id_(get_first_write_id(metadata, draw_random_())),
       durable_write_id_(metadata.write_id),
       settled_index_(metadata.settled_index.value_or(LogIndex{})),
       commit_index_(std::max(metadata.base.index, settled_index_)) {

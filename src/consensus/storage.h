@@ -59,12 +59,6 @@ struct LogMetadata {
   return last_id + 1 + (last_id == 0 ? random / 2 : random >> 32);
 }
 
-// Whether `write_id` belongs to a later write of the disk that has `metadata`, within about 500 starts.
-[[nodiscard]] inline bool is_later_write(const LogMetadata& metadata, std::uint64_t write_id) {
-  const std::uint64_t last_id = get_last_write_id(metadata);
-  return write_id > last_id && write_id - last_id < std::uint64_t{1} << 40;
-}
-
 // Both ends are included.
 struct IndexRange {
   LogIndex first;

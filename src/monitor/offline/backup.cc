@@ -135,10 +135,7 @@ Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
                                         .first_candidate = consensus::get_monitor_id(owner.monitor_name)};
         });
   };
-  // With new directory names, a copy onto the old cluster's data directory cannot mix the two clusters'
-  // files.
-  return create_first_volume(disk, owner, initialize, manifest.is_upgraded(), {position.index.value})
-      .map([&] { return state; });
+  return create_first_volume(disk, owner, initialize, manifest.is_upgraded()).map([&] { return state; });
 }
 
 }  // namespace seqlink::monitor

@@ -95,15 +95,14 @@ Result<void> verify_digest(const Digest& actual, const Digest& expected) {
 }
 
 Result<void> create_first_volume(Disk& disk, const DiskOwner& owner, const Volume::Initializer& initialize,
-                                 bool is_upgraded, DatabaseId min_log_id) {
+                                 bool is_upgraded) {
   const auto superblock = disk.read_superblock();
   SEQLINK_RETURN_IF_ERROR(superblock);
   const auto ids = disk.list_databases();
   SEQLINK_RETURN_IF_ERROR(ids);
   if (*superblock || !ids->empty())
     return make_error(ErrorCode::already_exists, "the data directory already holds a monitor's disk");
-  Result<void> result =
-      Volume::create(disk, owner, initialize, is_upgraded, min_log_id).map([](const auto&) {});
+  Result<void> result = Volume::create(disk, owner, initialize, is_upgraded).map([](const auto&) {});
   if (result) return result;
   // The command can then be repeated. If the removal fails too, the first error is the relevant one.
   for (const DatabaseId id : disk.list_databases().value_or(*ids)) std::ignore = disk.remove_database(id);

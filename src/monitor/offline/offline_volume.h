@@ -20,7 +20,7 @@ struct CompleteVolume {
 // Errors: already_exists if `disk` has a superblock or a database.
 [[nodiscard]] Result<void> create_first_volume(Disk& disk, const DiskOwner& owner,
                                                const Volume::Initializer& initialize,
-                                               bool is_upgraded = false, DatabaseId min_log_id = {});
+                                               bool is_upgraded = false);
 // See storage/history_start.h. Uses this machine's clock.
 [[nodiscard]] Result<void> accept_lost_writes(Volume& volume);
 [[nodiscard]] Result<void> verify_digest(const Digest& actual, const Digest& expected);

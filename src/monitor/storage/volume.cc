@@ -325,12 +325,11 @@ Result<std::unique_ptr<Volume>> Volume::archive_and_create(Disk& disk, const Dis
 }
 
 Result<std::unique_ptr<Volume>> Volume::create(Disk& disk, const DiskOwner& owner,
-                                               const Initializer& initialize, bool is_upgraded,
-                                               DatabaseId min_log_id) {
+                                               const Initializer& initialize, bool is_upgraded) {
   if (!initialize) return archive_and_create(disk, owner, "the monitor started again with an empty log");
   proto::Superblock superblock = make_superblock(owner);
   superblock.set_is_upgraded(is_upgraded);
-  return create_databases(disk, std::move(superblock), initialize, std::max(min_log_id, DatabaseId{1}));
+  return create_databases(disk, std::move(superblock), initialize, DatabaseId{1});
 }
 
 Result<std::unique_ptr<Volume>> Volume::create_databases(Disk& disk, proto::Superblock superblock,

@@ -56,8 +56,7 @@ class Volume {
   // Starts a new log and store, empty and not initialized by default. Existing databases are archived.
   [[nodiscard]] static Result<std::unique_ptr<Volume>> create(Disk& disk, const DiskOwner& owner,
                                                               const Initializer& initialize = {},
-                                                              bool is_upgraded = false,
-                                                              DatabaseId min_log_id = {});
+                                                              bool is_upgraded = false);
 
   // Like create, and records `reason` in the archive.
   [[nodiscard]] static Result<std::unique_ptr<Volume>> archive_and_create(Disk& disk, const DiskOwner& owner,
