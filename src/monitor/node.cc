@@ -52,14 +52,19 @@ Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Enviro
   if (node || (node.error().code != ErrorCode::not_found && node.error().code != ErrorCode::corrupt_data)) {
     return node;
   }
-  environment.write_log(LogLevel::warning,
-                        fmt::format("starting with an empty store, to be copied from the other monitors; "
-                                    "until then any existing data is quarantined, and `seqlink-monitor "
-                                    "reinstate` can bring it back: {}",
-                                    node.error().message));
   auto volume = Volume::archive_and_create(disk, owner, node.error().message);
-  if (volume && !(*volume)->list_archive_names().empty())
+  if (volume && !(*volume)->list_archive_names().empty()) {
+    environment.write_log(LogLevel::warning,
+                          fmt::format("starting with an empty store, to be copied from the other monitors; "
+                                      "until then any existing data is quarantined, and `seqlink-monitor "
+                                      "reinstate` can bring it back: {}",
+                                      node.error().message));
     SEQLINK_RETURN_IF_ERROR((*volume)->store_loss(node.error().message));
+  } else if (volume) {
+    environment.write_log(
+        LogLevel::info,
+        "starting with an empty store, to be copied from the other monitors: " + node.error().message);
+  }
   return start_node(config, std::move(volume), environment);
 }
 
