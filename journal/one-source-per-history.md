@@ -43,3 +43,16 @@ stopped the healthy cluster. The grown history now wins (`ReinstatedCopyOfAnOnly
 
 - A running follower of an isolated leader, with unconfirmed writes that the recovery gave up, now stops as `failed`. In 0.4.0 it rejoined if it heard the fork within 3 s of its leader's isolation.
 - The first leader of a history pads like any other, so versions skip another 1,024.
+- A monitor that restarts between the fence and its install can cost one more command. So can a command that races with a cluster which is just recovering by itself.
+
+## Measurements
+
+Seconds from `seqlink cluster init` to a healthy status of 5 local monitors, alternately, on 4 busy cores:
+
+| Store | 0.4.0 | One source |
+| --- | --- | --- |
+| Empty | 0.6, 0.6, 0.7 | 0.8, 0.8, 0.7 |
+| Restored, 256 MiB | 2.9, 2.7, 2.9 | 2.7, 3.0, 2.9 |
+
+In 10 recoveries of real monitors, 3 of 5 disks were wiped, and a random monitor was killed and restarted 20 to 200 ms after the command's start. Five trials ran two commands at once.
+Six needed one more command, none needed two, and each kept its last write with its version.

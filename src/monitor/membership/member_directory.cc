@@ -216,8 +216,10 @@ std::string MemberDirectory::describe_log_conflict() const {
     if (has_other_log(name)) peers.push_back(fmt::format("{} has {:016x}", name, peer.log_identity.id.value));
   }
   if (peers.empty()) return "";
-  return fmt::format("the disks come from separate `init` or `restore` runs: {} has log ID {:016x}, but {}",
-                     own_name_, replica_.get_status().log_identity.id.value, fmt::join(peers, ", "));
+  return fmt::format(
+      "the disks come from separate `init` or `restore` runs: {} has log ID {:016x}, but {} "
+      "(if the cluster has never served, run that command again for one monitor only)",
+      own_name_, replica_.get_status().log_identity.id.value, fmt::join(peers, ", "));
 }
 
 std::string MemberDirectory::describe_exclusion() const {

@@ -19,7 +19,7 @@ void FaultInjector::inject_operator_action() {
 void FaultInjector::change_membership() {
   // The empty disks of a first start can exceed the budget of a shorter list.
   MonitorId damaged_count = 0;
-  for (MonitorId id = 0; id < name_count_; ++id)
+  for (MonitorId id = 0; id < cluster_.get_name_count(); ++id)
     damaged_count += cluster_.checker.get_budget_damage(id) != Damage::none ? 1 : 0;
   if (damaged_count > damaged_limit_) return;
   for (MonitorId machine = 0; machine < machine_count_; ++machine) {
