@@ -22,7 +22,8 @@ std::string Node::describe_stale_disk(const consensus::LogMetadata& metadata,
     // It has promised no vote to another monitor, so it lacks nothing if the store holds the log's lost end.
     const bool has_lost_log_end =
         store.position.index > metadata.last_index || !volume_->get_initial_damage().empty();
-    if (has_lost_log_end && store.position.index == write_marker_.last_index) return "";
+    const bool is_end_known = write_marker_.last_index != consensus::LogIndex{};  // Format 1 has no index.
+    if (has_lost_log_end && is_end_known && store.position.index == write_marker_.last_index) return "";
   }
   if (!lacks_write(metadata, write_marker_.write_id)) return "";
   return fmt::format(

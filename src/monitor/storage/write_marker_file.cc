@@ -84,6 +84,14 @@ WriteMarker read_format_1_marker(const std::filesystem::path& path, std::string_
   return {.write_id = integers[0], .is_proof = integers[0] != 0};
 }
 
+// Shows an earlier release that a copy from before the upgrade is stale. No write has the ID before a start's
+// first one, so it proves no disk current.
+void outdate_format_1_marker(const std::filesystem::path& path, std::uint64_t first_write_id) {
+  const std::uint64_t unused_id = first_write_id - 1;
+  if (const Result<FileDescriptor> file = open_private_file(path, 0))
+    std::ignore = ::pwrite(file->get(), &unused_id, sizeof(unused_id), 0);
+}
+
 void remove_orphaned_markers(const std::filesystem::path& marker_directory) {
   std::multimap<std::filesystem::file_time_type, std::filesystem::path> orphans;
   std::error_code error;
@@ -131,8 +139,7 @@ Result<WriteMarkerFile> WriteMarkerFile::open(const DiskOwner& owner,
   marker.is_proof &= is_locked;
   // This also allocates the marker's page, so no later call needs free space.
   SEQLINK_RETURN_IF_ERROR(marker_file.store_marker(marker));
-  // To an earlier release, it would prove a copy from before the upgrade to be current.
-  if (is_locked) ::unlink(format_1_path.c_str());
+  marker_file.format_1_path_ = format_1_path;
   remove_orphaned_markers(marker_directory);
   return marker_file;
 }
@@ -158,6 +165,8 @@ Result<void> WriteMarkerFile::store_marker(const WriteMarker& marker) {
   // A failure only makes the next start unproven, and the next call tries again.
   if (is_deleted(file_)) std::ignore = open_file();
   if (!try_lock_file()) return {};
+  if (marker.write_id != initial_marker_.write_id && !format_1_path_.empty())
+    outdate_format_1_marker(std::exchange(format_1_path_, {}), marker.write_id);
   Integers integers{marker.write_id, marker.is_proof ? 1U : 0U, marker.last_index.value};
   const std::array<iovec, 2> parts{{{integers.data(), sizeof(integers)}, {trailer_.data(), trailer_.size()}}};
   if (std::cmp_equal(::pwritev(file_.get(), parts.data(), parts.size(), 0),

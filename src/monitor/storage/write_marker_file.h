@@ -49,6 +49,7 @@ class WriteMarkerFile {
   FileDescriptor file_;  // Holds the marker's fields in 8 bytes each, and then trailer_.
   bool is_locked_ = false;
   WriteMarker initial_marker_;
+  std::filesystem::path format_1_path_;  // Empty once the marker has advanced.
 };
 
 }  // namespace seqlink::monitor

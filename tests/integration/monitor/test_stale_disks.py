@@ -10,7 +10,7 @@ import subprocess
 import pytest
 from processes import SEQLINK, run_program, wait_until
 from test_disk_faults import SEQLINK_MONITOR, Cluster, needs_root
-from volumes import find_volume, remove_write_marker
+from volumes import find_volume, list_write_markers, remove_write_marker
 
 
 @pytest.fixture
@@ -75,6 +75,20 @@ def test_voters_that_were_all_rolled_back_serve_only_after_a_recovery(process_gr
     run_program(SEQLINK, "monitor", "recover", "--yes", "-d", directory)
     assert run_program(SEQLINK, "kv", "get", "key", "--timeout=100", "-d", directory) == "old"
     assert put_value("later") > lost_version
+
+
+def test_damaged_copy_is_stale_although_the_marker_has_no_last_index(cluster, tmp_path):
+    cluster.write_in_one_run("first")
+    shutil.copytree(cluster.data_directory, tmp_path / "copy", ignore=lambda *_: ["CURRENT"])
+    cluster.write_in_one_run("second")
+    # A marker that was taken over from format 1.
+    [marker_path] = list_write_markers(str(cluster.data_directory.resolve()))
+    contents = marker_path.read_bytes()
+    marker_path.write_bytes(contents[:16] + bytes(8) + contents[24:])
+    shutil.rmtree(cluster.data_directory)
+    (tmp_path / "copy").rename(cluster.data_directory)
+    assert "earlier copy" in cluster.start_monitor()
+    assert run_command(cluster.directory, "kv", "get", "first", "--timeout=1").returncode == 3
 
 
 def test_copy_whose_store_is_ahead_of_its_log_is_stale(cluster, tmp_path):

@@ -94,11 +94,19 @@ TEST_F(WriteMarkerFileTest, DiscardsTheMarkerOfAnotherBoot) {
 
 TEST_F(WriteMarkerFileTest, TakesOverAFormat1MarkerWithOrWithoutABootId) {
   for (const std::string& suffix : {std::string(), '\0' + std::string("boot")}) {
-    const fs::path format_1_path = write_format_1_marker(suffix);
+    write_format_1_marker(suffix);
     for (int count = 0; count < 2; ++count) EXPECT_EQ(load_marker(), kMarker);
-    EXPECT_FALSE(fs::exists(format_1_path));
     fs::remove(marker_path);
   }
+}
+
+TEST_F(WriteMarkerFileTest, Format1MarkerShowsALaterWriteOnceTheDiskHasOne) {
+  const fs::path format_1_path = write_format_1_marker("");
+  WriteMarkerFile file = open_file().value();
+  ASSERT_TRUE(file.store_marker(kMarker));
+  EXPECT_EQ(read_file(format_1_path).value().front(), 7);
+  ASSERT_TRUE(file.store_marker({100, true}));
+  EXPECT_EQ(read_file(format_1_path).value().front(), 99);
 }
 
 TEST_F(WriteMarkerFileTest, DiscardsAFormat1MarkerOfAnotherBoot) {
