@@ -547,6 +547,10 @@ class SegmentLog final : public LogStorage {
 
   Result<void> sync_file() const {
     if (::fdatasync(file_.get()) != 0) return make_system_error("fdatasync " + file_path_.string());
+    // A copy of the running monitor has replaced the segment, so no start would find this write.
+    if (struct stat status{}; ::fstat(file_.get(), &status) == 0 && status.st_nlink == 0)
+      return make_error(ErrorCode::corrupt_data,
+                        file_path_.string() + " was deleted or replaced while it was in use");
     return {};
   }
 

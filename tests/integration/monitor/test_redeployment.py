@@ -77,6 +77,21 @@ def test_copy_of_a_running_monitor_changes_nothing_after_its_stop(cluster):
     cluster.assert_serves_keys(["first", "second"])
 
 
+def test_monitor_confirms_no_write_into_a_segment_that_a_copy_has_replaced(cluster, tmp_path):
+    cluster.start_monitor()
+    cluster.put_value("first")
+    segment = cluster.list_segments()[-1]
+    shutil.copy(segment, tmp_path / "copy")
+    cluster.put_value("second")
+    (tmp_path / "copy").rename(segment)
+    command = [SEQLINK, "kv", "put", "third", "value", "--timeout=2", "--directory", cluster.directory]
+    assert subprocess.run(command).returncode != 0
+    cluster.monitor.assert_exit_status(1)
+    assert "replaced while it was in use" in cluster.monitor.read_errors()
+    cluster.start_monitor()
+    assert cluster.run_json("kv", "get", "second", "--timeout=100")["value"] == "value"
+
+
 def test_copies_over_a_running_monitor_lose_no_key(cluster):
     files = read_files(cluster.data_directory)
     cluster.write_in_one_run("first")
