@@ -56,3 +56,11 @@ Seconds from `seqlink cluster init` to a healthy status of 5 local monitors, alt
 
 In 10 recoveries of real monitors, 3 of 5 disks were wiped, and a random monitor was killed and restarted 20 to 200 ms after the command's start. Five trials ran two commands at once.
 Six needed one more command, none needed two, and each kept its last write with its version.
+
+The final simulator passed `core` seeds 10,000 to 39,999 and `node` seeds 1,001 to 8,000, with 5,975 forks, 1,022 interrupted recoveries and 61 reverted only voters. Earlier sweeps found:
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| An exception in a fenced monitor | Its forced claim voided its own reply in an open round | Such a round is ignored |
+| `voter_behind` | A lagging monitor, or a learner, recovered from a reverted only voter | The wait of bug 151 applies to every monitor that judges such a list |
+| `no_progress` | A monitor dropped the command while it was still reaching the others | It waits 1.5 s before it may drop it |
