@@ -55,3 +55,5 @@ while the entry is up at another address (`ProcessThatWasBrieflyCutOffDoesNotRet
 
 The second remainder is a limit. A new leader gets the boot of a process that started long ago, and no status from the entry's process. That one may be a later replacement that is paused, or a predecessor that
 lost power. The leader has the same map and messages in both cases, because ages from different terms share no clock. In the second case the boot must succeed.
+
+[A review](limits-0.5.0.md) refuted that argument, so this remainder is open.

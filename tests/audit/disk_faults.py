@@ -95,7 +95,7 @@ def damage_file(deployment: Deployment, monitor: Node) -> bool:
     random = deployment.random
     faults.stop_nodes(deployment, "kill", [monitor])
     pattern = random.choice(["superblock", "db-*/*.log", "db-*/*.sst", "db-*/*.blob", "db-*/MANIFEST*"])
-    paths = [path for path in monitor.data_directory.rglob(pattern) if path.stat().st_size]
+    paths = [path for path in monitor.data_directory.glob(f"volume-*/{pattern}") if path.stat().st_size]
     for path in random.sample(paths, min(1, len(paths))):
         contents = bytearray(path.read_bytes())
         contents[random.randrange(len(contents))] ^= 0xFF

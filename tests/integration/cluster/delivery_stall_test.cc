@@ -1,4 +1,6 @@
 // Which work of real sessions counts as a stall of its receiver. The tracker runs on virtual time.
+#include <gtest/gtest-spi.h>
+
 #include "cluster/delivery_stall_tracker.h"
 #include "integration/messenger/fixture.h"
 
@@ -131,6 +133,17 @@ TEST_F(DeliveryStallTest, OvertakenRequestShowsBesideAnOlderBacklog) {
   confirm_request(31);
   EXPECT_GE(advance_time(kDetectionSeconds, [&](std::size_t second) { confirm_request(second); }),
             kStallThreshold);
+}
+
+using DeliveryStallProvenLimitTest = DeliveryStallTest;
+
+// Until the backlog ends, a request that is only queued behind it gives the same events.
+TEST_F(DeliveryStallProvenLimitTest, StuckRequestBehindABacklogShowsInTime) {
+  start_server_with_worker_queue();
+  send_from_new_client(31);
+  const Duration stall = advance_time(30, [&](std::size_t second) { confirm_request(second); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(stall, kStallThreshold), "stall");
+  EXPECT_GE(advance_time(kDetectionSeconds), kStallThreshold);
 }
 
 TEST_F(DeliveryStallTest, StuckRequestShowsAlthoughDeferralsOftenPauseItsChannel) {

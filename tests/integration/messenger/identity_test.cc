@@ -23,10 +23,10 @@ TEST_F(IdentityTest, NewClientDoesNotKeepAServerFromLearningItsEarlierIncarnatio
   EXPECT_GT(server->get_incarnation(), earlier_incarnation);
 }
 
-using IdentityKnownIssueTest = MessengerTest;
+using IdentityProvenLimitTest = MessengerTest;
 
 // The client learns the number after the server has started, so it could also be a successor's.
-TEST_F(IdentityKnownIssueTest, ServerThatHasJoinedThroughANewDaemonLocksOutItsEarlierClients) {
+TEST_F(IdentityProvenLimitTest, ServerThatHasJoinedThroughANewDaemonLocksOutItsEarlierClients) {
   const TestNode server(make_config(1));
   const TestNode new_daemon(make_config(2));
   establish_session(new_daemon, server);
@@ -39,6 +39,8 @@ TEST_F(IdentityKnownIssueTest, ServerThatHasJoinedThroughANewDaemonLocksOutItsEa
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_connected(session)) << "the earlier client is locked out",
                           "the earlier client is locked out");
 }
+
+using IdentityKnownIssueTest = MessengerTest;
 
 TEST_F(IdentityKnownIssueTest, RestartedReceiverRefusesAnIncarnationBelowOneThatItHasServed) {
   const TestNode old_process(make_config(1));

@@ -113,9 +113,10 @@ TEST_F(MissedAdditionsTest, RecoveryIsRefusedIfOnlyTheSurvivorsConfigurationList
   EXPECT_THAT(errors, HasSubstr("files of monitor.2 also list monitor.3, monitor.4"));
 }
 
-using MissedAdditionsKnownIssueTest = MissedAdditionsTest;
+using MissedAdditionsProvenLimitTest = MissedAdditionsTest;
 
-TEST_F(MissedAdditionsKnownIssueTest, RecoveryIsRefusedAlthoughNoReachableFileListsTheAdditions) {
+// A cluster that never grew, and has lost two of three disks, has the same files.
+TEST_F(MissedAdditionsProvenLimitTest, RecoveryIsRefusedAlthoughNoReachableFileListsTheAdditions) {
   remove_saved_member_list();
   remove_configured_additions({"admin.0", "monitor.0", "monitor.2"});
   const bool is_offered = is_recovery_offered();

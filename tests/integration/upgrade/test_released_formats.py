@@ -7,7 +7,7 @@ import shutil
 import subprocess
 
 import pytest
-from known_issues import check_promise, known_issue
+from known_issues import check_promise, proven_limit
 from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
@@ -183,7 +183,7 @@ def test_status_is_unhealthy_when_an_omitted_monitor_starts_late(process_group, 
 
 
 # A cluster of two monitors writes the same records as these disks hold.
-@known_issue
+@proven_limit
 @pytest.mark.parametrize("release", ["0.1.0"])
 def test_released_disks_refuse_a_list_that_omits_a_stopped_monitor(
     process_group, tmp_path, fixture_directory

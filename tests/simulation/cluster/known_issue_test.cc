@@ -21,11 +21,24 @@ TEST_P(DetectorKnownIssueTest, CrashOfTheOnlyDaemonIsDetectedWithinASecond) {
   expect_late_crash_detection();
 }
 
-TEST_P(DetectorKnownIssueTest, CrashBehindAProxyThatAcceptsAndWaitsIsDetectedWithinASecond) {
+using DetectorProvenLimitTest = DetectorKnownIssueTest;
+
+// A running daemon whose connections were reset gives the same evidence until TCP repeats a lost SYN.
+TEST_P(DetectorProvenLimitTest, CrashBehindAProxyThatAcceptsAndWaitsIsDetectedWithinASecond) {
   start_cluster();
   world->get_slot(0).has_port_proxy = true;
   world->get_slot(0).is_port_proxy_waiting = true;
   expect_late_crash_detection();
+}
+
+// Clients do not report their failed dials, so this equals a firewall that admits only clients.
+TEST_P(DetectorKnownIssueTest, ClientAddressesThatNoOtherHostReachesShow) {
+  create_world({.has_client_network = true});
+  for (std::size_t host = 0; host < 5; ++host)
+    world->add_host_fault({host, PathFault::client_dials, Direction::incoming}, 1h);
+  world->start_all_daemons();
+  world->run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world->is_healthy()), "is_healthy");
 }
 
 TEST_P(DetectorKnownIssueTest, MonitorFaultSoonAfterASlowBootMarksNoDaemonDown) {
@@ -44,6 +57,7 @@ TEST_P(DetectorKnownIssueTest, MonitorFaultSoonAfterASlowBootMarksNoDaemonDown) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mark_down_count, 0) << "false mark-down", "false mark-down");
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, DetectorProvenLimitTest, testing::Range<std::uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, DetectorKnownIssueTest, testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace

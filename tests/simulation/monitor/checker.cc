@@ -48,13 +48,14 @@ void Checker::observe_start(MonitorId id, Damage damage) {
              .committed_at_start = committed_,
              .proven_generation = damage == Damage::none ? monitor.proven_generation : std::nullopt,
              .is_in_use = true,
+             .may_abstain = monitor.may_abstain,
              .may_hold_given_up_entries = damage == Damage::none && monitor.may_hold_given_up_entries};
 }
 
 void Checker::forget_history() {
   ++coverage.second_init_count;
   claims_ = generations_ = {};
-  monitors_ = {};
+  monitors_.fill({.may_abstain = true});
   terms_.clear();
   committed_ = {};
   forks_.clear();
@@ -93,7 +94,10 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
   claims_[id % name_count_] = std::max(claims_[id % name_count_], generation);
   const MemberSets previous_members = std::exchange(monitor.members, members);
   const std::optional<ReplicaStatus> previous = std::exchange(monitor.status, status);
-  if (status.is_abstaining) monitor.proven_generation.reset();
+  // The availability rule counts an abstaining disk as empty, so the monitor needs a reason for it.
+  if (status.is_abstaining && monitor.damage == Damage::none && !monitor.may_abstain)
+    scheduler_.report_violation(fmt::format("false_abstention: monitor {} has an intact disk", id));
+  if (status.role != Role::recovering) monitor.may_abstain = false;
   if (is_proven(id) && !status.is_disk_current) {
     scheduler_.report_violation(fmt::format("lost_proof: monitor {} does not count its disk as current", id));
   }
@@ -128,6 +132,8 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
 }
 
 void Checker::observe_fence(MonitorId id, Term term, const ReplicaStatus& status) {
+  monitors_[id].proven_generation.reset();
+  monitors_[id].may_abstain = true;
   fenced_logs_[term].try_emplace(id % name_count_, status.is_initialized ? status.last_position : Position{});
 }
 

@@ -30,6 +30,7 @@ struct Coverage {
   std::uint64_t conflict_count = 0;
   std::uint64_t second_init_count = 0;
   std::uint64_t interrupted_recovery_count = 0;
+  std::uint64_t refused_recovery_count = 0;
   std::uint64_t repeated_recovery_count = 0;
   std::uint64_t reverted_only_voter_count = 0;
 
@@ -48,6 +49,7 @@ struct Coverage {
     conflict_count += other.conflict_count;
     second_init_count += other.second_init_count;
     interrupted_recovery_count += other.interrupted_recovery_count;
+    refused_recovery_count += other.refused_recovery_count;
     repeated_recovery_count += other.repeated_recovery_count;
     reverted_only_voter_count += other.reverted_only_voter_count;
     return *this;
@@ -120,6 +122,7 @@ class Checker {
     MemberSets members;
     std::optional<consensus::Generation> proven_generation;
     bool is_in_use = false;
+    bool may_abstain = false;                // It has not recovered since a fence or a second `init`.
     bool may_hold_given_up_entries = false;  // Its disk precedes the fork that gave them up.
   };
 

@@ -41,6 +41,11 @@ class MonitorCheckerTest : public testing::Test {
       .role = Role::follower, .term = {1}, .voted_for = 0, .last_position = kCommitted};
 };
 
+TEST_F(MonitorCheckerTest, DetectsAnIntactDiskThatAbstains) {
+  observe_step(2, {.is_abstaining = true}, {});
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("false_abstention"));
+}
+
 TEST_F(MonitorCheckerTest, DetectsTwoLeaders) {
   observe_step(2, {.role = Role::leader, .term = {1}}, {});
   EXPECT_THAT(scheduler.get_violation(), StartsWith("two_leaders"));

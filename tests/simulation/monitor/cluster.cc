@@ -132,7 +132,10 @@ void Cluster::deliver_recovery(MonitorId id, const RecoveryRequest& request) {
   deliver_input(id, [this, id, request] {
     get_process(id).force_recovery(request);
     const consensus::Term term = request.make_command().term;
-    if (get_process(id).get_replica().get_metadata().promised_term != term) return;
+    if (get_process(id).get_replica().get_metadata().promised_term != term) {
+      ++checker.coverage.refused_recovery_count;
+      return;
+    }
     if (scheduler.trace) scheduler.trace(fmt::format("monitor {} is fenced for term {}", id, term.value));
     checker.observe_fence(id, term, get_status(id));
   });

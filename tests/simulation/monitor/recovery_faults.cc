@@ -91,7 +91,11 @@ void FaultInjector::repeat_recovery_if_stuck() {
   MonitorSet reachable;
   for (MonitorId id = 0; id < machine_count_; ++id) reachable[id] = cluster_.is_running(id);
   if (random_.get_time() - last_command_time_ >= 4s && !is_progress_expected({})) {
-    ++cluster_.checker.coverage.repeated_recovery_count;
+    Coverage& coverage = cluster_.checker.coverage;
+    if (++coverage.repeated_recovery_count > coverage.interrupted_recovery_count +
+                                                 coverage.refused_recovery_count + coverage.conflict_count +
+                                                 coverage.second_init_count)
+      random_.report_violation("repeated_recovery: an undisturbed recovery needs another command");
     force_recovery_of(reachable);
   }
 }

@@ -1,4 +1,6 @@
 // Elections and recoveries on disks that are slow or have stalled, with the default timeouts.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/monitor/scenario.h"
 #include "simulation/monitor/slow_disk_faults.h"
 
@@ -38,6 +40,24 @@ TEST_F(SlowDiskScenarioTest, SlowLeaderThatEveryQuorumNeedsGetsASuccessor) {
   for (const MonitorId id : {ids[3], ids[4]}) cluster->kill_monitor(id);
   delay_log(ids[0], 3s);
   wait_until([&] { return get_role(ids[0]) != Role::leader; });
+  wait_for_commit(15s);
+}
+
+using SlowDiskKnownIssueTest = SlowDiskScenarioTest;
+
+// About one seed in 300 needs a second election. The search ends at the first one.
+TEST_F(SlowDiskKnownIssueTest, SlowLeaderGetsASuccessorInTimeWithEverySeed) {
+  bool has_committed = true;
+  for (std::uint64_t seed = 1; seed <= 4000 && has_committed; ++seed) {
+    start_cluster(seed);
+    for (const MonitorId id : {ids[3], ids[4]}) cluster->kill_monitor(id);
+    delay_log(ids[0], 3s);
+    wait_until([&] { return get_role(ids[0]) != Role::leader; });
+    const consensus::LogIndex index = cluster->checker.get_commit_index();
+    has_committed =
+        cluster->scheduler.run_until([&] { return cluster->checker.get_commit_index() > index; }, 15s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_committed), "has_committed");
   wait_for_commit(15s);
 }
 

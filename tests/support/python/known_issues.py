@@ -1,4 +1,4 @@
-"""Expected failures for the README's known issues.
+"""Expected failures for the known issues, and for the limits that docs/concepts/ states.
 
 A test with `known_issue` passes only if `check_promise` fails in it. Any other failure is a broken test, and
 a success means that the issue is gone. Both fail the run.
@@ -17,6 +17,8 @@ class BrokenPromiseError(Exception):
 
 
 known_issue = pytest.mark.xfail(strict=True, raises=BrokenPromiseError)
+# No implementation can pass such a test. journal/limits-0.5.0.md links the proofs.
+proven_limit = known_issue(reason="a proven limit")
 
 
 def check_promise(is_kept: bool, measurement: str) -> None:

@@ -1,5 +1,6 @@
 // Boots of several processes of one name, whose statuses and maps arrive late.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/agent.h"
 #include "map/boot_order.h"
@@ -304,6 +305,20 @@ TEST_F(BootTest, NewLeaderWaitsForTheStatusOfTheLaterProcessAndNoLonger) {
   expect_owner(3);
   exchange_statuses(old_process);
   expect_owner(1);
+}
+
+using BootKnownIssueTest = BootTest;
+
+// As a follower, the new leader has seen the replacement's boot commit a minute after the other's start.
+TEST_F(BootKnownIssueTest, NewLeaderKeepsASilentReplacementOfAProcessThatWasCutOff) {
+  now += std::chrono::minutes(1);
+  Process replacement(2000, 3, now, 7001);
+  exchange_statuses(replacement);
+  expect_owner(3);
+  boot_order = map::BootOrder(now);
+  now += map::kReportCollectionTime;
+  exchange_statuses(old_process);
+  EXPECT_NONFATAL_FAILURE(expect_owner(3), "boot_nonce");
 }
 
 TEST_F(BootTest, StepOfTheClockBeforeTheStartMakesNoBootOld) {

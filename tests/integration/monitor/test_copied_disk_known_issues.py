@@ -1,0 +1,120 @@
+"""Expected failures for copied and reverted data directories: open issues, and limits of the fault model."""
+
+import re
+import shutil
+import signal
+import socket
+import subprocess
+
+import pytest
+from known_issues import check_promise, known_issue, proven_limit
+from processes import SEQLINK, run_program
+from test_disk_faults import SEQLINK_MONITOR, Cluster, extract_released_disks, read_files
+from volumes import remove_write_marker
+
+
+@pytest.fixture
+def cluster(process_group, tmp_path):
+    return Cluster(process_group, tmp_path / "cluster")
+
+
+def run_as_new_client(directory, *arguments):
+    for path in (directory / "admin.0").rglob("cluster-directory"):
+        path.unlink()
+    command = [SEQLINK, *arguments, "--timeout=60", "--config", directory / "admin.0/seqlink.toml"]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def revert_directory(directory, copy_directory):
+    shutil.rmtree(directory)
+    copy_directory.rename(directory)
+
+
+def check_overwritten_value_is_not_served(cluster):
+    remove_write_marker(cluster.data_directory)
+    assert "listens on" in cluster.start_monitor()
+    result = run_as_new_client(cluster.directory, "kv", "get", "key")
+    check_promise(result.stdout != "old", "a client has read an overwritten value")
+
+
+# See journal/bug-019-lost-end-of-the-log.md.
+@proven_limit
+def test_reverted_machine_of_the_only_monitor_serves_no_overwritten_value(cluster, tmp_path):
+    cluster.write_in_one_run("key", "old")
+    shutil.copytree(cluster.directory / "monitor.0", tmp_path / "copy", symlinks=True)
+    cluster.write_in_one_run("key", "new")
+    revert_directory(cluster.directory / "monitor.0", tmp_path / "copy")
+    check_overwritten_value_is_not_served(cluster)
+
+
+# See journal/bug-151-stale-disk-of-a-former-only-voter.md.
+@proven_limit
+def test_machine_reverted_to_before_the_growth_serves_no_overwritten_value(cluster, tmp_path):
+    cluster.write_in_one_run("key", "old")
+    shutil.copytree(cluster.directory, tmp_path / "copy", symlinks=True)
+    cluster.start_monitor()
+    for name in ("monitor.1", "monitor.2"):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+            cluster.run_json("cluster", "issue", name, "--address", address)
+        config_path = cluster.directory / name / "seqlink.toml"
+        cluster.process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
+        cluster.run_json("monitor", "add", name, address, "--wait=100", "--timeout=100")
+    cluster.put_value("key", "new")
+    cluster.process_group.kill_processes()
+    for name in ("monitor.0", "admin.0"):
+        revert_directory(cluster.directory / name, tmp_path / "copy" / name)
+    check_overwritten_value_is_not_served(cluster)
+
+
+# The copy has the name of the live volume, which only a start or a clean stop changes.
+@known_issue
+def test_copy_of_a_running_monitor_changes_nothing_after_its_kill(cluster, tmp_path):
+    cluster.start_monitor()
+    cluster.put_value("first")
+    shutil.copytree(cluster.data_directory, tmp_path / "copy")
+    cluster.put_value("confirmed-key")
+    cluster.stop_monitor(signal.SIGKILL)
+    assert b"confirmed-key" in b"".join(read_files(cluster.data_directory).values())
+    shutil.copytree(tmp_path / "copy", cluster.data_directory, dirs_exist_ok=True)
+    contents = b"".join(read_files(cluster.data_directory).values())
+    check_promise(b"confirmed-key" in contents, "no file holds a confirmed write")
+
+
+# Without --monitor, `init` leaves the member list to the configuration file.
+@known_issue
+def test_kept_seed_without_a_member_list_forms_no_second_cluster(process_group, tmp_path):
+    directory = tmp_path / "cluster"
+    data_directory = directory / "monitor.0/data"
+    run_program(SEQLINK, "cluster", "init", "--monitors=3", "--daemons=0", "--directory", directory)
+    shutil.rmtree(data_directory)
+    output = run_program(SEQLINK_MONITOR, "init", "--name=monitor.0", "--data-directory", data_directory)
+    cluster_id = re.search("^cluster_id (.*)", output, re.MULTILINE)[1]
+    shutil.copytree(data_directory, tmp_path / "copy")
+    for path in directory.glob("*/seqlink.toml"):
+        path.write_text(re.sub("cluster_id = .*", f'cluster_id = "{cluster_id}"', path.read_text()))
+    for path in directory.glob("monitor.*/seqlink.toml"):
+        process_group.start_program(SEQLINK_MONITOR, "run", "--config", path)
+    assert run_as_new_client(directory, "kv", "put", "first", "value").returncode == 0
+    process_group.kill_processes()
+
+    for path in directory.glob("*/seqlink.toml"):
+        path.write_text(
+            re.sub(r'\[\[monitors]]\nname = "monitor.[12]"\naddress = .*\n', "", path.read_text())
+        )
+    remove_write_marker(data_directory)
+    revert_directory(data_directory, tmp_path / "copy")
+    process_group.start_program(SEQLINK_MONITOR, "run", "--config", directory / "monitor.0/seqlink.toml")
+    result = run_as_new_client(directory, "kv", "put", "other", "value")
+    check_promise(result.returncode != 0, "a second cluster with the same ID has confirmed the write")
+
+
+# No disk that release 0.1.0 has written equals this mix: its store has the tables of two database IDs.
+@known_issue
+def test_disk_of_release_0_1_copied_over_another_is_refused(cluster, tmp_path):
+    fixtures = extract_released_disks(tmp_path / "fixtures", "0.1.0")
+    shutil.rmtree(cluster.data_directory)
+    shutil.copytree(fixtures / "killed/monitor.0", cluster.data_directory)
+    assert cluster.run_offline("dump").returncode == 0
+    shutil.copytree(fixtures / "clean/monitor.1", cluster.data_directory, dirs_exist_ok=True)
+    check_promise(cluster.run_offline("dump").returncode != 0, "dump accepts the files of two disks")
