@@ -23,3 +23,5 @@ one certificate, and there the refusals stop real work. The status names the ten
 **Tests.** `SessionLimitTest` and `TenantTableTest`. The simulators do not run `Runtime`, so the second is a randomized test of the rule alone.
 
 **Not changed.** A client still has a session with every monitor, and a monitor at most 16,384 of them.
+
+**Result.** Beside the 512 idle clients, another tenant gets the map, and its first write takes 36 ms.

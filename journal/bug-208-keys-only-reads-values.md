@@ -16,3 +16,5 @@ Smaller values are still read, up to 16 MiB for a page, which is more than the d
 **Limit.** The records are part of the digest, so they start with feature version 2. A value from an earlier release is read until it is written again, and takes a quarter as many pages as before.
 
 **Test.** `TransactionTest.ListOfKeysReadsNoLargeValue`.
+
+**Result.** The 200 keys take one page, for which the monitor reads under 0.1 MiB.

@@ -22,7 +22,9 @@ messages of a peer with a lower one.
 third. One was then wiped and started as 0.4.0. It stayed `recovering` at index 0, and its peers and `seqlink status` named the upgrade.
 
 **In the simulator.** A third of the runs start each new or erased disk as the previous release for up to 3 s. That is the current code with the last header field removed, so it models the
-protocol and not the old state machine. The checks are `early_feature` and `unsupported_store`.
+protocol and not the old state machine. The checks are `early_feature` and `unsupported_store`; seeds 2 and 4 detect the removal of their rules.
+
+The first version also dropped an older peer's `PeerProbe`. A separate cluster of one member enables the version by itself, and then never learned from older members that it must stop (`second_cluster`, 2 of 4,000 seeds). Probes now pass.
 
 **A surprise.** The extra entry moved the timing of `SlowLeaderThatEveryQuorumNeedsGetsASuccessor`, which then missed its 15 s. The slow voter's grants of two pre-votes had waited for the same
 write of 3 s, so both candidates started one term. In the next round, a pre-vote arrived just after the slow voter's vote, and deposed the new leader. With a client's

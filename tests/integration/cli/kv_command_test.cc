@@ -76,7 +76,7 @@ TEST_F(KeyValueCommandTest, RefusesEmptyAndMalformedOptionsWithoutWriting) {
     expect_error({"kv", "cas", "key", "new", "--if-version", version}, 2, "invalid_argument", "--if-version");
   }
   expect_error({"kv", "remove", "key"}, 2, "invalid_argument",
-               "expected one of get, put, delete, cas, list, watch, found \"remove\"");
+               "expected one of get, put, delete, cas, transaction, list, watch, found \"remove\"");
   EXPECT_EQ(run_json({"kv", "cas", "key", "new", "--if-value", ""}, 1).at("is_applied"), false);
   EXPECT_EQ(run_json({"kv", "get", "key"}).at("value"), "{}");
 }

@@ -21,7 +21,7 @@ class NodeCluster {
     Message message;
 
     [[nodiscard]] bool has_kind(PeerMessageKind kind) const {
-      return decode_peer_header(kClusterId, message).value_or(PeerMessageKind{}) == kind;
+      return decode_peer_header(kClusterId, message) == kind;
     }
   };
 

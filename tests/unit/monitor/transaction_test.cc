@@ -125,6 +125,17 @@ TEST_F(TransactionStateTest, GetAboveTheReadLimitOrTheClientsMessageLimitHasNoEf
             Details::RESPONSE_BYTES);
 }
 
+TEST_F(TransactionStateTest, ConditionComparesTheVersionAfterAFork) {
+  put_keys("key", 1);
+  StoreTransaction fork = require_value(StoreTransaction::begin(*store));
+  fork.start_history(/*settled_index=*/{0}, /*lowest_version=*/1000);
+  require_value(std::move(fork).commit());
+  for (const std::uint64_t version : {1, 1000}) {
+    queue_request(add_condition(make_transaction(++number, {}), Condition::KEY_VERSION, "key0", version));
+    EXPECT_EQ(require_value(apply_queue().back().result).is_applied, version == 1000);
+  }
+}
+
 TEST_F(TransactionStateTest, StoredResultsAreDeletedWithTheirPage) {
   for (int count = 0; count < 1000; ++count)
     queue_request(make_transaction(++number, {{Operation::GET, "key"}}));
