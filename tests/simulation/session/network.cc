@@ -7,6 +7,7 @@ Socket& Network::create_connection(SocketOwner& dialer, SocketOwner& acceptor) {
   Socket& second =
       sockets_.emplace_back(Socket{.id = {sockets_.size() + 1}, .owner = &acceptor, .remote = &first});
   first.remote = &second;
+  first.min_round_trip_time = second.min_round_trip_time = get_min_round_trip_time();
   if (has_faults_ && scheduler_.draw_percent(options_.faulty_connection_percent)) {
     Socket& faulty = scheduler_.draw_percent(50) ? first : second;
     faulty.records_until_fault = 1 + scheduler_.draw_scaled(16, 3);
@@ -161,6 +162,7 @@ std::uint64_t Network::count_sacked_bytes(const Socket& socket) const {
 }
 
 void Network::update_acked_bytes(Socket& socket) const {
+  socket.min_round_trip_time = std::min(socket.min_round_trip_time, get_min_round_trip_time());
   for (auto& acks = socket.remote->acks; !acks.empty() && acks.front().arrival_time <= scheduler_.get_time();
        acks.pop_front())
     socket.acked_bytes = acks.front().end_offset;

@@ -53,6 +53,7 @@ struct Socket {
   std::uint64_t partially_acked_bytes = 0;  // Includes the part of a record that has crossed a slow link.
   std::uint32_t segment_count = 0;          // A record is one segment.
   std::uint32_t retransmission_count = 0;
+  Duration min_round_trip_time{};  // Over the connection's lifetime, without queueing delay.
   std::uint64_t received_bytes = 0;
   std::deque<Ack> acks;                 // On their way to the remote end.
   std::size_t records_until_fault = 0;  // Counts the records that this end writes. 0 means never.

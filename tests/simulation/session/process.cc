@@ -208,7 +208,7 @@ SendPosition Link::get_send_position() {
           socket.segment_count,
           socket.retransmission_count,
           owner.world.network.count_sacked_bytes(socket),
-          owner.world.network.get_min_round_trip_time()};
+          socket.min_round_trip_time};
 }
 
 std::optional<DialedConnection> Link::dial_now() {

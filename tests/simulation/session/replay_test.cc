@@ -300,6 +300,11 @@ TEST(ReplayProgressTest, MuchLongerPathWithAVaryingDelayCatchesUp) {
   check_replay_on_longer_path(110ms, {110ms, 250ms, 250ms});
 }
 
+// That cannot be told from a queue, so the backlog shrinks only at the minimum rate.
+TEST(ReplayKnownIssueTest, PathThatBecomesMuchLongerAfterTheHandshakeDoesNotCountAsCongested) {
+  EXPECT_NONFATAL_FAILURE(check_replay_on_longer_path(0ms, {250ms}), "queued_bytes");
+}
+
 // Returns the time from the first to the last delivery of 8 MB, on an idle link that loses 2% of its records.
 Duration measure_lossy_transfer(Duration round_trip_time, bool follows_outage, std::uint64_t seed) {
   constexpr std::uint64_t kMessageCount = 500;

@@ -60,6 +60,18 @@ TEST_F(LivenessTrackerTest, PongEndsTheUnansweredTimeBeforeItsRecordIsCounted) {
   EXPECT_EQ(tracker.get_condition().unanswered_time, 0s);
 }
 
+TEST_F(LivenessTrackerTest, IdleSessionWithAClientKeepsTheShortKeepaliveInterval) {
+  std::array<std::byte, 256> buffer{};
+  wire::FrameWriter writer(buffer);
+  for (int interval_index = 0; interval_index < 3; ++interval_index) {
+    now += 2s;
+    tracker.update_keepalive(now);
+    ASSERT_TRUE(tracker.has_output()) << "interval " << interval_index;
+    tracker.write_frames(writer, now);
+    ASSERT_FALSE(tracker.has_output());
+  }
+}
+
 TEST_F(LivenessTrackerTest, SilenceLeadsToAPingThenToADialAndThenToAClose) {
   for (Duration silence = 250ms; silence <= 6s; silence += 250ms) {
     SCOPED_TRACE(silence / 1ms);
