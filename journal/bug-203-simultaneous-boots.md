@@ -8,8 +8,7 @@ Five monitors share three CPUs, and 10,000 daemons without threads of their own 
    sending it the map, and the next one paid for another handshake and another copy. A late answer from the first did not stop that.
 2. A monitor cached 16 updates by exact base epoch, and cleared all on overflow. Lagging daemons have many base epochs, so most updates encoded the map again.
 
-**Fix.** The first monitor that answers stays the daemon's monitor. The timeout is twice the delay of the latest answer, from 2 to 16 s, and falls by a quarter with each
-timely answer. Monitors round the base epoch down, so that the number of changed entries has three significant bits.
+**Fix.** The first monitor that answers stays the daemon's monitor. Monitors round the base epoch down, so that the number of changed entries has three significant bits.
 
 **Tests.** `AgentStatusTest.LateAnswerEndsTheChangeOfMonitor*` and `MapServiceTest.SubscribersAtManyEpochsShareTheEncodingOfTheMap`.
 
@@ -26,16 +25,26 @@ Three runs each, on a 32-core AMD EPYC virtual machine. Except for 0.4.0, four v
 | An adaptive timeout, doubled at each change during the boot | Over 60; 27; 17 | 12,000 to 21,000 | 49; 37 | |
 | Both of those | 48; 24; 15 | 10,000 to 15,000 | 26; 47; 35 | Rejected: after the restart, a client's write waited 25 to 45 s behind the daemons' handshakes, not 3 s |
 | The adaptive, doubled timeout, and the first answer selects the monitor | 30; 14; 16 | 11,000 to 13,000 | 41; 37; 30 | Rejected: a boot beside dead monitors takes longer |
-| **The same without the doubling** | 27; 16; 17 | 11,000 to 12,000 | 51; 28; 32 | Adopted |
+| The same without the doubling | 27; 16; 17 | 11,000 to 12,000 | 51; 28; 32 | Adopted first, and reverted: it caused false mark-downs (bug 262) |
+
+A third batch ran on a later commit, which also has the fix of bug 204. In each variant, the first answer selects the monitor.
+
+| Timeout | Boot, s | Restart, s | False mark-downs after the restart |
+| --- | --- | --- | --- |
+| From the smaller of the last two delays | 25; 22; 22 | 59; 46; over 60 | 0; 0; 7 |
+| Adaptive only until the join | 30; 24; 18 | Over 60; 59; 37 | 14; 0; 0 |
+| 5 s until the join | 27; 18; 22 | Over 60; 49; 59 | 2; 0; 0 |
+| **2 s, as in 0.4.0 (adopted)** | 30; 24; 22 | Over 60; 38; over 60 | 0; 0; 4 |
+
+So the wrong guess was that the timeout mattered. The gain comes from staying with the monitor that answers first.
 
 One encoding can serve every base epoch as a prefix, because protobuf merges repeated occurrences of `update`. That passed its unit test, but needed a hand-written
 encoding of `base_epoch = 0`, and the load generator's parser expects one occurrence. It was dropped without a valid measurement.
 
 ## What remains
 
-The targets are 10 s for the boot and for the restart, with no write above 100 ms. The slowest write takes 0.6 to 1.2 s, and the slowest boot ended with 722 daemons shown
-as stalled for lack of an update. Each daemon still receives 760 kB, so the compact map comes next. With the monitors on two CPUs of a busy machine, no variant that was
-tried there finished in 60 s; the adopted one was not tried.
+The targets are 10 s for the boot and for the restart, with no write above 100 ms. The slowest write takes 0.9 to 1.8 s, and the slowest boot ended with 1,361 daemons shown
+as stalled (`network`). Each daemon still receives 760 kB, so the compact map comes next.
 
-A daemon whose monitor fails in the first seconds after a slow answer waits up to 16 s before it tries another, not 2 s. Its peers vouch for it meanwhile.
-Without peers it can be marked down: see [bug 262](bug-262-outage-raises-the-monitor-timeout.md), whose fix is later than the measurements above.
+By reading, the restart is a different problem: every daemon dials all five monitors, and each monitor discards the handshakes above 256. These daemons have no peers that could vouch for them,
+so the few that wait longest are marked down. Release 0.4.0 has no figure in these runs, because its boot does not finish. An earlier measurement without neighbor reports took 33 s.

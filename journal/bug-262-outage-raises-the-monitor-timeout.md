@@ -7,7 +7,7 @@ if no other host has contact with them.
 
 **Cause.** The timeout was twice the delay of the latest answer. The first answer after an outage has the whole outage as its delay, so the timeout became 16 s. The leader waits for 8 s.
 
-**Fix.** The timeout follows the smaller of the last two delays. An outage makes one answer late, and an overload makes each one late.
+**First fix.** The timeout follows the smaller of the last two delays. An outage makes one answer late, and an overload makes each one late.
 
 Each row has 540 runs of the cluster simulator, with two paused monitors: three topologies, three kinds of outage and 60 seeds. In 180 of them, the daemons have no witness.
 
@@ -22,7 +22,7 @@ unheard for 4 to 5 s instead of 1.5 s. A monitor that keeps its connections and 
 
 **Test.** `MonitorFaultSoonAfterAnOutageMarksNoDaemonDown`.
 
-## What remains
+## The second fix
 
-A daemon's first answer still counts alone, because a simultaneous boot relies on that. So the same false mark-down can follow a slow boot, or several slow answers.
-`DetectorKnownIssueTest.MonitorFaultSoonAfterASlowBootMarksNoDaemonDown` is the expected failure. A full fix would let a monitor without a leader say so, or make the fixed timeout affordable with a smaller map.
+A daemon's first answer still counted alone, so the same false mark-down could follow a slow boot. Measurements then showed that [a simultaneous boot](bug-203-simultaneous-boots.md)
+does not need the adaptive timeout. It is deleted, and the timeout is 2 s again. `MonitorFaultSoonAfterASlowBootMarksNoDaemonDown` failed before that.

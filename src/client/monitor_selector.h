@@ -34,10 +34,6 @@ class MonitorSelector {
   // Makes `name` the target, for example because it has said that it leads.
   void select_target(std::string_view name);
 
-  // Applies from the next request or reply.
-  void set_silence_timeout(Duration timeout) { timeouts_.silence = timeout; }
-  [[nodiscard]] Duration get_silence_timeout() const { return timeouts_.silence; }
-
   // The owner sent the target something that it must answer.
   void handle_request_sent(TimePoint now);
   // Monitor `name` sent a message. If it is the target, `is_still_waiting` says whether it owes another.

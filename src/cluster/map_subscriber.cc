@@ -7,8 +7,7 @@
 namespace seqlink::cluster {
 namespace {
 
-// A monitor is replaced when it leaves two messages unanswered. Each change adds to the monitors' load, so
-// the timeout rises to twice the delay of recent answers.
+// A monitor is replaced when it leaves two messages unanswered.
 constexpr client::MonitorSelector::Timeouts kMonitorTimeouts{.silence = 2 * map::kStatusInterval,
                                                              .retry_delay = std::chrono::milliseconds(250)};
 constexpr Duration kMaxSilenceTimeout = std::chrono::seconds(16);
@@ -72,13 +71,6 @@ void MapSubscriber::handle_heartbeat(const std::string& monitor_name, const map:
                 heartbeat.epoch());
   }
   contacted_monitors_[monitor_name].heartbeat_time_ms = heartbeat.time_ms();
-  if (const auto send_time = std::exchange(unanswered_since_, std::nullopt)) {
-    // One late answer after a timely one is the end of an outage, and says nothing about the monitors' load.
-    const Duration delay = now - *send_time;
-    const Duration repeated_delay = std::min(delay, std::exchange(last_answer_delay_, delay));
-    const Duration timeout = std::max(selector_.get_silence_timeout() * 3 / 4, 2 * repeated_delay);
-    selector_.set_silence_timeout(std::clamp(timeout, kMonitorTimeouts.silence, kMaxSilenceTimeout));
-  }
   // Completing the change would cost another handshake, and another copy of the update.
   if (monitor_name != selector_.get_target()) selector_.select_target(monitor_name);
   selector_.handle_reply(monitor_name, false, now);
@@ -111,7 +103,6 @@ void MapSubscriber::send_message(map::proto::MapMessage body, TimePoint now) {
   body.set_cluster_id(cluster_id_);
   body.set_map_digest(map_digest_);
   selector_.handle_request_sent(now);
-  if (!unanswered_since_) unanswered_since_ = now;
   // A monitor whose answers are late may still pass statuses on, and under overload the handshakes with the
   // others can take longer than the leader waits.
   const bool is_target_connected = contacted_monitors_[selector_.get_target()].is_connected;

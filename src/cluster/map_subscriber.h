@@ -82,8 +82,6 @@ class MapSubscriber {
   client::MonitorSelector selector_;
   std::map<std::string, MonitorContact> contacted_monitors_;  // The monitors that have a session.
   std::uint64_t map_digest_ = 0;
-  Duration last_answer_delay_ = Duration::max();  // So a late first answer counts.
-  std::optional<TimePoint> unanswered_since_;     // The first message after the latest heartbeat.
   std::optional<TimePoint> behind_since_;  // Every heartbeat since then had an epoch below that of the map.
 };
 

@@ -41,22 +41,6 @@ TEST_P(DetectorKnownIssueTest, ClientAddressesThatNoOtherHostReachesShow) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world->is_healthy()), "is_healthy");
 }
 
-TEST_P(DetectorKnownIssueTest, MonitorFaultSoonAfterASlowBootMarksNoDaemonDown) {
-  std::size_t mark_down_count = 0;
-  for (Machine cut_index = 0; cut_index < 5; ++cut_index) {
-    create_world({.host_count = 1, .daemons_per_host = 8, .peer_percent = 0});
-    for (Machine index = 0; index < 5; ++index) world->restart_monitor(index, 9s);
-    world->start_all_daemons();
-    ASSERT_TRUE(world->run_until([&] { return world->count_changes(StateCause::boot) == 8; }, 30s));
-    world->run_for(500ms);
-    world->cut_monitor(cut_index, Scope::monitors, 30s);
-    world->run_for(25s);
-    mark_down_count += count_mark_downs();
-  }
-  create_world();  // TearDown would report the same mark-down as a violation.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mark_down_count, 0) << "false mark-down", "false mark-down");
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, DetectorProvenLimitTest, testing::Range<std::uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, DetectorKnownIssueTest, testing::Range<std::uint64_t>(1, 5));
 

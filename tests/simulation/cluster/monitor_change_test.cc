@@ -28,5 +28,18 @@ TEST_P(ClusterScenarioTest, MonitorFaultSoonAfterAnOutageMarksNoDaemonDown) {
   }
 }
 
+TEST_P(ClusterScenarioTest, MonitorFaultSoonAfterASlowBootMarksNoDaemonDown) {
+  for (Machine cut_index = 0; cut_index < 5; ++cut_index) {
+    create_world(kTopologyWithoutWitnesses);
+    for (Machine index = 0; index < 5; ++index) world->restart_monitor(index, 9s);
+    world->start_all_daemons();
+    ASSERT_TRUE(world->run_until([&] { return world->count_changes(StateCause::boot) == 8; }, 30s));
+    world->run_for(500ms);
+    world->cut_monitor(cut_index, Scope::monitors, 30s);
+    world->run_for(25s);
+    EXPECT_EQ(count_mark_downs(), 0) << "cut_index " << cut_index;
+  }
+}
+
 }  // namespace
 }  // namespace seqlink::cluster::simulation

@@ -70,24 +70,15 @@ TEST_F(AgentStatusTest, SilentMonitorGetsStatusesUntilTheNextOneIsConnected) {
   EXPECT_THAT(list_next_status_recipients(), ElementsAre("monitor.2"));
 }
 
-TEST_F(AgentStatusTest, LateAnswerEndsTheChangeOfMonitorAndRaisesTheTimeoutUntilAnswersAreTimely) {
+TEST_F(AgentStatusTest, LateAnswerEndsTheChangeOfMonitor) {
   map::proto::MapMessage body;
   body.mutable_heartbeat();
   const Message heartbeat = map::encode_map_message(body);
   for (const char* name : {"monitor.0", "monitor.0", "monitor.1", "monitor.1"})
     ASSERT_THAT(list_next_status_recipients(), ElementsAre(name));
 
-  for (int status_index = 0; status_index < 20; ++status_index) {
-    if (status_index % 4 == 0) agent->handle_message("monitor.0", heartbeat, now);
-    ASSERT_THAT(list_next_status_recipients(), ElementsAre("monitor.0")) << "status_index " << status_index;
-  }
-
-  for (int status_index = 0; status_index < 10; ++status_index) {
-    agent->handle_message("monitor.0", heartbeat, now);
-    ASSERT_THAT(list_next_status_recipients(), ElementsAre("monitor.0"));
-  }
-  for (const char* name : {"monitor.0", "monitor.1"})
-    EXPECT_THAT(list_next_status_recipients(), ElementsAre(name));
+  agent->handle_message("monitor.0", heartbeat, now);
+  EXPECT_THAT(list_next_status_recipients(), ElementsAre("monitor.0"));
 }
 
 TEST_F(AgentStatusTest, MonitorThatLagsCausesAWarningAndNoClaimOfLostData) {
