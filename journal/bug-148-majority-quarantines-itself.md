@@ -55,3 +55,6 @@ unreadable key, and the right value for every other.
 
 **Cost.** A single damaged monitor is repaired after its peers' verifications, not at once, and needs an operator while those run release 0.3.0. Until then its store or log can grow. A damaged leader applies each
 write to an overlay on the node's thread.
+
+**Release 0.5.0** replaces this fix by [disk repair](disk-repair.md). A majority that restarts on damaged logs or stores keeps its data (`DamagedLogTest.MajorityThatRestartsOnDamagedLogsKeepsItsStores`).
+The write that no store can apply remains, unless a log is whole, and `reinstate` ends that outage.

@@ -54,6 +54,6 @@ not complete. If a log has several holes, the entries between them are only arch
 
 ## A write that first meets the damage of every store
 
-This remains open ([bug 148](bug-148-majority-quarantines-itself.md)), for trimmed logs. Two more options were rejected on paper. Letting the monitors agree that the entry fails is unsafe, because a stale disk with an intact
+This remains open ([bug 148](bug-148-majority-quarantines-itself.md)), for trimmed logs. `reinstate` now ends the outage: it keeps the entries before that write, in a new history. Two more options were rejected on paper. Letting the monitors agree that the entry fails is unsafe, because a stale disk with an intact
 block can return and apply it. Applying it with an unknown result needs no agreement, but makes the digest, the retry record and the watches' history unknown too. A check on another thread before each proposal was not built.
 It would not cover changes of the map.

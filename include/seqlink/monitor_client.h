@@ -229,6 +229,8 @@ struct MonitorStatus {
   bool is_disk_unverified = false;  // Until the first verification of its files after its start has a result.
   std::string disk_damage;          // Empty, or what a verification or a read found.
   bool has_intact_peer = false;     // Another voter has verified its disk since that damage was found.
+  bool is_store_behind_log = false;          // It needs a peer's store that its log continues.
+  std::vector<std::uint64_t> archive_names;  // Of the damaged or replaced data that its disk keeps.
 };
 
 struct BackupStatus {

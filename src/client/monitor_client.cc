@@ -77,7 +77,9 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .configured_names = {status.configured_names().begin(), status.configured_names().end()},
           .is_disk_unverified = status.is_disk_unverified(),
           .disk_damage = status.disk_damage(),
-          .has_intact_peer = status.has_intact_peer()};
+          .has_intact_peer = status.has_intact_peer(),
+          .is_store_behind_log = status.is_store_behind_log(),
+          .archive_names = {status.archive_names().begin(), status.archive_names().end()}};
 }
 
 template <typename T, typename Converter>

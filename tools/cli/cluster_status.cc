@@ -36,6 +36,8 @@ Json to_json(const MonitorStatus& monitor) {
                {"session_refusal", monitor.session_refusal},
                {"disk_damage", monitor.disk_damage},
                {"has_intact_peer", monitor.has_intact_peer},
+               {"is_store_behind_log", monitor.is_store_behind_log},
+               {"archives", monitor.archive_names},
                {"member_names", monitor.member_names},
                {"member_list_mismatch", monitor.member_list_mismatch},
                {"cluster_id", monitor.cluster_id},
@@ -151,34 +153,38 @@ UnlistedMonitors find_unlisted_monitors(const ClusterStatus& status) {
   return unlisted;
 }
 
-// A damaged monitor repairs itself only if the intact voters are a majority.
+// A damaged monitor repairs itself, unless no monitor has what it lacks.
 void append_damage_advice(Report& report, const ClusterStatus& status) {
-  const std::vector<std::string> voter_names = list_voter_names(status.monitors);
-  std::vector<const MonitorStatus*> damaged_voters;
-  bool is_each_voter_ready = true;
-  for (const std::string& name : voter_names) {
-    const auto monitor = std::ranges::find(status.monitors, name, &MonitorStatus::name);
-    if (monitor == status.monitors.end() || !is_serving(*monitor) || monitor->is_disk_unverified)
-      is_each_voter_ready = false;
-    if (monitor != status.monitors.end() && !monitor->disk_damage.empty())
-      damaged_voters.push_back(&*monitor);
+  std::vector<std::string> behind_names;
+  bool has_usable_store = false;
+  bool has_damaged_store = false;
+  for (const MonitorStatus& monitor : status.monitors) {
+    for (const std::uint64_t name : monitor.archive_names) {
+      report.text += fmt::format(
+          "{} keeps archive {} of damaged or replaced data; see `seqlink-monitor list-archives`.\n",
+          monitor.name, name);
+    }
+    const bool is_damaged = !monitor.disk_damage.empty();
+    if (is_serving(monitor) && monitor.is_store_behind_log) behind_names.push_back(monitor.name);
+    has_damaged_store |= is_serving(monitor) && is_damaged && !monitor.is_store_behind_log;
+    has_usable_store |= (is_serving(monitor) && !is_damaged) || monitor.sync_total_keys > 0;
   }
-  if (damaged_voters.empty() || 2 * damaged_voters.size() < voter_names.size()) return;
-  const MonitorStatus& damaged = *damaged_voters.front();
-  if (damaged_voters.size() == voter_names.size()) {
+  if (has_usable_store) return;
+  if (has_damaged_store) {
     report.text +=
-        "No voter's disk is intact. Wipe none: copy the readable keys with a client, or restore a backup.\n";
-  } else if (!is_each_voter_ready || !damaged.has_intact_peer) {
-    report.text += "Wipe no damaged disk until every voter follows, and one has verified its disk again.\n";
-  } else if (voter_names.size() == 2) {
+        "No running monitor has an intact disk. Wipe none: start any that is down, copy the readable keys "
+        "with a "
+        "client, or restore a backup. If none applies entries, stop each, and run `seqlink-monitor "
+        "reinstate`.\n";
+  }
+  if (!behind_names.empty()) {
+    report.json["reinstate_names"] = behind_names;
     report.text += fmt::format(
-        "To repair {0}, run `seqlink monitor remove {0}`, start it on an empty data directory, and run "
-        "`seqlink monitor add {0} {1}`.\n",
-        damaged.name, to_string(damaged.address));
-  } else {
-    report.text += fmt::format(
-        "To repair {}, start it on an empty data directory. Wipe no other monitor until it follows.\n",
-        damaged.name);
+        "No serving monitor has a store that reaches the log of {}. Start any monitor that is down. If none "
+        "provides one, stop each of these, run `seqlink-monitor reinstate`, and start it. That archives the "
+        "entries "
+        "that it cannot apply.\n",
+        fmt::join(behind_names, ", "));
   }
 }
 

@@ -219,21 +219,24 @@ Result<void> run_backup(const Arguments& arguments) {
         std::optional<ReplayLimit> limit;
         if (!arguments.uncommitted.empty())
           limit = arguments.uncommitted == "include" ? ReplayLimit::whole_log : ReplayLimit::committed;
-        return write_backup(*disk, arguments.backup_path, limit).and_then([&](const BackupSummary& summary) {
-          if (!summary.divergence.empty()) {
-            std::cerr << "This monitor has failed, so the backup may differ from the cluster's store: " +
-                             summary.divergence + "\n";
-          }
-          std::cerr << describe_log_suffix(
-              summary.suffix, limit == ReplayLimit::committed
-                                  ? "They are not in the file."
-                                  : "They are in the file; `--uncommitted omit` leaves them out.");
-          std::cerr << fmt::format(
-              "The file holds this disk's writes, up to version {} of term {}. The cluster may have "
-              "confirmed later ones, which `seqlink backup` would include.\n",
-              summary.state.get_version(), summary.state.applied.term.value);
-          return print_store_state(summary.state);
-        });
+        std::optional<DatabaseId> archive_name;
+        if (arguments.archive) archive_name = DatabaseId{*arguments.archive};
+        return write_backup(*disk, arguments.backup_path, limit, archive_name)
+            .and_then([&](const BackupSummary& summary) {
+              if (!summary.divergence.empty()) {
+                std::cerr << "This monitor has failed, so the backup may differ from the cluster's store: " +
+                                 summary.divergence + "\n";
+              }
+              std::cerr << describe_log_suffix(
+                  summary.suffix, limit == ReplayLimit::committed
+                                      ? "They are not in the file."
+                                      : "They are in the file; `--uncommitted omit` leaves them out.");
+              std::cerr << fmt::format(
+                  "The file holds this disk's writes, up to version {} of term {}. The cluster may have "
+                  "confirmed later ones, which `seqlink backup` would include.\n",
+                  summary.state.get_version(), summary.state.applied.term.value);
+              return print_store_state(summary.state);
+            });
       });
 }
 
@@ -274,10 +277,10 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
   CLI::App* dump_log = add_command("dump-log", "Print the readable log entries of an archive", run_dump_log);
   CLI::App* delete_archive =
       add_command("delete-archive", "Delete an archive permanently", run_delete_archive);
-  for (CLI::App* command : {dump_log, delete_archive}) {
+  for (CLI::App* command : {backup, dump_log, delete_archive}) {
     command->add_option("--archive", arguments.archive, "The archive's number, from list-archives")
         ->transform(cli::make_decimal_validator())
-        ->required();
+        ->required(command != backup);
   }
   for (CLI::App* command : {run, trust}) {
     command->add_option("--config", arguments.config_path, "The monitor's configuration file")->required();

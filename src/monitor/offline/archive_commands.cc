@@ -6,6 +6,7 @@
 
 #include "common/file.h"
 #include "common/result.h"
+#include "monitor/offline/overlay_database.h"
 #include "monitor/repair/archive.h"
 #include "monitor/repair/log_repair.h"
 #include "monitor/state/log_replay.h"
@@ -22,9 +23,9 @@ Result<void> check_disk_is_incomplete(Disk& disk) {
   return make_error(ErrorCode::not_found, "the disk is complete, so there is nothing to reinstate");
 }
 
-Result<StoreState> verify_readable_prefix(Disk& disk) {
+Result<StoreState> verify_readable_prefix(Disk& disk, const RepairOptions& options) {
   Result<CompleteVolume> source =
-      Volume::open(disk, std::nullopt, OpenMode::read_only).and_then(read_complete_volume);
+      Volume::open(disk, std::nullopt, OpenMode::read_only, options).and_then(read_complete_volume);
   SEQLINK_RETURN_IF_ERROR(source);
   const consensus::LogMetadata& metadata = source->metadata;
   const auto committed = decode_committed_state(metadata).value_or(consensus::AppliedState{});
@@ -41,15 +42,72 @@ Result<StoreState> verify_readable_prefix(Disk& disk) {
   return verify_digest(*digest, source->state.digest).map([&] { return source->state; });
 }
 
+// Returns one entry at a time, so that a failed batch leaves every earlier entry applied.
+class SingleEntryReader final : public consensus::LogReader {
+ public:
+  explicit SingleEntryReader(consensus::LogReader& log) : log_(log) {}
+
+  Result<std::vector<consensus::Entry>> read_entries(consensus::IndexRange range,
+                                                     std::size_t max_bytes) override {
+    if (batch_.empty() || range.first > batch_.back().index) {
+      auto batch = log_.read_entries(range, max_bytes);
+      SEQLINK_RETURN_IF_ERROR(batch);
+      batch_ = std::move(*batch);
+    }
+    return std::vector{batch_.at(range.first.value - batch_.front().index.value)};
+  }
+
+ private:
+  consensus::LogReader& log_;
+  std::vector<consensus::Entry> batch_;
+};
+
+// The state of the store before the first entry that needs a damaged record, if there is such an entry.
+// Errors: corrupt_data if the store is better replaced: its map is damaged, or the log can rebuild it.
+Result<std::optional<StoreState>> find_blocked_state(Disk& disk) {
+  const auto volume = Volume::open(disk, std::nullopt, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(volume);
+  const Result<consensus::LogMetadata> metadata = (*volume)->get_log().read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  const std::shared_ptr<Database> overlay =
+      create_overlay_database((*volume)->get_store()->create_snapshot());
+  SEQLINK_RETURN_IF_ERROR(
+      scan_family(*overlay->create_snapshot(), Family::map, "", [](auto, auto) { return true; }));
+  SingleEntryReader reader((*volume)->get_log());
+  const Result<void> replayed = replay_entries(reader, *overlay, metadata->last_index);
+  if (replayed) return std::nullopt;
+  if (replayed.error().code != ErrorCode::corrupt_data || metadata->base.index.value == 0)
+    return tl::make_unexpected(replayed.error());
+  return read_store_state(*overlay->create_snapshot()).map([](const StoreState& state) {
+    return std::optional(state);
+  });
+}
+
+// Returns the state after the prefix, and sets the options with which a repair keeps it.
+Result<StoreState> select_prefix(Disk& disk, RepairOptions& options) {
+  const auto blocked_state = find_blocked_state(disk);
+  if (!blocked_state && blocked_state.error().code != ErrorCode::corrupt_data)
+    return tl::make_unexpected(blocked_state.error());
+  if (!blocked_state) {
+    options.store_damage = blocked_state.error();
+  } else if (*blocked_state) {
+    options.unknown_loss = Error{ErrorCode::corrupt_data, "an entry needs a damaged record of the store"};
+    options.max_last_index = (*blocked_state)->applied.index;
+    return **blocked_state;
+  } else {
+    SEQLINK_RETURN_IF_ERROR(check_disk_is_incomplete(disk));
+    SEQLINK_RETURN_IF_ERROR(Volume::restore_latest_archive(disk));
+  }
+  return verify_readable_prefix(disk, options);
+}
+
 }  // namespace
 
 Result<StoreState> reinstate_disk(Disk& disk) {
-  SEQLINK_RETURN_IF_ERROR(check_disk_is_incomplete(disk));
-  SEQLINK_RETURN_IF_ERROR(Volume::restore_latest_archive(disk));
-  Result<StoreState> state = verify_readable_prefix(disk);
+  RepairOptions options{.may_leave_store_behind = false};
+  Result<StoreState> state = select_prefix(disk, options);
   SEQLINK_RETURN_IF_ERROR(state);
-  const auto volume =
-      Volume::open(disk, std::nullopt, OpenMode::read_write, {.may_leave_store_behind = false});
+  const auto volume = Volume::open(disk, std::nullopt, OpenMode::read_write, options);
   SEQLINK_RETURN_IF_ERROR(volume);
   SEQLINK_RETURN_IF_ERROR(accept_lost_writes(**volume));
   return state;

@@ -11,6 +11,7 @@ namespace seqlink::monitor {
 // Gives up what a damaged or stale disk lacks, and keeps the longest readable prefix of its writes. An only
 // member then starts a new history, and any other disk abstains. Returns the state of the store. Errors:
 // not_found (the disk is complete), corrupt_data (the prefix fails a full verification, or is empty).
+// An entry that needs a damaged record of the store ends the prefix too. That store stays in use, unverified.
 [[nodiscard]] Result<StoreState> reinstate_disk(Disk& disk);
 
 // One line for each archive.

@@ -79,13 +79,21 @@ class StoreRestorer {
 }  // namespace
 
 Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
-                                   std::optional<ReplayLimit> limit) {
+                                   std::optional<ReplayLimit> limit, std::optional<DatabaseId> archive_name) {
   const Result<std::filesystem::path> path = resolve_output_path(backup_path);
   SEQLINK_RETURN_IF_ERROR(path);
-  Result<CompleteVolume> source = open_complete_volume(disk, std::nullopt, OpenMode::read_only);
+  Result<CompleteVolume> source =
+      archive_name ? Volume::open_archive(disk, *archive_name).and_then(read_complete_volume)
+                   : open_complete_volume(disk, std::nullopt, OpenMode::read_only);
   SEQLINK_RETURN_IF_ERROR(source);
   const Result<LogSuffix> suffix = replay_log(*source, limit.value_or(ReplayLimit::whole_log));
   SEQLINK_RETURN_IF_ERROR(suffix);
+  if (archive_name && source->state.applied == consensus::Position{}) {
+    return make_error(
+        ErrorCode::not_found,
+        fmt::format("archive {} holds no readable prefix of the writes; `dump-log` prints its entries",
+                    archive_name->value));
+  }
   if (!limit && suffix->lacks_applied_entries()) {
     return make_error(ErrorCode::outcome_unknown, describe_log_suffix(*suffix, "") +
                                                       "Run `seqlink backup`, take another monitor's disk, or "

@@ -16,8 +16,10 @@ struct BackupSummary {
 // Replaces `backup_path` atomically by the store with the log applied up to `limit`, by default all of it.
 // The cluster may have confirmed later writes. Errors: those of resolve_output_path, and outcome_unknown if
 // there is no `limit` and the disk shows that it lacks applied entries.
+// With `archive_name`, it reads that archive instead of the live databases.
 [[nodiscard]] Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
-                                                 std::optional<ReplayLimit> limit = std::nullopt);
+                                                 std::optional<ReplayLimit> limit = std::nullopt,
+                                                 std::optional<DatabaseId> archive_name = std::nullopt);
 
 struct RestoreOptions {
   consensus::WallTime time = std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now());

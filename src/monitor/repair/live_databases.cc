@@ -156,6 +156,10 @@ class DatabaseOpener {
     SEQLINK_RETURN_IF_ERROR(repair);
     LogMetadata& metadata = repair->metadata;
     metadata.is_abstaining = metadata.is_initialized && (metadata.is_abstaining || options_.unknown_loss);
+    if (options_.max_last_index) {
+      metadata.last_index = std::min(metadata.last_index, *options_.max_last_index);
+      metadata.settled_index = std::min(metadata.settled_index, options_.max_last_index);
+    }
     return repair;
   }
 

@@ -13,6 +13,8 @@ struct RepairOptions {
   std::optional<Error> store_damage;  // The store opens, but the caller cannot use it.
   std::optional<Error> unknown_loss;  // A reason to abstain, whatever the log shows.
   bool may_leave_store_behind = true;
+  // With unknown_loss: the log keeps no later entry. Not below the store's index.
+  std::optional<consensus::LogIndex> max_last_index;
 };
 
 struct LiveDatabases {

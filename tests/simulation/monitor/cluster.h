@@ -30,6 +30,8 @@ struct ClusterSettings {
   bool has_one_source = true;      // Otherwise every disk is initialized, as by release 0.4.0.
   bool has_log_id = true;          // Otherwise the disks start with the first entry of release 0.2.0.
   bool extends_log_limit = false;  // See SyncConfig.
+  // Set in the runs that damage disks. A monitor may then stop at a failed checksum.
+  std::optional<Duration> disk_verification_interval;
   consensus::WallTime wall_start_time = consensus::kEarliestWallTime;
 };
 

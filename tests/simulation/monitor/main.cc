@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "seqlink/log.h"
-#include "simulation/monitor/random_run.h"
+#include "simulation/monitor/damage_run.h"
 #include "support/simulation/seed_sweep.h"
 
 int main(int argc, char** argv) {
@@ -12,8 +12,9 @@ int main(int argc, char** argv) {
   seqlink::test::SweepOptions options;
   std::string subject = "core";
   CLI::App app("Runs the monitors on virtual time, network and disk, with one fault schedule for each seed.");
-  app.add_option("--subject", subject, "core: the consensus core; node: the whole monitor")
-      ->check(CLI::IsMember({"core", "node"}))
+  app.add_option("--subject", subject,
+                 "core: the consensus core; node: the whole monitor; damage: its repairs")
+      ->check(CLI::IsMember({"core", "node", "damage"}))
       ->capture_default_str();
   seqlink::test::add_sweep_options(app, options);
   CLI11_PARSE(app, argc, argv);
@@ -23,7 +24,9 @@ int main(int argc, char** argv) {
   simulation::Coverage total;
   const int exit_status = seqlink::test::run_sweep(options, [&](std::uint64_t seed) {
     const simulation::RunResult result =
-        run_random_schedule(seed, *simulation::create_workload(subject), options.is_traced);
+        subject == "damage"
+            ? simulation::run_damage_schedule(seed, options.is_traced)
+            : run_random_schedule(seed, *simulation::create_workload(subject), options.is_traced);
     const std::scoped_lock lock(mutex);
     total += result.coverage;
     return result.violation;

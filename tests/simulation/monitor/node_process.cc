@@ -71,6 +71,8 @@ void NodeProcess::accept_lost_writes() {
                      .has_value());
 }
 
+monitor::DiskOwner NodeProcess::get_disk_owner() const { return {kClusterId, names_[id_]}; }
+
 void NodeProcess::submit_membership_request(const client::proto::MembershipRequest& request,
                                             const std::string& client_name) {
   client::proto::Request envelope;
@@ -108,17 +110,19 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
   std::map<std::string, std::string> addresses;
   for (const auto& [id, member] : configured.members) addresses[member.name] = member.address;
   const ClusterSettings& settings = cluster_.settings;
-  const monitor::NodeConfig config{.cluster_id = kClusterId,
-                                   .name = names_[id_],
-                                   .monitor_addresses = addresses,
-                                   .consensus = cluster_.get_consensus_config(),
-                                   .sync = {.chunk_bytes = settings.sync_chunk_bytes,
-                                            .window_chunks = settings.sync_window_chunks,
-                                            .progress_timeout = settings.consensus.copy_timeout,
-                                            .idle_timeout = 4 * settings.consensus.copy_timeout,
-                                            .extends_log_limit = settings.extends_log_limit},
-                                   .watches = {.progress_bytes = settings.consensus.retained_log_bytes / 16,
-                                               .recent_key_bytes = settings.consensus.cache_bytes}};
+  monitor::NodeConfig config{.cluster_id = kClusterId,
+                             .name = names_[id_],
+                             .monitor_addresses = addresses,
+                             .consensus = cluster_.get_consensus_config(),
+                             .sync = {.chunk_bytes = settings.sync_chunk_bytes,
+                                      .window_chunks = settings.sync_window_chunks,
+                                      .progress_timeout = settings.consensus.copy_timeout,
+                                      .idle_timeout = 4 * settings.consensus.copy_timeout,
+                                      .extends_log_limit = settings.extends_log_limit},
+                             .watches = {.progress_bytes = settings.consensus.retained_log_bytes / 16,
+                                         .recent_key_bytes = settings.consensus.cache_bytes}};
+  config.disk_verification_interval =
+      settings.disk_verification_interval.value_or(config.disk_verification_interval);
   incarnation_ = incarnation_.get_next();
   auto node = monitor::Node::create(config, disk_, *this);
   if (!node) return write_log(LogLevel::error, node.error().message);
@@ -251,7 +255,9 @@ void NodeProcess::sample_store() {
   if (cluster_.is_foreign(id_)) return;
   const auto snapshot = node_->get_store()->create_snapshot();
   const monitor::StoreState state = monitor::read_store_state(*snapshot).value();
-  if (monitor::compute_digest(*snapshot).value() != state.digest) {
+  const Result<monitor::Digest> digest = monitor::compute_digest(*snapshot);
+  if (!digest && cluster_.settings.disk_verification_interval) return;
+  if (digest.value() != state.digest) {
     cluster_.scheduler.report_violation(
         fmt::format("diverged_store: the records of monitor {} at index {} do not match its digest", id_,
                     state.applied.index.value));

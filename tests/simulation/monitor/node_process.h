@@ -48,7 +48,11 @@ class NodeProcess final : public Process, monitor::Environment {
   }
   void set_disk_full(bool is_full) override { disk_.set_full(is_full); }
   void fail_next_sync(bool is_data_kept) override { disk_.fail_next_sync(is_data_kept); }
-  [[nodiscard]] bool has_sync_failed() const override { return disk_.has_sync_failed(); }
+  [[nodiscard]] bool has_sync_failed() const override {
+    return disk_.has_sync_failed() ||
+           (cluster_.settings.disk_verification_interval && node_ && node_->get_failure() &&
+            node_->get_failure()->code == ErrorCode::corrupt_data);
+  }
   void handle_packet(const Packet& packet) override;
   void handle_tick() override { node_->handle_tick(); }
   void handle_disconnect(MonitorId peer) override { node_->handle_monitor_disconnect(names_[peer]); }
@@ -57,6 +61,9 @@ class NodeProcess final : public Process, monitor::Environment {
   void flush_output() override;
   [[nodiscard]] const consensus::Replica& get_replica() const override { return node_->get_replica(); }
   [[nodiscard]] StoreSummary get_store_summary() const override;
+
+  [[nodiscard]] monitor::MemoryDisk& get_disk() { return disk_; }
+  [[nodiscard]] monitor::DiskOwner get_disk_owner() const;
 
   // Preconditions for these: the process runs.
   [[nodiscard]] monitor::Node& get_node() { return *node_; }
@@ -102,6 +109,12 @@ class NodeProcess final : public Process, monitor::Environment {
     const bool is_transfer = lane == monitor::Lane::provide || lane == monitor::Lane::stage;
     cluster_.run_in_background(id_, static_cast<std::size_t>(lane), std::move(work), std::move(done),
                                is_transfer ? cluster_.settings.sync_latency_divisor : 1);
+  }
+  void start_disk_verification(monitor::VerificationPriority /*priority*/,
+                               const monitor::VerificationWork& work,
+                               const std::function<void(Result<void>)>& done) override {
+    if (cluster_.settings.disk_verification_interval)
+      run_task(monitor::Lane::address_check, [work] { return work([] { return Result<void>{}; }); }, done);
   }
   void check_promotions();
   void write_log(LogLevel level, std::string_view text) override;

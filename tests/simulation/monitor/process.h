@@ -62,7 +62,7 @@ class Process {
   virtual void set_disk_full(bool is_full) = 0;
   // Only the next fdatasync of this run fails. If `is_data_kept`, its data reaches the disk nevertheless.
   virtual void fail_next_sync(bool is_data_kept) = 0;
-  // Whether an fdatasync of this run has failed.
+  // Whether an fdatasync of this run has failed, or a read has met injected damage.
   [[nodiscard]] virtual bool has_sync_failed() const = 0;
 
   virtual void handle_packet(const Packet& packet) = 0;

@@ -106,16 +106,18 @@ void require_progress(Cluster& cluster, Workload& workload, Duration timeout) {
   if (scheduler.get_violation().empty()) workload.verify_history(cluster);
 }
 
+void enable_trace(Scheduler& scheduler) {
+  scheduler.trace = [&scheduler, start_time = scheduler.get_time()](const std::string& text) {
+    fmt::print("{:9.4f} {}\n", std::chrono::duration<double>(scheduler.get_time() - start_time).count(),
+               text);
+  };
+}
+
 RunResult run_random_schedule(std::uint64_t seed, Workload& workload, bool is_traced) {
   Scheduler settings_random(~seed);
   Cluster cluster(seed, draw_settings(settings_random), workload);
   Scheduler& scheduler = cluster.scheduler;
-  if (is_traced) {
-    scheduler.trace = [&scheduler, start_time = scheduler.get_time()](const std::string& text) {
-      fmt::print("{:9.4f} {}\n", std::chrono::duration<double>(scheduler.get_time() - start_time).count(),
-                 text);
-    };
-  }
+  if (is_traced) enable_trace(scheduler);
   FaultInjector injector(cluster, workload);
   if (scheduler.draw_chance(900)) scheduler.run_for(cluster.settings.has_one_source ? 700ms : 400ms);
   for (int phase = 0; phase < kPhaseCount && scheduler.get_violation().empty(); ++phase) {

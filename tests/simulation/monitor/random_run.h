@@ -18,6 +18,7 @@ struct RunResult {
 [[nodiscard]] std::unique_ptr<Workload> create_workload(std::string_view subject);
 
 // Prints every event to standard output if `is_traced`.
+void enable_trace(Scheduler& scheduler);  // To standard output.
 [[nodiscard]] RunResult run_random_schedule(std::uint64_t seed, Workload& workload, bool is_traced = false);
 
 // Submits operations until every running monitor is a voter and has applied a new entry, and then verifies

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "seqlink/log.h"
+#include "simulation/monitor/damage_run.h"
 
 namespace seqlink::monitor_simulation {
 namespace {
@@ -41,6 +42,19 @@ class MonitorSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(MonitorSeedTest, CoreKeepsEveryProperty) { run_shard("core", GetParam(), 400); }
 TEST_P(MonitorSeedTest, NodeKeepsEveryProperty) { run_shard("node", GetParam(), 125); }
+TEST_P(MonitorSeedTest, DamageCostsOnlyWhatIsDamaged) {
+  constexpr std::uint64_t kSeedCount = 60;
+  set_log_level(LogLevel::error);
+  Coverage total;
+  for (std::uint64_t seed = GetParam() * kSeedCount + 1; seed <= (GetParam() + 1) * kSeedCount; ++seed) {
+    const RunResult result = run_damage_schedule(seed);
+    ASSERT_EQ(result.violation, "") << "replay: monitor_simulator --subject damage --first-seed " << seed
+                                    << " --seed-count 1 --trace";
+    total += result.coverage;
+  }
+  EXPECT_GT(total.damaged_recovery_count, 0);
+  EXPECT_GT(total.fork_count, 0);
+}
 INSTANTIATE_TEST_SUITE_P(Shards, MonitorSeedTest, testing::Range<std::uint64_t>(0, 8));
 
 // A paused monitor has stopped for its edited member list, and resumes after the list is corrected.

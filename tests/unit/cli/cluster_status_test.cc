@@ -38,5 +38,18 @@ TEST(ClusterStatusTest, AdvisesARecoveryFromAnAbstainingDisk) {
               HasSubstr("monitor recover --yes\nThe most recent log is that of monitor.0"));
 }
 
+TEST(ClusterStatusTest, AdvisesReinstateOnlyIfNoMonitorCanProvideAStore) {
+  MonitorStatus intact{.name = "monitor.0", .state = "leader"};
+  intact.leader_name = intact.name;
+  MonitorStatus behind = intact;
+  behind.name = "monitor.1";
+  behind.state = "follower";
+  behind.disk_damage = "checksum mismatch";
+  behind.is_store_behind_log = true;
+  EXPECT_THAT(format_status({intact, behind}), testing::Not(HasSubstr("reinstate")));
+  intact.state = "unreachable";
+  EXPECT_THAT(format_status({intact, behind}), HasSubstr("reaches the log of monitor.1"));
+}
+
 }  // namespace
 }  // namespace seqlink::cli

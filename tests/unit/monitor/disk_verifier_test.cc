@@ -1,6 +1,7 @@
 // When a running monitor verifies its disk, and how it repairs each component.
 #include <gtest/gtest-spi.h>
 
+#include "monitor/offline/archive_commands.h"
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -248,6 +249,18 @@ TEST_F(OnlyMonitorDamageTest, KnownIssueWriteThatFirstMeetsTheDamageLeavesTheOth
   cluster.run_for(30s);
   ASSERT_FALSE(cluster.get_node(0).is_stopped());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_node(0).get_status().wait_reason(), ""), "applies no entry");
+}
+
+TEST_F(OnlyMonitorDamageTest, ReinstateGivesUpOnlyTheWriteThatCannotBeApplied) {
+  ASSERT_TRUE(execute_at_leader(make_write(1, "key2", "confirmed")).is_applied());
+  damage_key(0);
+  cluster.submit_request(0, make_write(2, "key1", "new"));
+  cluster.run_for(1s);
+  cluster.stop_monitor(0);
+  require_value(reinstate_disk(cluster.get_disk(0)));
+  cluster.start_monitor(0);
+  EXPECT_EQ(execute_with_retries(make_get(3, "key2")).entries(0).value(), "confirmed");
+  EXPECT_EQ(execute_at_leader(make_write(2, "key1", "new")).code(), client::proto::STORE_ERROR);
 }
 
 TEST(DamagedLogTest, RunningMonitorsTrimTheirDamagedLogs) {
