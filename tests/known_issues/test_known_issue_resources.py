@@ -1,0 +1,81 @@
+"""Expected failures for memory and storage that nothing limits."""
+
+import re
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import seqlink
+from known_issues import check_promise, known_issue
+from processes import SEQLINK, TIMEOUT_SECONDS, ProcessGroup, run_program
+
+
+@known_issue
+def test_read_only_grant_limits_the_own_prefix_of_a_client(tmp_path: Path) -> None:
+    directory = tmp_path / "cluster"
+    group = ProcessGroup(tmp_path)
+    with ExitStack() as stack:
+        stack.callback(group.kill_processes)
+        group.start_monitors(directory)
+        run_program(SEQLINK, "status", "-d", directory, f"--wait={TIMEOUT_SECONDS}")
+        run_program(SEQLINK, "cluster", "issue", "-d", directory, "client.0")
+        run_program(SEQLINK, "auth", "grant", "-d", directory, "client.0", "read", "client.0/")
+        client = seqlink.MonitorClient(directory / "client.0/seqlink.toml", request_timeout=TIMEOUT_SECONDS)
+        try:
+            stack.enter_context(client).put_value("client.0/key", b"value")
+        except seqlink.Error as error:
+            assert error.code == "permission_denied"
+        check_promise(client.get_value("client.0/key") is None, "the write was applied")
+
+
+def read_resident_mib() -> int:
+    return int(re.findall(r"RssAnon:\s+(\d+)", Path("/proc/self/status").read_text())[0]) // 1024
+
+
+@known_issue
+def test_receiver_returns_the_memory_of_a_drained_backlog(tmp_path: Path) -> None:
+    max_growth_mib = 64  # See docs/operating/sizing.md.
+    authority = seqlink.CertificateAuthority("test")
+    server = seqlink.Messenger(
+        "server",
+        authority.issue_credentials("server"),
+        data_directory=tmp_path / "server",
+        listen_address="127.0.0.1:0",
+    )
+    program = """
+import seqlink, sys
+directory, name, address = sys.argv[1:]
+credentials = seqlink.Credentials.load(directory, name)
+peer = seqlink.Messenger(
+    name, credentials, data_directory=f"{directory}/{name}", peer_addresses={"server": address}
+)
+session = peer.open_session("server")
+message_count = 0
+try:
+    while True:
+        session.send(bytes(128), timeout=1)
+        message_count += 1
+except (seqlink.WouldBlockError, seqlink.TimedOutError):
+    print(message_count, flush=True)
+sys.stdin.read()
+"""
+    group = ProcessGroup(tmp_path)
+    with server, ExitStack() as stack:
+        stack.callback(group.kill_processes)
+        start_mib = read_resident_mib()
+        for name in (f"peer.{index}" for index in range(8)):
+            authority.issue_credentials(name).save(tmp_path, name)
+            group.start_program(sys.executable, "-c", program, tmp_path, name, server.listen_address)
+        remaining_count = 0
+        for sender in group.processes:
+            sender.wait_for_output_size(1)
+            remaining_count += int(sender.read_output())
+        while remaining_count > 0:
+            remaining_count -= len(server.receive_batch())
+        deadline = time.monotonic() + 15
+        while (
+            growth_mib := read_resident_mib() - start_mib
+        ) > max_growth_mib and time.monotonic() < deadline:
+            time.sleep(0.1)
+        check_promise(growth_mib <= max_growth_mib, f"{growth_mib} MiB stay resident")
