@@ -51,3 +51,5 @@ The limit on a stalled write already waited for the first commit, but the compar
 
 That comparison now starts after the leader's first commit. Then none of 60,000 seeds had `slow_election`. `SlowLeaderCommitsBeforeItResigns` failed before, and `MonitorRegressionTest.SlowLeadersCommit` keeps
 three of the seeds. It was not shown on real processes. The cost: a slow monitor that wins an election leads for one commit longer.
+
+Release 0.5.0 changed the schedules of the pinned seeds, so `MonitorRegressionTest` was [replaced](changed-checks-0.5.0.md#the-monitor-simulator).

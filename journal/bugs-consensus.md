@@ -35,3 +35,5 @@ The stops are those of [bug 10](bug-010-returning-monitor-discards-lost-write.md
 but in `LessRecentLogKeepsAWriteThatALostLeaderConfirmed` such data was, and a monitor cannot tell the two apart. `false_conflict` still judges every stop, and the deadline of `no_progress` is unchanged.
 
 Two `MonitorRegressionTest`s run the last two seeds, and failed before. `MonitorSeedKnownIssueTest` expects the first three to fail.
+
+Release 0.5.0 changed the schedules of the pinned seeds, so `MonitorRegressionTest` was [replaced](changed-checks-0.5.0.md#the-monitor-simulator).

@@ -31,6 +31,7 @@ void run_shard(const std::string& subject, std::uint64_t shard, std::uint64_t se
   EXPECT_GT(total.membership_change_count, 0);
   EXPECT_GT(total.fenced_count, 0);
   EXPECT_GT(total.fork_count, 0);
+  EXPECT_GT(total.conflict_count, 0);
   if (subject == "core") {
     EXPECT_GT(total.undecided_fork_count, 0);
     EXPECT_GT(total.interrupted_recovery_count, 0);
@@ -56,22 +57,6 @@ TEST_P(MonitorSeedTest, DamageCostsOnlyWhatIsDamaged) {
   EXPECT_GT(total.fork_count, 0);
 }
 INSTANTIATE_TEST_SUITE_P(Shards, MonitorSeedTest, testing::Range<std::uint64_t>(0, 8));
-
-// A paused monitor has stopped for its edited member list, and resumes after the list is corrected.
-TEST(MonitorRegressionTest, StopForAnEditedListIsExpectedUntilTheRestart) {
-  EXPECT_EQ(run_seed("node", 93419).violation, "");
-}
-
-// Slow leaders resigned in turn, each before its first commit.
-TEST(MonitorRegressionTest, SlowLeadersCommit) {
-  for (const std::uint64_t seed : {3032, 3096, 4502}) EXPECT_EQ(run_seed("node", seed).violation, "") << seed;
-}
-
-TEST(MonitorRegressionTest, ConflictAfterARecoveryWithoutLossIsRepaired) {
-  EXPECT_EQ(run_seed("core", 202707).violation, "");
-}
-
-TEST(MonitorRegressionTest, GivenUpForkRaisesNoVersion) { EXPECT_EQ(run_seed("node", 63546).violation, ""); }
 
 TEST(MonitorReplayTest, OneSeedReproducesEveryPacket) {
   for (const std::string subject : {"core", "node"}) {

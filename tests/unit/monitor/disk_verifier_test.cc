@@ -194,6 +194,7 @@ TEST_F(DamagedRecordTest, ReadThatFailsEverywhereLeavesTheOtherKeysAvailable) {
   ASSERT_EQ(execute_at_leader(make_get(1, "key1")).code(), client::proto::STORE_ERROR);
   EXPECT_EQ(execute_with_retries(make_get(1, "key1")).code(), client::proto::STORE_ERROR);
   EXPECT_EQ(execute_at_leader(make_get(2, "key2")).entries_size(), 1);
+  for (const std::size_t id : {0, 1, 2}) EXPECT_FALSE(cluster.get_node(id).is_stopped());
 }
 
 TEST_F(DamagedRecordTest, MajorityThatCannotApplyAWriteKeepsReplicatingTheLog) {
@@ -213,7 +214,43 @@ TEST_F(DamagedRecordTest, ProvidersThatMeetUnknownDamageKeepServing) {
   for (const std::size_t id : {leader, follower}) damage_key(id);
   cluster.start_monitor(other_follower, MemoryDiskImage{});
   cluster.run_for(30s);
+  for (const std::size_t id : {0, 1, 2}) EXPECT_FALSE(cluster.get_node(id).is_stopped());
   cluster.write_keys(3);
+}
+
+TEST_F(DamagedRecordTest, LeaderAndFollowerThatCannotApplyAWriteAnswerAndAreRepaired) {
+  for (const std::size_t id : {leader, follower}) damage_key(id);
+  cluster.submit_request(leader, make_write(1, "key1", "new"));
+  cluster.submit_request(leader, make_write(1, "later", "value", 'b'));
+  for (int count = 0; count < 2; ++count) cluster.wait_for_response();
+  EXPECT_EQ(execute_with_retries(make_get(2, "key1")).entries().at(0).value(), "new");
+  verify_repairs({leader, follower});
+}
+
+TEST_F(DamagedRecordTest, MonitorThatCouldNotApplyAWriteCatchesUpBehindATrimmedLog) {
+  for (const std::size_t id : {follower, other_follower}) damage_key(id);
+  cluster.stalled_lanes = {{follower, Lane::stage}};
+  EXPECT_TRUE(execute_at_leader(make_write(1, "key1", "new")).is_applied());
+  cluster.run_for(5s);
+  cluster.filter_packet = [&](const auto& packet) {
+    return packet.sender != follower && packet.recipient != follower;
+  };
+  cluster.run_for(5s);
+  write_past_retained_log(cluster);
+  cluster.filter_packet = nullptr;
+  cluster.stalled_lanes.clear();
+  verify_repairs({follower, other_follower});
+}
+
+TEST(StoreRepairTest, DamageEndsWhenASyncReplacesTheStore) {
+  NodeCluster cluster;
+  write_past_retained_log(cluster);
+  cluster.stop_monitor(0);
+  cluster.run_for(10s);
+  write_past_retained_log(cluster);
+  restart_with_damage(cluster, 0);
+  wait_for_repair(cluster, 0);
+  cluster.wait_for_convergence();
 }
 
 class OnlyMonitorDamageTest : public DamagedRecordTest {
