@@ -22,6 +22,14 @@ Seeds 3,001 to 4,000 were identical before and after the optimization below.
 
 One difference is intended, and no seed shows it: a deferred handshake frame on a spare connection no longer updates the deferred messages. The following `RESUME` or tick does.
 
+**Mutations.** Of 68 that ran with 6,000 seeds, 63 were detected. The others were only checked to apply. The five survivors:
+
+| Mutation | Result |
+| --- | --- |
+| `client_session_idles`, `observation_is_ignored` | A scripted test detects each, and the mutation now names it |
+| `restart_records_uncommitted_incarnation` | Removed. Only a peer of 0.2.0 named an uncommitted incarnation |
+| `message_does_not_start_the_wait`, `each_stuck_client_has_its_own_timeout` | Open: they survive 40,000 seeds. In 0.4.0 they survive 6,000 too, and more were not run |
+
 **Instructions** for each empty message between two `Peer`s in one thread, by callgrind over 100,000 messages:
 
 | Version | Instructions |
