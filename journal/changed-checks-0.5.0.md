@@ -7,7 +7,7 @@ This is a model's review. That model wrote none of the reviewed changes. It comp
 
 | Change | What it hid | Outcome |
 | --- | --- | --- |
-| A replay on a path that became 500 ms longer got 135 s to drain, in place of 15 s | In a run, 0.4.0 had 141 kB queued after 15 s, and the new limit had 4,556 kB | Fixed, and the test has 15 s again. A rise after the handshake is an expected failure |
+| A replay on a path that became 500 ms longer got 135 s to drain, in place of 15 s | In a run, 0.4.0 had 141 kB queued after 15 s, and the new limit had 4,556 kB | Fixed (145 kB), and the test has 15 s again. A rise after the handshake is an expected failure |
 | The tests and two mutations of disks that were restored at different times were deleted | In a run, three such unused disks of 0.4.0 all stopped as `failed` | They are still refused, now with an upgrade step. Nothing is lost |
 | The expected failure of mixed disks of 0.1.0 was deleted as a limit | That mix is [detectable](limits-0.5.0.md), and still accepted. This is no regression, but an open issue | Restored |
 
@@ -50,7 +50,7 @@ With both new checks, 11,200 `core` seeds and 3,000 `node` seeds pass. Of those,
 | Change | Verdict |
 | --- | --- |
 | Three expected failures of the replay became tests | Stricter, now that they have 15 s: they also check the backlog |
-| The replay's constants were chosen on the test's seeds | On new seeds of the shallow queue, 176 of 176 passed on 0.4.0, and 178 of 178 with the first version of the new limit. Its two later changes were not measured here. No limit of a replay test or an audit scenario has changed |
+| The replay's constants were chosen on the test's seeds | On new seeds of the shallow queue, 176 of 176 passed on 0.4.0, 178 of 178 with the first version of the new limit, and 116 of 116 with the last. No limit of a replay test or an audit scenario has changed |
 | Tests, options and five mutations for peers before 0.4.0 | Deleted with their code. `restart_records_uncommitted_incarnation` has no effect without a peer of 0.2.0. The session simulator keeps its random draws |
 | The tests that moved to `tests/unit/flow` | The same assertions |
 | A monitor in under 2 GiB must be refused, not start | The intended change, with an upgrade step |

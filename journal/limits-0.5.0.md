@@ -23,6 +23,6 @@ A **design choice** has a fix that was rejected for its cost. It stays a known i
 | [A write first meets the damage of every store](disk-repair.md) | Open | No proof is claimed. The other keys are readable, and a check before the proposal would cover writes |
 | [A new leader gets an older boot](bug-030-unseen-boot.md) | Open | "Ages from different terms share no clock" is wrong. The new leader was a follower when the replacement's boot committed, and can compare that time with the other's age on its own clock. The code also fails if the replacement is only cut from the monitors, although its peers then report contact |
 | [A stuck request behind a backlog, and an overtaken one](bug-199-backlog-shows-as-stall.md) | Both proven | They assume that the library sees only dispatches and confirmations, and that a moving queue is healthy. The second has no expected failure, because `OvertakenRequestShowsBesideAnOlderBacklog` requires the opposite verdict on the same events |
-| [A copy of a running monitor has the live name](volume-directories.md) | Design choice after a kill. Not a limit during the run | Files that are never rewritten would avoid it. It is within no budget for the only monitor, whose confirmed writes it destroys. In a run that replaced the files, that monitor kept confirming writes into an unlinked segment, and served without them after a reboot. That was detectable, and became bug 229 |
+| [A copy of a running monitor has the live name](volume-directories.md) | Design choice after a kill. Not a limit during the run | Files that are never rewritten would avoid it. It is within no budget for the only monitor, whose confirmed writes it destroys. In a run that replaced the files, that monitor kept confirming writes into an unlinked segment, and served without them after a reboot. That was detectable, and became bug 229. In the same run after its fix, the monitor confirms no further write, but one from before the replacement is still missing after a reboot |
 
 The expected failures of copied and reverted disks are in `test_copied_disk_known_issues.py`. The limit of a lost log write has an ordinary test, `test_gap_in_the_log_above_the_store_keeps_the_prefix`.
