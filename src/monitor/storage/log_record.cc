@@ -150,7 +150,8 @@ std::optional<SegmentOffset> find_next_header(std::string_view segment, SegmentO
 
 bool contains_later_write(std::string_view segment, SegmentOffset start) {
   for (auto found = find_next_header(segment, start); found; found = find_next_header(segment, *found)) {
-    if (decode_header(segment.substr(found->offset), *found)->write_offset > start.offset) return true;
+    const std::optional<Header> header = decode_header(segment.substr(found->offset), *found);
+    if (header && header->write_offset > start.offset) return true;
   }
   return false;
 }
