@@ -49,6 +49,8 @@ class MemberDirectory {
   // Each of these is empty, or names the lists that disagree.
   [[nodiscard]] std::string describe_exclusion() const;  // The most recent known list lacks this monitor.
   [[nodiscard]] std::string describe_peer_conflict() const;
+  // True for a used disk of release 0.1.0, until it has stored its configured list.
+  [[nodiscard]] bool has_unconfirmed_list() const { return has_entries() && !is_stored(); }
   [[nodiscard]] std::string describe_log_conflict() const;  // Peers have committed another log ID.
   [[nodiscard]] std::string describe_configuration_mismatch() const;
   // This monitor's cluster omits a peer that counts it as a voter of a separately formed one, or a majority

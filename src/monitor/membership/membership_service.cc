@@ -130,6 +130,11 @@ Result<void> MembershipService::prepare_recovery(const PendingRequest& pending) 
   if (const std::string conflict = directory_.describe_log_conflict(); !conflict.empty())
     return make_error(ErrorCode::invalid_argument,
                       conflict + "; stop the monitors of one log before a recovery");
+  // A recovery would store the list.
+  if (const std::string conflict = directory_.describe_peer_conflict();
+      !conflict.empty() && directory_.has_unconfirmed_list())
+    return make_error(ErrorCode::invalid_argument,
+                      conflict + "; correct the [[monitors]] tables before a recovery");
   const consensus::RecoveryOutlook outlook =
       replica_.get_recovery_outlook(register_reachable_monitors(pending.request));
   if (outlook.omitted_source) {

@@ -152,7 +152,9 @@ def test_released_disks_refuse_a_list_that_omits_a_running_monitor(
     for index in (0, 1):
         monitors.append(start_monitor(process_group, cluster_directory, index))
         wait_for_log_text(monitors[-1], "[monitor.0, monitor.1] omits monitor.2")
-    assert run_command(cluster_directory, "monitor", "recover", "--yes", "--timeout=3").returncode == 4
+    result = run_command(cluster_directory, "monitor", "recover", "--yes", "--timeout=3")
+    assert result.returncode == 2
+    assert "omits monitor.2" in result.stderr
     assert run_command(cluster_directory, "kv", "put", "key", "value", "--timeout=6").returncode == 3
 
     for monitor in monitors:
