@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: test.sh [STAGE...]      STAGE: release, lint, tsan, asan or fuzz (default: all, in this order)
-# Runs every stage even if one fails, then prints each step's result and duration. Steps run one at a time,
-# so that no compiler competes with a test's processes for a core.
+# Runs every stage even if one fails, then prints each step's result and duration. No compiler competes with a
+# test's processes for a core: only the linters run beside them, at idle priority.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit 1
 
@@ -41,11 +41,23 @@ build_presets_together() {
   wait
 }
 
+# shellcheck disable=SC2317  # Called through run_step.
+wait_for_lint() {
+  wait "$lint_pid"
+  local lint_status=$?
+  cat build/lint.log
+  return "$lint_status"
+}
+
 (($# > 0)) || set -- release lint tsan asan fuzz
 (($# == 1)) || run_step builds build_presets_together "$@"
+if [[ " $* " == *" lint "* ]]; then
+  chrt --idle 0 scripts/lint.sh &>build/lint.log &
+  lint_pid=$!
+fi
 for stage in "$@"; do
   case $stage in
-    lint) run_step lint scripts/lint.sh ;;
+    lint) run_step lint wait_for_lint ;;
     release | tsan | asan | fuzz)
       run_step "$stage build" build_preset "$stage" &&
         run_step "$stage tests" ctest --preset "$stage" --parallel "$JOBS"
