@@ -22,7 +22,7 @@ void CrossCheck::record_leader_state(const StoreState& state) {
 void CrossCheck::compare_pending_state() {
   if (!pending_state_ || history_.empty() || history_.back().applied.index < pending_state_->applied.index)
     return;
-  StoreState leader = *std::exchange(pending_state_, std::nullopt);
+  StoreState leader = std::exchange(pending_state_, std::nullopt).value();
   if (leader.applied.index < history_.front().applied.index) return;
   const StoreState& local = history_[leader.applied.index.value - history_.front().applied.index.value];
   ++comparison_count_;

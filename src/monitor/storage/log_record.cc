@@ -150,8 +150,7 @@ std::optional<SegmentOffset> find_next_header(std::string_view segment, SegmentO
 
 bool contains_later_write(std::string_view segment, SegmentOffset start) {
   for (auto found = find_next_header(segment, start); found; found = find_next_header(segment, *found)) {
-    const std::optional<Header> header = decode_header(segment.substr(found->offset), *found);
-    if (header && header->write_offset > start.offset) return true;
+    if (decode_header(segment.substr(found->offset), *found).value().write_offset > start.offset) return true;
   }
   return false;
 }

@@ -239,7 +239,7 @@ void SyncRequester::handle_staging_error(const Error& error) {
 }
 
 void SyncRequester::abandon_attempt(const std::string& reason) {
-  Attempt attempt = *std::exchange(attempt_, std::nullopt);
+  Attempt attempt = std::exchange(attempt_, std::nullopt).value();
   last_error_ = fmt::format("the sync from {} failed: {}", attempt.provider, reason);
   environment_.write_log(LogLevel::warning, last_error_);
   environment_.send_to_monitor(attempt.provider,

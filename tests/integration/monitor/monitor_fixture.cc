@@ -21,12 +21,6 @@ void MonitorTest::set_sync_rate_limit(const std::string& name, double mib_per_se
                                fmt::format("sync_rate_limit_mib_per_s = {}", mib_per_second))));
 }
 
-std::vector<std::string> MonitorTest::list_followers() {
-  std::vector<std::string> names = get_layout().list_names("monitor");
-  std::erase(names, wait_for_leader());
-  return names;
-}
-
 void MonitorTest::write_keys(int count, std::size_t value_bytes) {
   std::latch pending(count);
   for (int index = 0; index < count; ++index) {

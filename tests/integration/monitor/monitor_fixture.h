@@ -18,7 +18,6 @@ class MonitorTest : public ClusterTest {
   void start_monitors(std::size_t monitor_count);
   // Applies at the monitor's next start. 0 removes the limit.
   void set_sync_rate_limit(const std::string& name, double mib_per_second);
-  [[nodiscard]] std::vector<std::string> list_followers();
 
   // Commits `count` new keys.
   void write_keys(int count, std::size_t value_bytes = kValueBytes);

@@ -11,7 +11,6 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from known_issues import check_promise, known_issue
 from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, wait_until
 from volumes import find_volume
 
