@@ -18,14 +18,28 @@ function(seqlink_add_test name)
                        PROPERTIES LABELS ${ARG_LABEL} TIMEOUT 600 PROCESSORS ${ARG_PROCESSORS})
 endfunction()
 
-# seqlink_add_pytest(FILE LABEL) registers one pytest file as one test. COST starts these long tests first.
+# seqlink_add_pytest(FILE LABEL [SHARDS N] [MANY_EXITS])
+# Registers one pytest file as N tests (default 1). COST starts these long tests first. MANY_EXITS is for
+# hundreds of short processes: it omits the second that ThreadSanitizer sleeps in each exit.
 find_program(SEQLINK_TEST_PYTHON python3 HINTS /usr/bin REQUIRED)
 function(seqlink_add_pytest file label)
-  cmake_path(GET file STEM name)
-  add_test(NAME ${name} COMMAND ${SEQLINK_TEST_PYTHON} -B -m pytest -q -rsx -p skip_status
-                                ${CMAKE_CURRENT_SOURCE_DIR}/${file})
-  set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 900 PROCESSORS 2 COST 100 SKIP_RETURN_CODE 77
-    ENVIRONMENT "SEQLINK_BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/tests/support/python")
+  cmake_parse_arguments(ARG "MANY_EXITS" "SHARDS" "" ${ARGN})
+  if(NOT ARG_SHARDS)
+    set(ARG_SHARDS 1)
+  endif()
+  foreach(shard_number RANGE 1 ${ARG_SHARDS})
+    cmake_path(GET file STEM name)
+    if(ARG_SHARDS GREATER 1)
+      string(APPEND name .${shard_number})
+    endif()
+    add_test(NAME ${name} COMMAND ${SEQLINK_TEST_PYTHON} -B -m pytest -q -rsx -p skip_status -p shards
+                                  --shard=${shard_number}/${ARG_SHARDS} ${CMAKE_CURRENT_SOURCE_DIR}/${file})
+    set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 900 PROCESSORS 2 COST 100 SKIP_RETURN_CODE 77
+      ENVIRONMENT "SEQLINK_BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/python:${PROJECT_SOURCE_DIR}/tests/support/python")
+    if(ARG_MANY_EXITS)
+      set_tests_properties(${name} PROPERTIES ENVIRONMENT_MODIFICATION "TSAN_OPTIONS=string_append: atexit_sleep_ms=0")
+    endif()
+  endforeach()
 endfunction()
 
 # seqlink_add_fuzzer(NAME SOURCES ... LIBRARIES ... [ARGUMENTS ...])

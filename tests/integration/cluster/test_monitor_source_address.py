@@ -41,6 +41,7 @@ def check_unrouted_network_on_the_same_interface():
 def check_routed_network_on_the_same_interface():
     network = Network(1)
     run_ip("route add 198.18.1.0/24 dev bridge0")
+    run_program(SEQLINK, "status", "--wait=100")  # After refused dials, the daemon tries the other source.
     boot_daemon_at_alias(network, network.format_second_ip(0))
     assert list_source_ips(network.format_ip(99)) == {network.format_second_ip(0)}
 
