@@ -6,6 +6,9 @@
 
 #include "common/result.h"
 #include "monitor/repair/log_repair.h"
+#include "monitor/state/command.h"
+#include "monitor/state/log_replay.h"
+#include "monitor/state/write_history.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -37,9 +40,42 @@ Result<consensus::Position> read_last_position(LogStorage& log) {
   });
 }
 
-bool has_committed_past(const StoreState& state, const proto::Archive& archive) {
-  return archive.history() == describe_history(state.log_id, state.applied.term) &&
-         state.applied >= consensus::Position{{archive.last_term()}, {archive.last_index()}};
+Result<void> record_committed_write(LogStorage& log, proto::Archive& archive) {
+  const Result<consensus::LogMetadata> metadata = log.read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  const LogDamage damage = log.get_damage().value_or(LogDamage{});
+  ClientCommand command;
+  const auto record_writes = [&](const std::vector<consensus::Entry>& entries) -> Result<void> {
+    for (const consensus::Entry& entry : entries) {
+      const auto contains_entry = [&entry](consensus::IndexRange range) {
+        return range.first <= entry.index && entry.index <= range.last;
+      };
+      if (entry.index > metadata->settled_index ||
+          std::ranges::any_of(damage.unverified_ranges, contains_entry) ||
+          consensus::get_history_id(entry.term) != consensus::get_history_id({archive.last_term()})) {
+        continue;
+      }
+      if (!decode_client_command(entry, command).value_or(false) || !command.request.has_proposal()) continue;
+      archive.set_committed_write_index(entry.index.value);
+      archive.set_committed_write_leadership_id(command.request.proposal().leadership_id());
+    }
+    return {};
+  };
+  for (const consensus::IndexRange& range : list_readable_ranges(log, *metadata))
+    SEQLINK_RETURN_IF_ERROR(visit_log(log, range, record_writes));
+  return {};
+}
+
+bool has_committed_past(const Snapshot& store, const StoreState& state, const proto::Archive& archive) {
+  if (archive.history() != describe_history(state.log_id, state.applied.term) ||
+      state.applied < consensus::Position{{archive.last_term()}, {archive.last_index()}}) {
+    return false;
+  }
+  if (archive.committed_write_index() == 0) return true;
+  // Beyond the fault budget, a rollback that no monitor can detect loses writes without a new history.
+  const std::uint64_t version =
+      state.get_version() - state.applied.index.value + archive.committed_write_index();
+  return contains_write(store, {archive.committed_write_leadership_id(), {version}}).value_or(false);
 }
 
 }  // namespace
@@ -109,6 +145,7 @@ Result<proto::Archive> describe_archive(LogStorage* log, const std::optional<con
   archive.set_last_index(last.index.value);
   if (last != consensus::Position{} || (log == nullptr && !store))
     archive.set_history(*log_id ? describe_history(**log_id, last.term) : kUnknownHistory);
+  if (log != nullptr) SEQLINK_RETURN_IF_ERROR(record_committed_write(*log, archive));
   return archive;
 }
 
@@ -126,9 +163,10 @@ Result<proto::Archive> make_archive(Disk& disk, const std::vector<DatabaseId>& i
   });
 }
 
-Result<bool> is_archive_superseded(Disk& disk, const proto::Archive& archive, const StoreState& state) {
+Result<bool> is_archive_superseded(Disk& disk, const proto::Archive& archive, const Snapshot& store,
+                                   const StoreState& state) {
   const std::vector<DatabaseId> ids = list_archived_databases(archive);
-  if (!archive.history().empty() && !has_committed_past(state, archive)) {
+  if (!archive.history().empty() && !has_committed_past(store, state, archive)) {
     return disk.list_databases().map([&](const std::vector<DatabaseId>& existing_ids) {
       return std::ranges::find_first_of(ids, existing_ids) == ids.end();
     });
@@ -143,7 +181,7 @@ Result<bool> is_archive_superseded(Disk& disk, const proto::Archive& archive, co
     // A trimmed log of format 5 does not hold its ID, which the record has from the store.
     if (part->history() == kUnknownHistory && id.value == archive.log_database())
       part->set_history(archive.history());
-    if (!has_committed_past(state, *part)) return false;
+    if (!has_committed_past(store, state, *part)) return false;
   }
   return true;
 }

@@ -35,9 +35,9 @@ struct ReadableDatabases {
 [[nodiscard]] Result<proto::Archive> make_archive(Disk& disk, const std::vector<DatabaseId>& ids,
                                                   const std::string& reason);
 
-// Whether `archive` holds no confirmed write that a store with `state` lacks. Precondition: that store has
-// applied an entry of the current term, and its monitor has recovered since the archive was made.
+// Whether `archive` holds no confirmed write that `store` lacks. Precondition: `store` has reached `state`,
+// which is after an entry of the current term, and its monitor has recovered since the archive was made.
 [[nodiscard]] Result<bool> is_archive_superseded(Disk& disk, const proto::Archive& archive,
-                                                 const StoreState& state);
+                                                 const Snapshot& store, const StoreState& state);
 
 }  // namespace seqlink::monitor

@@ -399,7 +399,8 @@ Result<std::vector<DatabaseId>> Volume::delete_superseded_archives(const StoreSt
   const proto::Superblock superblock = get_superblock();
   std::vector<DatabaseId> names;
   for (const proto::Archive& archive : superblock.archives()) {
-    const Result<bool> is_superseded = is_archive_superseded(disk_, archive, state);
+    const Result<bool> is_superseded =
+        is_archive_superseded(disk_, archive, *get_store()->create_snapshot(), state);
     SEQLINK_RETURN_IF_ERROR(is_superseded);
     if (!*is_superseded) continue;
     // A leader's store can hold entries that its log lacks.

@@ -90,6 +90,10 @@ TEST_F(MonitorDiskTest, FlippedBitInStoreIsNeverServed) {
   start_monitors(1);
   write_keys(64);
   stop_process("monitor.0");
+  // A whole log would rebuild the store.
+  start_process("monitor.0");
+  wait_for_log("monitor.0", "trimmed the log");
+  stop_process("monitor.0");
   corrupt_file("monitor.0", "db-2", ".blob");
   EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("CRC mismatch"));
   start_process("monitor.0");

@@ -113,8 +113,8 @@ class NodeProcess final : public Process, monitor::Environment {
   void start_disk_verification(monitor::VerificationPriority /*priority*/,
                                const monitor::VerificationWork& work,
                                const std::function<void(Result<void>)>& done) override {
-    if (cluster_.settings.disk_verification_interval)
-      run_task(monitor::Lane::address_check, [work] { return work([] { return Result<void>{}; }); }, done);
+    if (!cluster_.settings.disk_verification_interval) return done({});
+    run_task(monitor::Lane::address_check, [work] { return work([] { return Result<void>{}; }); }, done);
   }
   void check_promotions();
   void write_log(LogLevel level, std::string_view text) override;
