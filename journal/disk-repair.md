@@ -32,11 +32,11 @@ not complete. If a log has several holes, the entries between them are only arch
 
 | Place | Why it is safe |
 | --- | --- |
-| Quarantined databases, once the disk was initialized again | It was not (bug 189). Now only after the same history has committed past the archive |
+| Quarantined databases, once the disk was initialized again | It was not (bug 189). Now only after the same history has committed past the archive, and holds its [last committed write](bug-271-archive-deleted-after-undetected-rollback.md) |
 | The old store after a sync | The new one is read back, has the provider's digest, and is at a higher index. A damaged old store is archived |
 | Databases that the superblock does not name, at a start | Only beside intact live databases, or if unreadable. Otherwise they are archived |
 | Tables that RocksDB's manifest does not name | A store that the log cannot continue is opened read-only, and copied before any write |
-| Trimmed segments | The flushed store holds them. It was not safe with a damaged store, which now keeps the log up to its limit. Damage that no verification has found yet remains a gap |
+| Trimmed segments | The flushed store holds them. It was not safe with a damaged store, which now keeps the log up to its limit, as does [an unverified one](bug-272-log-trimmed-before-verification.md). Damage that no verification has found yet remains a gap |
 | Damaged segments of a running monitor | After a flush and a verification of the store |
 | A failed or torn log write, and the space after a seal | Never acknowledged. A log with any damage is not written at all |
 | Entries that conflict with a leader's | Uncommitted, within one history |

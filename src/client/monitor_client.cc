@@ -79,7 +79,8 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .disk_damage = status.disk_damage(),
           .has_intact_peer = status.has_intact_peer(),
           .is_store_behind_log = status.is_store_behind_log(),
-          .archive_names = {status.archive_names().begin(), status.archive_names().end()}};
+          .archive_names = {status.archive_names().begin(), status.archive_names().end()},
+          .has_unreadable_record = status.has_unreadable_record()};
 }
 
 template <typename T, typename Converter>

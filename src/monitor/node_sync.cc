@@ -64,7 +64,7 @@ void Node::start_transfer_if_ready() {
   const bool has_follower =
       has_recent_announcement(providers.front()) && !peers_.at(providers.front()).announcement.is_leader();
   if (!has_follower && environment_.get_time() - *sync_start_time_ <= config_.announcement_interval) return;
-  requester_.start_sync(std::move(providers), *std::exchange(waiting_sync_request_, std::nullopt));
+  requester_.start_sync(std::move(providers), std::exchange(waiting_sync_request_, std::nullopt).value());
 }
 
 void Node::copy_store(const consensus::SyncRequest& request) {

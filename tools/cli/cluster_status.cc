@@ -112,6 +112,39 @@ const MonitorStatus* find_most_recent_log(const std::vector<MonitorStatus>& moni
   return source;
 }
 
+// Whether a monitor could apply the log of `source` to its own store. One that is behind its log, or is
+// waiting for a sync, could not.
+bool has_store_for_log(const std::vector<MonitorStatus>& monitors, const MonitorStatus& source) {
+  return std::ranges::any_of(monitors, [&source](const MonitorStatus& monitor) {
+    return &monitor != &source && is_reachable(monitor) && monitor.is_disk_initialized &&
+           !monitor.is_store_behind_log && monitor.state != "syncing" &&
+           monitor.last_log_index >= source.log_base_index;
+  });
+}
+
+// Otherwise a recovery would give up every write, or start a history that no monitor can join.
+Result<void> check_source_is_usable(const std::vector<MonitorStatus>& monitors, const MonitorStatus& source) {
+  if (source.last_log_index == 0 && !source.archive_names.empty()) {
+    return make_error(
+        ErrorCode::unavailable,
+        "no monitor that answers has a readable prefix of the writes; start any other, or restore a backup");
+  }
+  if (source.log_base_index == 0 || has_store_for_log(monitors, source)) return {};
+  if (source.is_store_behind_log) {
+    return make_error(ErrorCode::unavailable,
+                      fmt::format("no store reaches the most recent log; before a recovery, stop {}, run "
+                                  "`seqlink-monitor reinstate`, and start it. If that command fails, move "
+                                  "its data directory away instead",
+                                  source.name));
+  }
+  if (!source.has_unreadable_record) return {};
+  return make_error(ErrorCode::unavailable,
+                    fmt::format("{0} has the most recent log, but cannot provide its damaged store. Start "
+                                "any monitor that is down. To recover from an earlier log instead, stop {0}, "
+                                "move its data directory away, and start it",
+                                source.name));
+}
+
 // The voters by which the monitors judge a recovery. If none reports them, every monitor counts.
 std::vector<std::string> list_voter_names(const std::vector<MonitorStatus>& monitors) {
   const MonitorStatus* source = find_most_recent_log(monitors);
@@ -155,6 +188,7 @@ UnlistedMonitors find_unlisted_monitors(const ClusterStatus& status) {
 
 // A damaged monitor repairs itself, unless no monitor has what it lacks.
 void append_damage_advice(Report& report, const ClusterStatus& status) {
+  const MonitorStatus* source = find_most_recent_log(status.monitors);
   std::vector<std::string> behind_names;
   bool has_usable_store = false;
   bool has_damaged_store = false;
@@ -165,7 +199,10 @@ void append_damage_advice(Report& report, const ClusterStatus& status) {
           monitor.name, name);
     }
     const bool is_damaged = !monitor.disk_damage.empty();
-    if (is_serving(monitor) && monitor.is_store_behind_log) behind_names.push_back(monitor.name);
+    const bool blocks_recovery = &monitor == source && !has_store_for_log(status.monitors, monitor) &&
+                                 has_monitor_waiting_for_disks(status.monitors);
+    if (monitor.is_store_behind_log && (is_serving(monitor) || blocks_recovery))
+      behind_names.push_back(monitor.name);
     has_damaged_store |= is_serving(monitor) && is_damaged && !monitor.is_store_behind_log;
     has_usable_store |= (is_serving(monitor) && !is_damaged) || monitor.sync_total_keys > 0;
   }
@@ -280,6 +317,7 @@ Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
   if (source == nullptr)
     return make_error(ErrorCode::unavailable,
                       "every monitor that answers has an empty disk; restore a backup");
+  SEQLINK_RETURN_IF_ERROR(check_source_is_usable(status.monitors, *source));
   if (!has_monitor_waiting_for_disks(status.monitors)) {
     return make_error(ErrorCode::unavailable, "no monitor waits for a missing disk");
   }

@@ -61,6 +61,10 @@ struct Arguments {
   bool should_hash_values = false;
   bool is_summary = false;
   bool is_confirmed = false;
+
+  [[nodiscard]] std::optional<DatabaseId> get_archive_name() const {
+    return archive ? std::optional(DatabaseId{*archive}) : std::nullopt;
+  }
 };
 
 // RocksDB and std::thread throw at a limit on threads. RocksDB is not exception-safe, so the process ends
@@ -158,7 +162,9 @@ Result<void> run_trust_disk(const Arguments& arguments) {
   const Result<ServerConfig> config = load_server_config(arguments.config_path);
   SEQLINK_RETURN_IF_ERROR(config);
   SEQLINK_RETURN_IF_ERROR(assume_directory_owner(config->process.messenger.data_directory));
-  const auto disk = open_data_directory(config->process.messenger.data_directory, OpenMode::read_write);
+  // Opening it for writing migrates the disk of an earlier release.
+  const auto disk = open_data_directory(config->process.messenger.data_directory,
+                                        arguments.is_confirmed ? OpenMode::read_write : OpenMode::read_only);
   SEQLINK_RETURN_IF_ERROR(disk);
   const DiskOwner owner{config->node.cluster_id, config->node.name};
   const Result<std::string> risk = describe_trust_risk(**disk, owner);
@@ -191,7 +197,7 @@ Result<void> run_list_archives(const Arguments& arguments) {
 
 Result<void> run_dump_log(const Arguments& arguments) {
   return open_data_directory(arguments.data_directory, OpenMode::read_only).and_then([&](const auto& disk) {
-    return dump_archived_log(*disk, {*arguments.archive}, std::cout);
+    return dump_log(*disk, arguments.get_archive_name(), std::cout);
   });
 }
 
@@ -219,13 +225,16 @@ Result<void> run_backup(const Arguments& arguments) {
         std::optional<ReplayLimit> limit;
         if (!arguments.uncommitted.empty())
           limit = arguments.uncommitted == "include" ? ReplayLimit::whole_log : ReplayLimit::committed;
-        std::optional<DatabaseId> archive_name;
-        if (arguments.archive) archive_name = DatabaseId{*arguments.archive};
-        return write_backup(*disk, arguments.backup_path, limit, archive_name)
+        return write_backup(*disk, arguments.backup_path, limit, arguments.get_archive_name())
             .and_then([&](const BackupSummary& summary) {
               if (!summary.divergence.empty()) {
                 std::cerr << "This monitor has failed, so the backup may differ from the cluster's store: " +
                                  summary.divergence + "\n";
+              }
+              if (!summary.loss.empty()) {
+                std::cerr << "The file ends before the first missing write. `dump-log` and `list-archives` "
+                             "show any later ones: " +
+                                 summary.loss + "\n";
               }
               std::cerr << describe_log_suffix(
                   summary.suffix, limit == ReplayLimit::committed
@@ -274,13 +283,14 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
       "reinstate", "Give up the writes that a damaged disk lacks, and keep the earlier ones", run_reinstate);
   CLI::App* list_archives =
       add_command("list-archives", "List the damaged or replaced data that a disk keeps", run_list_archives);
-  CLI::App* dump_log = add_command("dump-log", "Print the readable log entries of an archive", run_dump_log);
+  CLI::App* dump_log =
+      add_command("dump-log", "Print the readable entries of the log, or of an archive", run_dump_log);
   CLI::App* delete_archive =
       add_command("delete-archive", "Delete an archive permanently", run_delete_archive);
   for (CLI::App* command : {backup, dump_log, delete_archive}) {
     command->add_option("--archive", arguments.archive, "The archive's number, from list-archives")
         ->transform(cli::make_decimal_validator())
-        ->required(command != backup);
+        ->required(command == delete_archive);
   }
   for (CLI::App* command : {run, trust}) {
     command->add_option("--config", arguments.config_path, "The monitor's configuration file")->required();

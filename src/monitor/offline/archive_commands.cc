@@ -128,12 +128,14 @@ Result<std::string> describe_archives(Disk& disk) {
   return text;
 }
 
-Result<void> dump_archived_log(Disk& disk, DatabaseId name, std::ostream& output) {
-  const Result<proto::Archive> archive = Volume::read_archive(disk, name);
-  SEQLINK_RETURN_IF_ERROR(archive);
-  if (archive->log_database() == 0)
-    return make_error(ErrorCode::not_found, fmt::format("archive {} holds no log", name.value));
-  const auto log = disk.open_log({archive->log_database()}, OpenMode::read_only);
+Result<void> dump_log(Disk& disk, std::optional<DatabaseId> archive_name, std::ostream& output) {
+  const Result<std::uint64_t> log_id =
+      archive_name ? Volume::read_archive(disk, *archive_name).map(&proto::Archive::log_database)
+                   : Volume::read_owned_superblock(disk, std::nullopt).map(&proto::Superblock::log_database);
+  SEQLINK_RETURN_IF_ERROR(log_id);
+  if (archive_name && *log_id == 0)
+    return make_error(ErrorCode::not_found, fmt::format("archive {} holds no log", archive_name->value));
+  const auto log = disk.open_log({*log_id}, OpenMode::read_only);
   SEQLINK_RETURN_IF_ERROR(log);
   const Result<consensus::LogMetadata> metadata = (*log)->read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);

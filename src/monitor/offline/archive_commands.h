@@ -18,6 +18,7 @@ namespace seqlink::monitor {
 [[nodiscard]] Result<std::string> describe_archives(Disk& disk);
 // Prints each readable log entry of the archive that holds a command, also those after a damaged one.
 // Errors: not_found.
-[[nodiscard]] Result<void> dump_archived_log(Disk& disk, DatabaseId name, std::ostream& output);
+// Without `archive_name`, it reads the live log.
+[[nodiscard]] Result<void> dump_log(Disk& disk, std::optional<DatabaseId> archive_name, std::ostream& output);
 
 }  // namespace seqlink::monitor

@@ -84,15 +84,16 @@ Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& back
   SEQLINK_RETURN_IF_ERROR(path);
   Result<CompleteVolume> source =
       archive_name ? Volume::open_archive(disk, *archive_name).and_then(read_complete_volume)
+      : limit      ? Volume::open(disk, std::nullopt, OpenMode::read_only).and_then(read_complete_volume)
                    : open_complete_volume(disk, std::nullopt, OpenMode::read_only);
   SEQLINK_RETURN_IF_ERROR(source);
   const Result<LogSuffix> suffix = replay_log(*source, limit.value_or(ReplayLimit::whole_log));
   SEQLINK_RETURN_IF_ERROR(suffix);
-  if (archive_name && source->state.applied == consensus::Position{}) {
+  if ((archive_name || !source->describe_loss().empty()) && source->state.applied == consensus::Position{}) {
     return make_error(
         ErrorCode::not_found,
-        fmt::format("archive {} holds no readable prefix of the writes; `dump-log` prints its entries",
-                    archive_name->value));
+        fmt::format("{} holds no readable prefix of the writes; `dump-log` prints its entries",
+                    archive_name ? fmt::format("archive {}", archive_name->value) : "the disk"));
   }
   if (!limit && suffix->lacks_applied_entries()) {
     return make_error(ErrorCode::outcome_unknown, describe_log_suffix(*suffix, "") +
@@ -101,7 +102,8 @@ Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& back
   }
   const auto write_contents = [&](const ByteSink& sink) { return write_backup_contents(*source, sink); };
   return stream_file_atomically(*path, write_contents, 0600).map([&] {
-    return BackupSummary{source->state, *suffix, source->volume->get_superblock().divergence()};
+    return BackupSummary{source->state, *suffix, source->volume->get_superblock().divergence(),
+                         source->describe_loss()};
   });
 }
 

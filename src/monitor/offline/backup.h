@@ -11,6 +11,7 @@ struct BackupSummary {
   StoreState state;
   LogSuffix suffix;
   std::string divergence;  // If not empty, how the disk's history conflicts with its cluster's.
+  std::string loss;        // See CompleteVolume::describe_loss.
 };
 
 // Replaces `backup_path` atomically by the store with the log applied up to `limit`, by default all of it.

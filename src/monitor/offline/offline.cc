@@ -96,7 +96,8 @@ Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output
 }
 
 Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner) {
-  const Result<CompleteVolume> source = open_complete_volume(disk, owner, OpenMode::read_only);
+  const Result<CompleteVolume> source =
+      Volume::open(disk, owner, OpenMode::read_only).and_then(read_complete_volume);
   SEQLINK_RETURN_IF_ERROR(source);
   const std::string divergence = source->volume->get_superblock().divergence();
   if (divergence.empty()) {
@@ -114,7 +115,9 @@ Result<std::string> describe_trust_risk(Disk& disk, const DiskOwner& owner) {
 }
 
 Result<void> trust_disk(Disk& disk, const DiskOwner& owner) {
-  Result<CompleteVolume> source = open_complete_volume(disk, owner, OpenMode::read_write);
+  Result<CompleteVolume> source =
+      Volume::open(disk, owner, OpenMode::read_write, {.may_leave_store_behind = false})
+          .and_then(read_complete_volume);
   SEQLINK_RETURN_IF_ERROR(source);
   SEQLINK_RETURN_IF_ERROR(accept_lost_writes(*source->volume));
   return source->volume->mark_diverged("");

@@ -54,15 +54,22 @@ Result<LogSuffix> find_log_suffix(const CompleteVolume& source) {
 
 }  // namespace
 
+std::string CompleteVolume::describe_loss() const {
+  if (!metadata.is_abstaining) return "";
+  const std::string loss = volume->get_superblock().loss();
+  return loss.empty() ? "it has not finished a recovery" : loss;
+}
+
 Result<CompleteVolume> open_complete_volume(Disk& disk, const std::optional<DiskOwner>& owner,
                                             OpenMode mode) {
   Result<CompleteVolume> source = Volume::open(disk, owner, mode).and_then(read_complete_volume);
   if (!source || !source->metadata.is_abstaining) return source;
   return make_error(
       ErrorCode::corrupt_data,
-      "the disk may lack confirmed writes, until its peers repair it or `seqlink monitor recover` gives "
-      "them up: " +
-          source->volume->get_superblock().loss());
+      fmt::format(
+          "the disk may lack confirmed writes, until its peers repair it or `seqlink monitor recover` gives "
+          "them up: {}. `seqlink-monitor backup --uncommitted include` exports what it holds",
+          source->describe_loss()));
 }
 
 Result<CompleteVolume> read_complete_volume(std::unique_ptr<Volume> volume) {

@@ -10,6 +10,9 @@ struct CompleteVolume {
   consensus::LogMetadata metadata;
   std::shared_ptr<const Snapshot> snapshot;  // The store at its last flush, until replay_log.
   StoreState state;                          // Of `snapshot`.
+
+  // Why the disk abstains, or "" if it does not.
+  [[nodiscard]] std::string describe_loss() const;
 };
 
 // Errors: those of Volume::open, not_found if the monitor has not recovered from an empty disk, and

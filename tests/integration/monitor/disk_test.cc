@@ -89,9 +89,7 @@ TEST_F(MonitorDiskTest, FlippedBitInLogSetsDiskAsideAndMonitorRejoins) {
 TEST_F(MonitorDiskTest, FlippedBitInStoreIsNeverServed) {
   start_monitors(1);
   write_keys(64);
-  stop_process("monitor.0");
   // A whole log would rebuild the store.
-  start_process("monitor.0");
   wait_for_log("monitor.0", "trimmed the log");
   stop_process("monitor.0");
   corrupt_file("monitor.0", "db-2", ".blob");
