@@ -3,6 +3,7 @@
 import shutil
 import signal
 
+from known_issues import check_promise, known_issue
 from processes import SEQLINK, run_program, wait_until
 from test_damaged_files import SEGMENT_PATTERN, SEQLINK_MONITOR, Cluster, flip_bit
 from volumes import remove_write_marker
@@ -132,3 +133,16 @@ def test_recover_refuses_to_start_from_a_disk_without_any_entry(process_group, t
     result = cluster.run_command("monitor", "recover", "--yes")
     assert result.returncode == 3
     wait_until(lambda: "restore a backup" in cluster.run_command("status").stdout)
+
+
+@known_issue(reason="`dump` ends at the first damaged record")
+def test_known_issue_dump_prints_the_records_after_a_damaged_one(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", 1)
+    for key in ("before", "damaged", "following"):
+        cluster.put_value(key, f"{key}-value" * 1000)
+    cluster.stop_monitors()
+    [path] = cluster.get_volume(0).glob("db-*/*.blob")
+    flip_bit(path, path.read_bytes().index(b"damaged-value"))
+    output = cluster.run_offline(0, "dump").stdout
+    assert b"before-value".hex() in output
+    check_promise(b"following-value".hex() in output, "the dump lacks the intact key 'following'")
