@@ -50,3 +50,19 @@ The next cuts are the shallow mode under `tools/` and `benchmarks/`, and fewer f
 | `asan` | A `memory` violation with small queues | The sanitizer's quarantine of 256 MiB counts as resident |
 | `asan` | An invalid vptr at the descriptor limit | The sanitizer's check needs a free descriptor. That test is skipped under `asan` |
 | All three | A restarted machine found its data directories locked | The killed command's daemons had not yet exited |
+
+## Release 0.5.0
+
+The target is now 20 minutes. Release 0.4.0 took 28 in CI, and 20 on the development machine.
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| clang-tidy 22, which skips the declarations of system headers | 85 CPU s instead of 183 on five files | Adopted. It no longer enables the static analyzer by default: a first comparison missed that, and showed 23 s |
+| Its new checks | Three are off. `throwing-static-initialization` reports the commands' registrations, `redundant-typename` an `auto` parameter, and `random-generator-seed` the tests' seeds | The others are on |
+| The linters at idle priority beside the `release` tests | Those tests took 464 s, of which two ran alone for 231 s. Not measured by itself | Adopted |
+| Shards of long pytest files | `test_redeployment` took 187 s, and was stopped after over 500 s under `tsan` | Adopted. That file also omits the sanitizer's sleep at each exit |
+| A precompiled header of the standard library and GoogleTest | 24 to 40% less compile time on 16 files, with either compiler | Not adopted yet: ccache needs relaxed checks |
+
+The analyzer of version 22 reports `*std::exchange(optional, std::nullopt)` as uninitialized, even after a check. `.value()` avoids that.
+
+The next cuts are the precompiled header, and the 182 s for which `test_known_issue_cpu_shortage` runs alone.
