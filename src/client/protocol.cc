@@ -333,6 +333,7 @@ std::string describe_disabled_transactions(const std::vector<std::string>& monit
 proto::Response make_response(const proto::Request& request) {
   proto::Response response;
   response.set_request_number(request.request_number());
+  response.set_has_known_operation(request.has_find_leader());  // Distinguishes a leader from one of 0.4.0.
   response.set_attempt(request.attempt());
   return response;
 }

@@ -236,6 +236,9 @@ void RequestRouter::handle_message(const Delivery& delivery) {
   const Result<MessageType> type = get_message_type(delivery.message);
   if (type == MessageType::watch_progress) return handle_watch_progress(delivery.message);
   if (type == MessageType::directory) {
+    // Both features are of release 0.5.0.
+    if (proto::Directory received; decode_message(delivery.message, MessageType::directory, received))
+      monitors_.at(name).lacks_transactions = !received.accepts_revoked_keys();
     const Result<bool> has_changed = directory_.apply_message(name, delivery.message);
     if (!has_changed) SEQLINK_LOG(warning, "message from {} ignored: {}", name, has_changed.error().message);
     has_directory_ = has_directory_ || has_changed.has_value();
@@ -330,6 +333,7 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
     fail_request(leader_requests_.begin()->first, ErrorCode::corrupt_data, response.error_message());
   }
   if (response.code() != proto::OK) return handle_refusal(name, response);
+  link.leader_lacks_transactions = !response.has_known_operation();
   // A probe can wait for its monitor while the client sees later writes, which that monitor may lack.
   const bool has_seen_writes = link.probed_index == seen_position_.index() ||
                                (response.position().leadership_id() == seen_position_.leadership_id() &&
@@ -463,10 +467,8 @@ void RequestRouter::handle_reset(const Session& session) {
 
 void RequestRouter::handle_tick(TimePoint tick_time) {
   if (tick_time == next_tick_time_) next_tick_time_ = TimePoint::max();
-  for (const std::uint64_t number : std::exchange(shed_numbers_, {})) {
-    if (!leader_requests_.contains(number)) continue;
-    fail_request(number, ErrorCode::unavailable,
-                 "the monitors are overloaded, and request_timeout is about to expire");
+  for (const auto& [number, cause] : std::exchange(deferred_failures_, {})) {
+    if (leader_requests_.contains(number)) fail_request(number, ErrorCode::unavailable, cause);
   }
   const TimePoint now = Clock::now();
   for (auto& [name, link] : monitors_) update_link_progress(link, now);
@@ -525,7 +527,16 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
     }
     if (window_.is_deadline_too_near(pending.deadline, now)) {
       unsent_numbers_.erase(unsent_numbers_.begin());
-      shed_numbers_.push_back(number);
+      deferred_failures_[number] = "the monitors are overloaded, and request_timeout is about to expire";
+      continue;
+    }
+    // Release 0.4.0 refuses a transaction above 16 KiB before it parses the request_number, so that attempt
+    // would stay unanswered.
+    if (pending.request.has_transaction() && (link.lacks_transactions || link.leader_lacks_transactions)) {
+      unsent_numbers_.erase(unsent_numbers_.begin());
+      const bool is_target_old = link.lacks_transactions || unreachable_leader.empty();
+      deferred_failures_[number] = describe_disabled_transactions(
+          {is_target_old ? selector_.get_target() : std::string(unreachable_leader)});
       continue;
     }
     if (is_store_write(pending.request)) {

@@ -157,7 +157,8 @@ class RequestRouter {
   std::set<std::uint64_t> refused_watch_numbers_;
   TimePoint watch_retry_time_;
   // Too near their deadlines to be sent. The next tick fails them, so that no call runs another's completion.
-  std::vector<std::uint64_t> shed_numbers_;
+  // The causes of the requests that the next tick fails with `unavailable`, by request number.
+  std::map<std::uint64_t, std::string> deferred_failures_;
   std::size_t watch_count_ = 0;
   std::size_t pending_bytes_ = 0;
   std::vector<std::pair<Completion, Result<proto::Response>>> finished_requests_;
