@@ -22,5 +22,7 @@ elif [[ ! -e baseline-$commit ]]; then
 fi
 rm -rf tools/bench tools/check
 cp -r "$source_directory/tools/bench" "$source_directory/tools/check" tools/
+# Release 0.4.0 has the memory limits in src/session.
+[[ -d src/flow ]] || sed -i 's|"flow/|"session/|; s|flow::|session::|' tools/bench/workload/workload.cc
 cmake --preset release --log-level WARNING -DSEQLINK_BUILD_TESTS=OFF -DSEQLINK_BUILD_PYTHON=OFF
 cmake --build --preset release --parallel "${JOBS:-$(nproc)}" --target seqlink_cli seqlink-load seqlink-monitor
