@@ -10,7 +10,6 @@ namespace {
 // A monitor is replaced when it leaves two messages unanswered.
 constexpr client::MonitorSelector::Timeouts kMonitorTimeouts{.silence = 2 * map::kStatusInterval,
                                                              .retry_delay = std::chrono::milliseconds(250)};
-constexpr Duration kMaxSilenceTimeout = std::chrono::seconds(16);
 // A follower that lags for longer than kLeaderContactTimeout stops answering.
 constexpr Duration kMaxMonitorLag = 5 * map::kLeaderContactTimeout;
 

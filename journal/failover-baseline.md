@@ -1,0 +1,25 @@
+# The main number before fast failover
+
+Each cell is the surviving sources' worst-second p99 of the worse stream, in ms, for the two faults of three seeds. Release 0.4.0 ran alternately with the later commit,
+with the same generator and checker, on a 32-core AMD EPYC virtual machine. No run had a violation, a refused write or a false verdict.
+
+| Seeds | Commit | `silent` | `failover` |
+| --- | --- | --- | --- |
+| 7101-7103 | 267fb7c | 5,369, 5,503; 5,771, 5,369; 5,369, 5,369 | 344, 285; 285, 239; 336, 638 |
+| | 30e0f3d | 5,637, 5,637; 5,503, 5,503; 5,369, 5,369 | 260, 277; 336, 214; 822, 310 |
+| 7201-7203 | 267fb7c | 5,623, 5,503; 5,503, 5,369; 5,235, 5,369 | 231, 201; 164, 285; 86, 147 |
+| | acf010b | 6,174, 5,369; 5,369, 5,235; 5,369, 5,369 | 386, 487; 369, 520; 277, 411 |
+
+The host delayed the first batch's CPUs far more than the second's. In the second, the CPU time for a message was 0 to 3% above that of 0.4.0.
+
+## A regression of restarts, not yet isolated
+
+In the second batch, each of the six restarts was slower than on 0.4.0, by 155 to 285 ms. The first batch shows no such difference.
+
+The first suspect is the fix of bug 205, which lies between the two commits. A restarted peer knows no resumption secret, and that refusal no longer resets the dial's backoff,
+which is 160 to 320 ms after a peer's exit. The new replay limiter lies between them too. Neither has been tested alone.
+
+## A second open comparison
+
+After 60 s of 45% loss between 30 daemons on four busy CPUs, an outside checker counted 19 delivery gaps on 53267baa and 5 on 0.4.0. The longest were 9.8 and 10.8 s.
+That is one run of each, and the scenario needs eight idle CPUs.
