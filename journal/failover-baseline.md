@@ -16,8 +16,7 @@ The host delayed the first batch's CPUs far more than the second's. In the secon
 
 In the second batch, each of the six restarts was slower than on 0.4.0, by 155 to 285 ms. The first batch shows no such difference.
 
-The first suspect is the fix of bug 205, which lies between the two commits. A restarted peer knows no resumption secret, and that refusal no longer resets the dial's backoff,
-which is 160 to 320 ms after a peer's exit. The new replay limiter lies between them too. Neither has been tested alone.
+The replay limiter, the dial backoff of bug 205 and the split of `Peer` lie between the two commits.
 
 ## A second open comparison
 
