@@ -66,3 +66,6 @@ The target is now 20 minutes. Release 0.4.0 took 28 in CI, and 20 on the develop
 The analyzer of version 22 reports `*std::exchange(optional, std::nullopt)` as uninitialized, even after a check. `.value()` avoids that.
 
 The next cuts are the precompiled header, and the 182 s for which `test_known_issue_cpu_shortage` runs alone.
+
+**The target is missed.** With all adopted options, 3e10d6d took 1,951 s from an empty compiler cache: builds 623 s, `release` 538 s, the rest of `lint` 29 s, `tsan` 394 s,
+`asan` 331 s and `fuzz` 22 s. The linters now cost little wall time, so the builds and the three test runs are what remains to cut.
