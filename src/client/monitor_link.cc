@@ -8,9 +8,10 @@
 namespace seqlink::client {
 namespace {
 
+// The monitors replace a dead or paused leader sooner.
+constexpr Duration kProbeTimeout = std::chrono::seconds(1);
+
 bool is_link_silent(const MonitorLink& link, TimePoint now) {
-  // The monitors replace a dead or paused leader sooner.
-  constexpr Duration kProbeTimeout = std::chrono::seconds(1);
   return link.is_probe_outstanding &&
          now - std::max(link.last_probe_time, link.progress_time) >= kProbeTimeout;
 }
@@ -82,7 +83,10 @@ std::string describe_link(const MonitorLink& link) {
                                   : error.empty()            ? address
                                                              : address + ": " + error);
   }
-  return link.is_probe_outstanding || link.wait_reason.empty() ? "no answer" : link.wait_reason;
+  // A monitor that refuses is probed again at once, so a probe is often outstanding although it answers.
+  const bool has_refused_recently = Clock::now() - link.refusal_time < kProbeTimeout;
+  return (link.is_probe_outstanding && !has_refused_recently) || link.wait_reason.empty() ? "no answer"
+                                                                                          : link.wait_reason;
 }
 
 std::string describe_links(const MonitorLinks& links) {

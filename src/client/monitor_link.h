@@ -28,6 +28,7 @@ struct MonitorLink {
   bool leader_lacks_transactions = false;
   std::string wait_reason;  // From its latest refusal.
   std::string leader_name;  // Likewise.
+  TimePoint refusal_time;   // Likewise.
 };
 
 using MonitorLinks = std::map<std::string, MonitorLink>;  // By monitor name.

@@ -383,6 +383,7 @@ void RequestRouter::handle_refusal(const std::string& name, const proto::Respons
   }
   if (name == selector_.get_target()) is_target_leader_ = false;
   const TimePoint now = Clock::now();
+  link.refusal_time = now;
   selector_.handle_redirect(name, response.leader_name(), now);
   // The selector avoids a suspected leader until that replies, which needs a request.
   const auto leader = monitors_.find(response.leader_name());
@@ -445,6 +446,8 @@ void RequestRouter::handle_failed_attempt(const std::string& name, PendingReques
       pending.is_outstanding_on(monitors_.at(selector_.get_target()).session))
     return;
   if (code != proto::NOT_LEADER) pending.is_accepted = false;
+  if (code != proto::OVERLOADED && !response.error_message().empty())
+    pending.last_refusal = name + ": " + response.error_message();
   release_window_slot(pending);
   unsent_numbers_.insert(response.request_number());
   // After RECORD_EXPIRED, the probe that follows supplies a current first_seen_index.
@@ -696,7 +699,10 @@ void RequestRouter::expire_requests(TimePoint now) {
                                 std::chrono::duration<double>(options_.request_timeout).count());
       cause += " (" + describe_links(monitors_) + ")";
     }
-    fail_request(number, is_refused ? ErrorCode::permission_denied : ErrorCode::unavailable, cause);
+    // A link describes only its latest exchange, which may have been a probe or another request.
+    const bool names_refusal = cause.find(pending.last_refusal) != std::string::npos;
+    fail_request(number, is_refused ? ErrorCode::permission_denied : ErrorCode::unavailable,
+                 names_refusal ? cause : cause + "; last refused by " + pending.last_refusal);
   }
 }
 

@@ -74,6 +74,7 @@ class RequestRouter {
     std::string monitor_name;                                            // Empty: the leader.
     std::vector<std::pair<std::uint64_t, Session>> unanswered_attempts;  // At most one on each session.
     std::uint64_t unrefused_attempt_count = 0;
+    std::string last_refusal;  // "MONITOR: CAUSE", of the latest refused attempt that had a cause.
     bool is_in_window = false;
     bool is_accepted =
         false;  // Its last attempt was sent, and was refused at most for a change of the leader.

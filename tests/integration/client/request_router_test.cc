@@ -60,6 +60,27 @@ class RequestRouterTest : public CommandTest {
       false;  // monitor.0 leads until then, and the others afterwards.
 };
 
+// The mock refuses the first attempt, accepts the probe that follows, and leaves the second attempt
+// unanswered.
+TEST_F(RequestRouterTest, TimeoutNamesTheCauseOfAnEarlierRefusal) {
+  create_cluster({.monitor_count = 1});
+  std::atomic<bool> has_second_attempt = false;
+  const auto mock = start_mock("monitor.0", [&](const Session& session, const Request& request) {
+    if (request.attempt() > 1) {
+      has_second_attempt = true;
+      return;
+    }
+    send_response(session, client::make_error_response(request, {ErrorCode::unavailable, "CRC mismatch"}));
+  });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, 1s);
+  std::string error_messages;
+  wait_until("a request is repeated before its timeout", [&] {
+    error_messages += client->get_value("key").error().message;
+    return has_second_attempt.load();
+  });
+  EXPECT_THAT(error_messages, HasSubstr("monitor.0: CRC mismatch"));
+}
+
 TEST_F(RequestRouterTest, WatchAcceptsAResponseThatTakesLongerThanTheTimeout) {
   create_cluster({.monitor_count = 1});
   const auto mock = start_mock("monitor.0", [](const Session& session, const Request& request) {
