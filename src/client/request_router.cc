@@ -677,14 +677,20 @@ void RequestRouter::expire_requests(TimePoint now) {
       deadlines_.emplace(pending.deadline, number);
       continue;
     }
+    // A link describes only its latest exchange, which may have been a probe or another request.
+    const auto fail_with = [&](ErrorCode code, const std::string& message) {
+      const bool names_refusal = message.find(pending.last_refusal) != std::string::npos;
+      fail_request(number, code,
+                   names_refusal ? message : message + "; last refused by " + pending.last_refusal);
+    };
     if (pending.is_timed_read()) {
       record_expired_read(pending);
       const bool is_in_transfer = pending.is_accepted || held_numbers_.contains(number);
       if (is_target_leader_ && is_in_transfer && now - quorum_time_ < options_.request_timeout / 2) {
-        fail_request(number, ErrorCode::unavailable,
-                     fmt::format("the leader answers, but the response has not arrived within {} s; a large "
-                                 "one on a slow link needs a higher request_timeout",
-                                 std::chrono::duration<double>(options_.request_timeout).count()));
+        fail_with(ErrorCode::unavailable,
+                  fmt::format("the leader answers, but the response has not arrived within {} s; a large "
+                              "one on a slow link needs a higher request_timeout",
+                              std::chrono::duration<double>(options_.request_timeout).count()));
         continue;
       }
     }
@@ -699,10 +705,7 @@ void RequestRouter::expire_requests(TimePoint now) {
                                 std::chrono::duration<double>(options_.request_timeout).count());
       cause += " (" + describe_links(monitors_) + ")";
     }
-    // A link describes only its latest exchange, which may have been a probe or another request.
-    const bool names_refusal = cause.find(pending.last_refusal) != std::string::npos;
-    fail_request(number, is_refused ? ErrorCode::permission_denied : ErrorCode::unavailable,
-                 names_refusal ? cause : cause + "; last refused by " + pending.last_refusal);
+    fail_with(is_refused ? ErrorCode::permission_denied : ErrorCode::unavailable, cause);
   }
 }
 
