@@ -255,3 +255,13 @@ on such a core still break P3's 10 s.** Six pass, so five is the density for the
 
 All refusals came from one session, whose receiver was paused, until the sender avoided it 8 s later. That can explain the two thirds of run 26's refusals that fell in
 faults. The other third did not reproduce at this size, and the report now names the sessions and their machines' load.
+
+## Release 0.5.0
+
+### The questions for 200 machines
+
+One machine cannot carry 2,400 daemons at this load, and its emulated network only approximates the fleet's. Release 0.4.0 failed there, with waits of 88 s and 16% of `peak` refused.
+
+1. Does `fleet.toml` pass now that the replay leaves its rate to TCP?
+2. Does plain TCP carry the same load on the same machines, and what limits the busiest connections?
+3. With `fleet-failover.toml`, how long do surviving writes wait in a silent failure, and do the fleet's ordinary delays cause false verdicts or a retry storm?
