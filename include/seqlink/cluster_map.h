@@ -49,6 +49,13 @@ enum class StallCause {
 };
 [[nodiscard]] std::string_view to_string(StallCause cause);
 
+// Why a daemon that is up should get no new work.
+enum class UnresponsiveCause {
+  unanswered_probes,  // It has stopped answering peers on several hosts.
+  connecting,         // It has booted, and is still connecting to its peers.
+};
+[[nodiscard]] std::string_view to_string(UnresponsiveCause cause);
+
 // At most 8. A key has 1 to 32 characters from A-Z, a-z, 0-9, '.', '_' and '-'. A value has 1 to 64 printable
 // ASCII characters. The failure detector uses the key "rack".
 using DaemonLabels = std::map<std::string, std::string, std::less<>>;
@@ -68,9 +75,18 @@ struct DaemonInfo {
   DaemonLabels labels;
   std::optional<Address> client_address;   // Where clients connect, if not at `address`.
   std::vector<std::string> stalled_peers;  // With StallCause::network: the other ends of up to 3 bad paths.
+  // It is up, and its work should fail over to other daemons. Unlike a mark-down, this is no reason to copy
+  // its data. Its sessions stay open.
+  bool is_unresponsive = false;
+  UnresponsiveCause unresponsive_cause{};  // Meaningful only if is_unresponsive.
 
   friend bool operator==(const DaemonInfo&, const DaemonInfo&) = default;
 };
+
+// Whether `daemon` should get work. Fail over from it while this is false.
+[[nodiscard]] inline bool is_available(const DaemonInfo& daemon) {
+  return daemon.state == DaemonState::up && !daemon.is_unresponsive;
+}
 
 // "up", "stalled", "down" or "retired".
 [[nodiscard]] std::string_view get_display_state(const DaemonInfo& daemon);

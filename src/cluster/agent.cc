@@ -358,6 +358,7 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
   }
   get_address_checker().get_crash_checker().add_reports(status, now);
   status.set_checks_own_addresses(true);
+  status.set_supports_flags(true);
   status.set_is_urgent(is_urgent);
   status.set_name(config_.name);
   status.set_incarnation(config_.incarnation.value);

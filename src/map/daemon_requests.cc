@@ -42,6 +42,8 @@ std::optional<MapEntry> make_boot_entry(const DaemonMap& map, const DaemonStatus
                  status.boot_nonce(),
                  epoch};
   apply_metadata(status.metadata(), entry);
+  entry.supports_flags = status.supports_flags();
+  if (entry.supports_flags && status.is_connecting()) set_unresponsive(entry, UnresponsiveCause::connecting);
   const MapEntry* previous = map.find_entry(status.name());
   if (previous == nullptr) return entry;
   // A delayed request, or one from a stale map, must not undo a later boot or retirement.
@@ -65,7 +67,7 @@ std::optional<MapEntry> make_boot_entry(const DaemonMap& map, const DaemonStatus
   if (entry.is_held) return change_state(entry, DaemonState::down, StateCause::hold, epoch);
   // The fault that retired this process may persist, and a new incarnation is no evidence of its end.
   if (previous->cause == StateCause::down_timeout && previous->boot_nonce == entry.boot_nonce)
-    entry.state = DaemonState::down;
+    return change_state(entry, DaemonState::down, StateCause::boot, epoch);
   return entry;
 }
 
@@ -86,6 +88,15 @@ std::optional<MapEntry> make_history_lost_entry(const MapEntry& current, const D
 
 }  // namespace
 
+void set_unresponsive(MapEntry& entry, std::optional<UnresponsiveCause> cause) {
+  entry.is_unresponsive = cause.has_value();
+  entry.unresponsive_cause = cause.value_or(UnresponsiveCause{});
+}
+
+bool is_connecting(const DaemonInfo& daemon) {
+  return daemon.is_unresponsive && daemon.unresponsive_cause == UnresponsiveCause::connecting;
+}
+
 MapEntry change_state(MapEntry entry, DaemonState state, StateCause cause, MapEpoch epoch) {
   if (entry.state != state) entry.state_epoch = epoch;
   entry.state = state;
@@ -93,6 +104,7 @@ MapEntry change_state(MapEntry entry, DaemonState state, StateCause cause, MapEp
   entry.is_stalled = false;
   entry.stall_cause = {};
   entry.stalled_peers.clear();
+  if (state != DaemonState::up) set_unresponsive(entry, std::nullopt);
   entry.changed_epoch = epoch;
   return entry;
 }
@@ -119,8 +131,17 @@ std::optional<MapEntry> make_requested_entry(const DaemonMap& map, const DaemonS
   // A delayed status must not undo a later change.
   if (status.map_epoch() < current->changed_epoch.value) return std::nullopt;
 
-  if (status.ip().empty() && status.request() != DaemonStatus::MARK_UP) return std::nullopt;
+  // The first case is a daemon that has booted before the last monitor's upgrade.
+  const bool has_flag_change =
+      status.supports_flags() &&
+      (!current->supports_flags || (is_connecting(*current) && !status.is_connecting()));
+  if (status.ip().empty() && status.request() != DaemonStatus::MARK_UP && !has_flag_change)
+    return std::nullopt;
   MapEntry entry = *current;
+  if (has_flag_change) {
+    entry.supports_flags = true;
+    set_unresponsive(entry, std::nullopt);
+  }
   if (!status.ip().empty()) entry.address = get_address(status);
   if (!is_up && status.request() == DaemonStatus::MARK_UP && !is_suspected(entry) && !entry.is_held) {
     return change_state(entry, DaemonState::up, StateCause::recovery, epoch);

@@ -7,6 +7,12 @@
 
 namespace seqlink::map {
 
+// An empty `cause` clears the flag. Precondition for setting it: `entry` is up, and has supports_flags.
+// change_state keeps the flag while the state stays up.
+void set_unresponsive(MapEntry& entry, std::optional<UnresponsiveCause> cause);
+// Whether the flag is that of a boot, which is no verdict.
+[[nodiscard]] bool is_connecting(const DaemonInfo& daemon);
+
 // `entry` with `state` and `cause` in `epoch`. state_epoch changes only if the state does.
 [[nodiscard]] MapEntry change_state(MapEntry entry, DaemonState state, StateCause cause, MapEpoch epoch);
 

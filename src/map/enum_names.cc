@@ -21,6 +21,11 @@ std::string_view to_string(StallCause cause) {
   return kNames.at(static_cast<std::size_t>(cause));
 }
 
+std::string_view to_string(UnresponsiveCause cause) {
+  constexpr std::array kNames{"unanswered_probes", "connecting"};
+  return kNames.at(static_cast<std::size_t>(cause));
+}
+
 std::string_view get_display_state(const DaemonInfo& daemon) {
   return daemon.is_stalled ? "stalled" : to_string(daemon.state);
 }

@@ -64,8 +64,15 @@ void MapLeader::handle_status(const proto::DaemonStatus& status, TimePoint now) 
   has_urgent_status_ |=
       is_urgent_status(status) || (detector_.is_awaiting_refusal() && !status.refusing_peers().empty());
   const BootOrder::Rank rank = boot_order_.record_status(map_, status, now);
-  if (rank != BootOrder::Rank::undecided && make_requested_entry(map_, status))
-    (requests_[status.name()] = status).set_is_older_boot(rank == BootOrder::Rank::older);
+  if (rank == BootOrder::Rank::undecided || !make_requested_entry(map_, status)) return;
+  proto::DaemonStatus request = status;
+  request.set_is_older_boot(rank == BootOrder::Rank::older);
+  // A monitor of release 0.4.0 would drop the flags from the records that it encodes.
+  if (!host_.are_daemon_flags_enabled()) {
+    request.clear_supports_flags();
+    if (!make_requested_entry(map_, request)) return;
+  }
+  requests_[status.name()] = std::move(request);
 }
 
 void MapLeader::enqueue_admin_request(std::string_view peer_name, proto::AdminRequest request,

@@ -22,6 +22,7 @@ constexpr std::size_t kMaxLabelValueBytes = 64;
 static_assert(static_cast<int>(DaemonState::retired) == proto::DaemonState_MAX);
 static_assert(static_cast<int>(StateCause::history_lost) == proto::StateCause_MAX);
 static_assert(static_cast<int>(StallCause::network) == proto::StallCause_MAX);
+static_assert(static_cast<int>(UnresponsiveCause::connecting) == proto::UnresponsiveCause_MAX);
 
 Result<void> validate_text(std::string_view parameter, std::string_view text, std::size_t max_bytes) {
   const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
@@ -43,7 +44,8 @@ Result<void> validate_record(const proto::DaemonRecord& record) {
   SEQLINK_RETURN_IF_ERROR(validate_metadata(record.metadata()));
   for (const std::string& name : record.stalled_peers()) SEQLINK_RETURN_IF_ERROR(validate_name(name));
   if (proto::DaemonState_IsValid(record.state()) && proto::StateCause_IsValid(record.cause()) &&
-      proto::StallCause_IsValid(record.stall_cause())) {
+      proto::StallCause_IsValid(record.stall_cause()) &&
+      proto::UnresponsiveCause_IsValid(record.unresponsive_cause())) {
     return {};
   }
   return make_error(ErrorCode::invalid_argument,
@@ -163,6 +165,9 @@ std::string encode_record(const MapEntry& entry) {
   record.set_changed_epoch(entry.changed_epoch.value);
   record.set_stall_cause(static_cast<proto::StallCause>(entry.stall_cause));
   record.set_is_held(entry.is_held);
+  record.set_supports_flags(entry.supports_flags);
+  record.set_is_unresponsive(entry.is_unresponsive);
+  record.set_unresponsive_cause(static_cast<proto::UnresponsiveCause>(entry.unresponsive_cause));
   record.mutable_stalled_peers()->Assign(entry.stalled_peers.begin(), entry.stalled_peers.end());
   *record.mutable_metadata() = encode_metadata(entry);
   return record.SerializeAsString();
@@ -187,10 +192,13 @@ Result<MapEntry> decode_record(std::string_view encoded) {
                   .state_epoch = {record.state_epoch()},
                   .stall_cause = static_cast<StallCause>(record.stall_cause()),
                   .is_held = record.is_held(),
-                  .stalled_peers = {record.stalled_peers().begin(), record.stalled_peers().end()}},
+                  .stalled_peers = {record.stalled_peers().begin(), record.stalled_peers().end()},
+                  .is_unresponsive = record.is_unresponsive(),
+                  .unresponsive_cause = static_cast<UnresponsiveCause>(record.unresponsive_cause())},
                  record.boot_nonce(),
                  MapEpoch{record.changed_epoch()}};
   entry.superseded_boots.assign(record.superseded_boots().begin(), record.superseded_boots().end());
+  entry.supports_flags = record.supports_flags();
   apply_metadata(record.metadata(), entry);
   return entry;
 }

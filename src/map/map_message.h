@@ -22,8 +22,9 @@ struct MapSummary {
   MapEpoch epoch;
   std::size_t up_count = 0;  // Includes stalled_count.
   std::size_t stalled_count = 0;
-  std::size_t unheard_count = 0;     // Up, not stalled, and without a recent status. At most 1,000.
-  std::size_t unverified_count = 0;  // Likewise with an unverified address. 0 on a follower.
+  std::size_t unresponsive_count = 0;  // Included in up_count, and not stalled.
+  std::size_t unheard_count = 0;       // Up, not stalled, and without a recent status. At most 1,000.
+  std::size_t unverified_count = 0;    // Likewise with an unverified address. 0 on a follower.
   std::size_t down_count = 0;
   std::size_t retired_count = 0;
   std::size_t missing_count = 0;     // Retired, and not by an administrator. Included in retired_count.
@@ -59,6 +60,7 @@ struct MapEntry : DaemonInfo {
   std::uint64_t boot_nonce = 0;
   MapEpoch changed_epoch;
   std::vector<std::uint64_t> superseded_boots;  // See has_superseded_boot.
+  bool supports_flags = false;                  // A precondition of is_unresponsive. See proto::DaemonRecord.
 
   friend bool operator==(const MapEntry&, const MapEntry&) = default;
 };

@@ -157,6 +157,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {
     return client_service_->is_key_revoked(key_fingerprint) || is_revocation_known(key_fingerprint);
   }
+  [[nodiscard]] bool are_daemon_flags_enabled() const override {
+    return feature_gate_.get_enabled_version() >= kDaemonFlagsFeatureVersion;
+  }
   void handle_backup_request(const std::string& client_name, const ClientKeys& client_keys,
                              const client::proto::Request& request) override {
     backups_.handle_request(client_name, client_keys, request, handled_status_.leader.has_value());

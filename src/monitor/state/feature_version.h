@@ -14,6 +14,7 @@ using FeatureVersion = Counter<struct FeatureVersionTag>;
 inline constexpr FeatureVersion kInitialFeatureVersion{1};  // All that release 0.4.0 supports.
 inline constexpr FeatureVersion kTransactionFeatureVersion{2};
 inline constexpr FeatureVersion kLargeValueFeatureVersion{2};  // See key_values.h.
+inline constexpr FeatureVersion kDaemonFlagsFeatureVersion{2};
 inline constexpr FeatureVersion kLatestFeatureVersion{2};
 
 // The body of CommandKind::enable_features, and the stored record.

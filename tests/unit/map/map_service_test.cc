@@ -27,6 +27,7 @@ class MapServiceTest : public testing::Test, public MapHost {
     return true;
   }
   void propose_map_command(std::string command) override { proposals.push_back(std::move(command)); }
+  [[nodiscard]] bool are_daemon_flags_enabled() const override { return are_flags_enabled; }
 
   static DaemonStatus make_boot(const std::string& name, std::uint64_t incarnation = 10) {
     DaemonStatus status;
@@ -81,7 +82,31 @@ class MapServiceTest : public testing::Test, public MapHost {
     commit_proposals();
   }
 
+  MapEntry get_entry(const std::string& name) {
+    send_admin_request(AdminRequest::LIST, {name});
+    return decode_record(reply.value().value().records(0)).value();
+  }
+
+  // Sends `status` without a request, from the current epoch.
+  void commit_periodic_status(DaemonStatus status) {
+    status.set_request(DaemonStatus::NONE);
+    status.clear_ip();
+    status.set_map_epoch(service.get_epoch().value);
+    send_status(status);
+    commit_proposals();
+  }
+
+  DaemonStatus boot_connecting_daemon(const std::string& name) {
+    DaemonStatus status = make_boot(name);
+    status.set_supports_flags(true);
+    status.set_is_connecting(true);
+    send_status(status);
+    commit_proposals();
+    return status;
+  }
+
   TimePoint now{1h};
+  bool are_flags_enabled = true;
   std::vector<std::string> proposals;
   int refusal_count = 0;
   std::string last_command;
@@ -91,6 +116,44 @@ class MapServiceTest : public testing::Test, public MapHost {
   std::optional<Result<proto::AdminReply>> reply;
   MapService service{"monitor.0", *this};
 };
+
+TEST_F(MapServiceTest, BootedDaemonIsUnresponsiveUntilItHasConnected) {
+  DaemonStatus status = boot_connecting_daemon("daemon.0");
+  commit_periodic_status(status);
+  service.handle_disconnect("daemon.0#1", now);
+  commit_proposals();
+  EXPECT_EQ(get_entry("daemon.0").state, DaemonState::up);
+  EXPECT_EQ(get_entry("daemon.0").unresponsive_cause, UnresponsiveCause::connecting);
+  EXPECT_FALSE(is_available(get_entry("daemon.0")));
+
+  status.set_is_connecting(false);
+  commit_periodic_status(status);
+  EXPECT_TRUE(is_available(get_entry("daemon.0")));
+}
+
+TEST_F(MapServiceTest, MarkDownClearsTheUnresponsiveFlag) {
+  boot_connecting_daemon("daemon.0");
+  send_admin_request(AdminRequest::MARK_DOWN, {"daemon.0"});
+  commit_proposals();
+  EXPECT_FALSE(get_entry("daemon.0").is_unresponsive);
+  EXPECT_FALSE(is_available(get_entry("daemon.0")));
+}
+
+TEST_F(MapServiceTest, DaemonSupportsFlagsOnlyOnceEveryMonitorDoes) {
+  are_flags_enabled = false;
+  const DaemonStatus status = boot_connecting_daemon("daemon.0");
+  commit_periodic_status(status);
+  EXPECT_EQ(service.get_epoch().value, 1);
+  EXPECT_FALSE(get_entry("daemon.0").supports_flags);
+  EXPECT_TRUE(is_available(get_entry("daemon.0")));
+
+  are_flags_enabled = true;
+  commit_periodic_status(status);
+  boot_daemon("daemon.1");
+  EXPECT_TRUE(get_entry("daemon.0").supports_flags);
+  EXPECT_TRUE(is_available(get_entry("daemon.0")));
+  EXPECT_FALSE(get_entry("daemon.1").supports_flags);
+}
 
 TEST_F(MapServiceTest, CrashIsProposedAlthoughTheEpochBudgetIsUsedUp) {
   constexpr int kDaemonCount = 10'000;
