@@ -35,6 +35,7 @@ namespace detail {
 class PauseHold;
 class PendingDelivery;
 class PendingFlush;
+class ProbeAccess;
 class EventLoop;
 class Runtime;
 class SessionHandle;
@@ -418,6 +419,7 @@ class Messenger {
   [[nodiscard]] MessengerMetrics get_thread_metrics() const;
 
  private:
+  friend class detail::ProbeAccess;
   explicit Messenger(std::shared_ptr<detail::Runtime> runtime);
 
   std::shared_ptr<detail::Runtime> runtime_;

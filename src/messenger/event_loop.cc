@@ -34,13 +34,15 @@ bool handle_socket_event(const epoll_event& event) {
 }  // namespace
 
 EventLoop::EventLoop(transport::Poller poller, FileDescriptor stall_timer, const Handlers& handlers,
-                     const MessengerConfig& config, const session::PeerSettings& peer_settings)
+                     const MessengerConfig& config, const session::PeerSettings& peer_settings,
+                     session::ProbeResults& probe_results)
     : handlers_(handlers),
       config_(config),
       peer_settings_(peer_settings),
       stall_timer_(std::move(stall_timer)),
       transmit_queue_(
           std::min(config.max_io_threads, count_usable_cpus() - 1)),  // The dispatch thread needs one.
+      probe_timers_(probe_results),
       closing_connections_(peer_settings.handshake_timeout),
       poller_(std::move(poller)) {}
 
@@ -279,7 +281,8 @@ void EventLoop::collect_work(TimePoint now) {
 
 std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread) {
   const auto events = poller_.wait_for_events_until(
-      std::min({deadline, next_wakeup_at_.load(), closing_connections_.get_next_deadline()}));
+      std::min({deadline, next_wakeup_at_.load(), probe_timers_.get_next_deadline(),
+                closing_connections_.get_next_deadline()}));
   for (const epoll_event& event : events) prefetch_object(event.data.ptr, 1);
   prefetch_object(&handlers_, 1);
   prefetch_object(&peer_settings_);
@@ -304,6 +307,7 @@ std::size_t EventLoop::poll_sockets(TimePoint deadline, bool is_dispatch_thread)
   // A nearly idle loop ticks up to half an interval early, which saves it a wake-up.
   if (now + std::min(gap, now - get_last_tick_time()) >= get_next_tick_time()) handle_timers(now);
   if (now >= next_wakeup_at_.load()) handle_timed_wakeups(now);
+  probe_timers_.expire_timers(now);
   closing_connections_.update_connections(now);
   polled_loop = nullptr;
   return events.size();

@@ -42,7 +42,8 @@ class EventLoop {
   using Links = std::vector<std::shared_ptr<PeerLink>>;
 
   EventLoop(transport::Poller poller, FileDescriptor stall_timer, const Handlers& handlers,
-            const MessengerConfig& config, const session::PeerSettings& peer_settings);
+            const MessengerConfig& config, const session::PeerSettings& peer_settings,
+            session::ProbeResults& probe_results);
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
@@ -77,6 +78,7 @@ class EventLoop {
 
   [[nodiscard]] const transport::Poller& get_poller() const { return poller_; }
   [[nodiscard]] LinkTable& get_link_table() { return link_table_; }
+  [[nodiscard]] session::ProbeTimers& get_probe_timers() { return probe_timers_; }
   // The links have been told of any pause of this process before that time.
   [[nodiscard]] TimePoint get_last_tick_time() const { return last_tick_at_; }
   [[nodiscard]] bool is_standby_active() const { return is_standby_active_.load(std::memory_order_relaxed); }
@@ -134,6 +136,7 @@ class EventLoop {
   StallTimer stall_timer_;
   TransmitQueue transmit_queue_;
   LinkTable link_table_;
+  session::ProbeTimers probe_timers_;
   transport::ClosingConnections closing_connections_;
 
   // Owned by the dispatch thread.

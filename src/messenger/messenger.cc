@@ -8,6 +8,7 @@
 #include "common/fallback_memory.h"
 #include "common/log.h"
 #include "messenger/memory_fit.h"
+#include "messenger/probe_access.h"
 #include "messenger/runtime.h"
 #include "messenger/visit_links.h"
 
@@ -130,6 +131,14 @@ Result<Address> Messenger::add_listener(const Address& address) {
 
 void Messenger::set_closely_observed(std::string_view peer_name, bool is_observed) {
   if (!is_in_child(*runtime_)) runtime_->set_closely_observed(peer_name, is_observed);
+}
+
+session::ProbeResults& detail::ProbeAccess::get_results(Messenger& messenger) {
+  return messenger.runtime_->get_probe_results();
+}
+
+void detail::ProbeAccess::probe_peer(Messenger& messenger, std::string_view peer_name) {
+  messenger.runtime_->probe_peer(peer_name);
 }
 
 void Messenger::abort_connections() {

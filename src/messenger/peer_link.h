@@ -129,6 +129,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   bool may_connect() const override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return may_connect_ && !is_shutting_down_;
   }
+  session::ProbeTimers* get_probe_timers() override { return &loop_.get_probe_timers(); }
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) override;
 

@@ -82,6 +82,7 @@ void PeerLink::handle_local_pause(Duration duration, TimePoint now) {
 
 void PeerLink::handle_wakeup(TimePoint now) {
   const MutexLock lock(mutex_);
+  if (active_ != nullptr && peer_.is_probe_timer_expired()) receive_frames(*active_);
   peer_.handle_wakeup(now);
   queue_transmit(loop_);
   queue_events();

@@ -75,7 +75,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
     auto stall_timer = StallTimer::create_descriptor();
     SEQLINK_RETURN_IF_ERROR(stall_timer);
     loops_.push_back(std::make_unique<EventLoop>(std::move(*poller), std::move(*stall_timer), handlers_,
-                                                 config_, settings));
+                                                 config_, settings, probe_results_));
   }
   auto poller = transport::Poller::create();
   SEQLINK_RETURN_IF_ERROR(poller);
@@ -277,6 +277,12 @@ void Runtime::set_closely_observed(std::string_view peer_name, bool is_observed)
   const MutexLock lock(table_mutex_);
   if (const auto link = find_link(peer_name))
     link->update_peer([&](session::Peer& peer) { peer.set_closely_observed(is_observed); });
+}
+
+void Runtime::probe_peer(std::string_view peer_name) {
+  const MutexLock lock(table_mutex_);
+  if (const auto link = find_link(peer_name))
+    link->update_peer([](session::Peer& peer) { peer.start_probe(Clock::now()); });
 }
 
 Result<Address> Runtime::rebind(std::uint16_t port) {

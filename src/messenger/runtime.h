@@ -34,6 +34,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Result<Session> open_session(std::string_view peer_name);
   void update_peer(std::string_view peer_name, const PeerInfo& info);
   void set_closely_observed(std::string_view peer_name, bool is_observed);
+  void probe_peer(std::string_view peer_name);
   [[nodiscard]] Result<Address> rebind(std::uint16_t port);
   [[nodiscard]] Address get_listen_address() const { return {config_.listen_address.ip, listen_port_}; }
   [[nodiscard]] std::uint16_t get_listen_port() const { return listen_port_; }
@@ -66,6 +67,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] const session::PeerSettings& get_peer_settings(const EventLoop& loop) const;
   [[nodiscard]] transport::Connector& get_connector() { return *connector_; }
   [[nodiscard]] EventLoop& get_first_loop() { return *loops_.front(); }
+  [[nodiscard]] session::ProbeResults& get_probe_results() { return probe_results_; }
   [[nodiscard]] UnfinishedSessions& get_unfinished_sessions() { return unfinished_sessions_; }
 
  private:
@@ -113,6 +115,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   Messenger* messenger_ = nullptr;
   Handlers handlers_;                                    // Cleared by shutdown, after the threads have ended.
   std::vector<std::unique_ptr<PeerGroupState>> groups_;  // The default group, then config_.peer_groups.
+  session::ProbeResults probe_results_;
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::unique_ptr<transport::Connector> connector_;
   transport::HandshakeWorkers disk_worker_{"seqlink-disk", 1};  // So that the connector waits for no fsync.

@@ -10,7 +10,9 @@ seqlink_add_library(session
     liveness_tracker.cc
     peer.cc
     peer_events.cc
+    peer_probe.cc
     peer_status.cc
+    probe_timers.cc
     receive_channel.cc
     replay_limiter.cc
     send_channel.cc

@@ -58,11 +58,15 @@ void LivenessTracker::start_streaming(TimePoint now) {
 void LivenessTracker::end_connection() {
   connection_ = {};
   condition_.is_connected = false;
+  peer_probe_.end_connection();
 }
 
 Result<void> LivenessTracker::handle_pong(const wire::Pong& pong) {
   if (pong.identifier > wire::to_clock_ns(last_ping_at_))
     return wire::make_protocol_error("PONG {} answers no PING", pong.identifier);
+  // No later Pong would update what the answer to a PeerProbe says about the peer's channels.
+  if (connection_.awaited_pong == 0) return {};
+  if (pong.identifier >= connection_.awaited_pong) connection_.awaited_pong = 0;
   condition_.ready_channels = pong.ready_channels;
   condition_.has_recent_pong = true;
   clear_probe();  // The Peer acts on a Pong at once, before record_probe_answer counts its record.
@@ -76,9 +80,12 @@ void LivenessTracker::write_frames(wire::FrameWriter& writer, TimePoint now) {
   if (std::exchange(connection_.is_observing, needs_observation_) != needs_observation_)
     writer.write_frame(wire::Observe{static_cast<std::uint8_t>(needs_observation_)});
   if (std::exchange(connection_.keepalive, Keepalive::none) != Keepalive::none) write_keepalive(writer);
-  if (std::exchange(connection_.is_ping_pending, false)) {
+  if (connection_.is_ping_pending || peer_probe_.has_unwritten_ping()) {
     last_ping_at_ = std::max(now, last_ping_at_ + Duration(1));
-    writer.write_frame(wire::Ping{wire::to_clock_ns(last_ping_at_)});
+    const wire::Ping ping{wire::to_clock_ns(last_ping_at_)};
+    writer.write_frame(ping);
+    if (std::exchange(connection_.is_ping_pending, false)) connection_.awaited_pong = ping.identifier;
+    peer_probe_.record_ping_write();
   }
   if (connection_.unanswered_ping) {
     writer.write_frame(wire::Pong{std::exchange(connection_.unanswered_ping, std::nullopt)->identifier,
@@ -227,7 +234,9 @@ void LivenessTracker::update_silence(TimePoint now) {
   is_silent_ = silence_ >= connection_timeout_ / 2;
   if (silence_ < keepalive_interval_ || probe_started_at_ > last_heard_at_) return;
   probe_started_at_ = now;
-  connection_.is_ping_pending |= is_streaming();
+  if (!is_streaming()) return;
+  connection_.is_ping_pending = true;
+  peer_probe_.start_ping(now);
 }
 
 // While TCP delivers a backlog, the peer cannot have answered what is at its end, so the connection is kept.

@@ -9,7 +9,7 @@
 #pragma once
 
 #include "flow/peer_condition.h"
-#include "session/peer_context.h"
+#include "session/peer_probe.h"
 
 namespace seqlink::session {
 
@@ -64,7 +64,7 @@ class LivenessTracker {
 
   [[nodiscard]] bool has_output() const {
     return connection_.keepalive >= Keepalive::due || connection_.is_observing != needs_observation_ ||
-           connection_.is_ping_pending || connection_.unanswered_ping;
+           connection_.is_ping_pending || connection_.unanswered_ping || peer_probe_.has_unwritten_ping();
   }
   void write_frames(wire::FrameWriter& writer, TimePoint now);
   void request_ping() { connection_.is_ping_pending = true; }
@@ -78,6 +78,11 @@ class LivenessTracker {
   void continue_probing(Duration interval, TimePoint now);
   void stop_probing();
   void record_answer(flow::Answer answer) { condition_.last_answer = answer; }
+
+  // Probes for failover.
+
+  [[nodiscard]] PeerProbe& get_peer_probe() { return peer_probe_; }
+  [[nodiscard]] const PeerProbe& get_peer_probe() const { return peer_probe_; }
 
   // Timers. The first two need a session.
 
@@ -128,6 +133,7 @@ class LivenessTracker {
     bool is_ping_pending = false;
     bool has_partial_record = false;  // The peer has sent more than this side has read.
     std::optional<wire::Ping> unanswered_ping;
+    std::uint64_t awaited_pong = 0;  // The identifier of the last Ping that was pending, until its answer.
     TimePoint last_written_at;
     std::optional<wire::Keepalive> sent_keepalive;
     Duration inherited_stall{};  // The part of the transmit stall that is not this connection's fault.
@@ -164,6 +170,7 @@ class LivenessTracker {
   bool is_silent_ = false;
   bool has_probe_ = false;       // condition_.unanswered_time is running.
   bool has_first_ping_ = false;  // Since stop_probing.
+  PeerProbe peer_probe_{context_};
   TimePoint last_heard_at_;
   TimePoint waiting_since_ = TimePoint::max();  // The maximum unless is_waiting_for_peer().
   Duration dispatch_stall_{};

@@ -29,6 +29,8 @@ Peer::Peer(const PeerSettings& settings, PeerHost& host, std::string peer_name, 
 
 void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now) {
   const bool was_established = is_established(connection);
+  // An Idle wakes no reader, so it can be much older than a probe.
+  const bool is_prompt_record = frames.size() != wire::kIdleFrameBytes;
   if (connection == get_active_connection()) {
     liveness_.record_input(now);
     connections_.record_adoption();
@@ -47,6 +49,7 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
   }
   if (is_established(connection)) {
     flow_.sample_delays(now);
+    if (is_prompt_record) liveness_.get_peer_probe().record_answer(now);
     if (liveness_.record_probe_answer()) flow_.update_channels(now);
   }
   calls_.update_deferrals(now);
@@ -177,6 +180,7 @@ void Peer::handle_wakeup(TimePoint now) {
   }
   if (!connections_.has_active_connection())
     connections_.use_spare_connection(now);  // Also beside a handshake, which may be half-open.
+  if (is_probe_timer_expired()) liveness_.get_peer_probe().handle_expiry(now);
   update_replay_budget(now);
   flow_.update_channels(now);
   calls_.update_deferrals(now);

@@ -169,6 +169,12 @@ class Peer {
   // Timers.
 
   void set_closely_observed(bool is_observed) { liveness_.set_closely_observed(is_observed); }
+  // Starts a PeerProbe at once, if the session has a connection.
+  void start_probe(TimePoint now) {
+    if (connections_.is_streaming()) liveness_.get_peer_probe().start_ping(now);
+  }
+  // If so, the host reads the active connection before handle_wakeup: unread input is no silence.
+  [[nodiscard]] bool is_probe_timer_expired() const { return liveness_.get_peer_probe().is_timer_expired(); }
   // The host ticks every get_current_tick_interval(). It calls handle_tick at its first tick at or after this
   // time, after it has read its sockets. Any call on the Peer can change the result.
   [[nodiscard]] TimePoint get_next_deadline() const;

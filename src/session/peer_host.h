@@ -10,6 +10,7 @@
 
 namespace seqlink::session {
 
+class ProbeTimers;
 class SessionState;
 
 using ConnectionId = Counter<struct ConnectionIdTag>;  // Chosen by the host; not 0, never reused.
@@ -63,6 +64,8 @@ class PeerHost : public Dialer, public flow::WakeupHandler {
   // While this is false, no session starts on a spare connection. The host calls set_dial_enabled after a
   // change.
   [[nodiscard]] virtual bool may_connect() const { return true; }
+  // Those of the thread that polls this peer. With null, the peer is not probed.
+  [[nodiscard]] virtual ProbeTimers* get_probe_timers() { return nullptr; }
   // Sends one record, after everything written to that connection so far.
   virtual void send_frames(ConnectionId connection, wire::Bytes frames) = 0;
   // The last record tells the peer that the session has ended, and no later connection may repeat that. So

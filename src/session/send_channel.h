@@ -48,6 +48,10 @@ class SendChannel {
   // Frees the calls and replies in the range. A plain message stays, because a notice returns a whole suffix.
   [[nodiscard]] Result<void> handle_selective_ack(const wire::SelectiveAck& ack);
   [[nodiscard]] bool has_unwritten_message() const { return cursor_.written < get_last_accepted(); }
+  // Precondition: has_unwritten_message().
+  [[nodiscard]] const Message& get_next_message() const {
+    return messages_[cursor_.written.value - last_overtaken_.value];
+  }
   [[nodiscard]] bool has_credited_message() const {
     return has_unwritten_message() &&
            (cursor_.offset > 0 || flow::get_message_cost(get_next_message()) <= cursor_.credit_bytes);
@@ -114,9 +118,6 @@ class SendChannel {
     std::size_t tagged_bytes = 0;
   };
 
-  [[nodiscard]] const Message& get_next_message() const {
-    return messages_[cursor_.written.value - last_overtaken_.value];
-  }
   // However small these calls are, the requests that wait for them can use up a session's limit.
   [[nodiscard]] bool has_call_backlog() const {
     constexpr std::size_t kMinBacklogCount = 16;

@@ -19,6 +19,7 @@ void SessionLifecycle::end_session(ResetReason reason, TimePoint now) {
   session->reset_reason = last_reset_reason_ = reason;
   ++context_.counters.session_resets;
   flow_.end_session();
+  liveness_.get_peer_probe().reset_state();
   for (ChannelState& channel : session->channels) {
     channel.sender.close_channel();
     channel.receiver.close_channel();

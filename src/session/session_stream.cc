@@ -96,6 +96,7 @@ Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early
     is_skipping_early_message_ = false;
     SEQLINK_RETURN_IF_ERROR(receiver.handle_data(*data, get_deadline(frame, now)));
     ++context_.session->received_fragment_count;  // Not after a failure: the count shows progress.
+    liveness_.get_peer_probe().record_received_message(data->channel);
     return {};
   }
   if (const auto* ack = std::get_if<wire::Ack>(&frame)) {
@@ -180,6 +181,7 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
     if (channel == nullptr) break;
     context_.session->record_fragment_write(now);
     channel->sender.get_watchdog().record_write(now);
+    liveness_.get_peer_probe().record_sent_message(channel->sender.get_next_message(), now);
     const auto [cost, is_replay] = channel->sender.write_fragment(writer, now, budget_bytes);
     budget_bytes -= std::min(budget_bytes, cost);
     channels.charge_channel(Resource::connection, *channel, cost,

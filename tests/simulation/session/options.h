@@ -71,6 +71,7 @@ struct Options {
   bool has_smaller_receiver = false;  // The first daemon has half of max_message_bytes.
 
   unsigned observed_percent = 0;  // Peers that a process observes closely.
+  bool has_probes = false;        // See PeerProbe.
 
   Duration latency = 1ms;
   std::size_t record_bytes = 4096;

@@ -115,6 +115,7 @@ void Link::finish_step() {
   world.checker.check_link(*this);
   world.checker.check_committed(peer_name, peer.get_known_incarnation());
   check_urgency();
+  check_probe();
   owner.record_stall(*this);
   healthy_connection_ = {};
   owner.check_budgets();
@@ -146,7 +147,23 @@ void Link::write_output() {
   if (peer.has_event()) owner.application.schedule_dispatch();
 }
 
+ProbeTimers* Link::get_probe_timers() { return &owner.probe_timers; }
+
+void Link::check_probe() {
+  if (!owner.world.options.has_probes || get_certificate_name(peer_name) != peer_name) return;
+  const bool was_unanswered =
+      std::exchange(is_unanswered_, owner.probe_results.get_unanswered_peers().contains(peer_name));
+  if (!is_unanswered_) return;
+  check_that(peer.get_current_session() != nullptr, "probe: {} lists {} without a session", owner.label,
+             peer_name);
+  const bool is_connected = peer.is_established(active_connection_);
+  check_that(is_connected ? get_time() - last_prompt_record_at >= ProbeTimeout::kMinTimeout : was_unanswered,
+             "probe: {} lists {} as unanswered, with is_connected {} and a record {} ms ago", owner.label,
+             peer_name, is_connected, (get_time() - last_prompt_record_at) / 1ms);
+}
+
 void Link::schedule_timed_wakeup() {
+  owner.schedule_probe_scan();
   const std::optional<TimePoint> time = peer.take_wakeup_time();
   if (!time) return;
   owner.schedule_step(std::max(*time, get_time()) - get_time(), [this] {
@@ -443,6 +460,7 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
       stored_incarnation(incarnation),
       node_index_(node_index) {
   settings.dial_spread->window_per_peer = world.options.dial_window_per_peer;
+  if (world.options.has_probes) probe_results.enable_probes([] {});
   world.checker.record_identity(*this);
   world.checker.record_commit(*this);
   ticked_at_ = world.scheduler.get_time() - world.scheduler.draw_duration(get_tick_interval(settings));
@@ -567,7 +585,18 @@ void Process::schedule_tick() {
   });
 }
 
+void Process::schedule_probe_scan() {
+  const TimePoint time = probe_timers.get_next_deadline();
+  if (time == TimePoint::max() || std::exchange(is_probe_scan_scheduled_, true)) return;
+  schedule_step(std::max(time, world.scheduler.get_time()) - world.scheduler.get_time(), [this] {
+    is_probe_scan_scheduled_ = false;
+    probe_timers.expire_timers(world.scheduler.get_time());
+    schedule_probe_scan();
+  });
+}
+
 void Process::handle_tick() {
+  probe_timers.expire_timers(world.scheduler.get_time());
   const Duration stall = application.get_dispatch_stall();
   const Duration elapsed = next_tick_at_ - ticked_at_;  // Without a pause of the process.
   stuck_peer_grace_ -= std::min(stuck_peer_grace_, elapsed);
@@ -684,6 +713,8 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
   }
   if (socket.id == entry->second->peer.get_active_connection())
     entry->second->last_record_at = world.scheduler.get_time();
+  if (entry->second->peer.is_established(socket.id) && frames.size() != wire::kIdleFrameBytes)
+    entry->second->last_prompt_record_at = world.scheduler.get_time();
   Checker::record_read_frames(*entry->second, frames);
   entry->second->update_peer(
       [&](Peer& peer) { peer.handle_frames(socket.id, frames, world.scheduler.get_time()); });

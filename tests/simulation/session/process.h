@@ -65,6 +65,7 @@ class Link final : public PeerHost, public LinkRecord {
     connection.value != 0 ? handle_connection_activated() : handle_connection_deactivated();
   }
   [[nodiscard]] bool may_connect() const override;
+  ProbeTimers* get_probe_timers() override;
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) override;
 
@@ -78,6 +79,7 @@ class Link final : public PeerHost, public LinkRecord {
   // The last step at which each channel had deferred over 1/32 of the send limit.
   std::array<TimePoint, kChannelCount> large_backlog_at{};
   std::uint8_t ready_channels = 0xff;  // Of the last Pong.
+  TimePoint last_prompt_record_at;     // The same as the next, without Idle frames.
   TimePoint last_record_at;            // On the active connection.
 
  private:
@@ -98,6 +100,7 @@ class Link final : public PeerHost, public LinkRecord {
   void finish_step();
   void schedule_timed_wakeup();
   void check_urgency();
+  void check_probe();
   void check_replacement(const Socket& closed) const;
   // Returns the process that the peer's address leads to, or null.
   [[nodiscard]] Process* draw_target();
@@ -126,6 +129,7 @@ class Link final : public PeerHost, public LinkRecord {
   bool is_dial_repeated_ =
       false;  // A start_dial reaches the connector only after the running dial has ended.
   bool is_write_scheduled_ = false;
+  bool is_unanswered_ = false;    // As of the last step.
   std::size_t credit_bytes_ = 0;  // At the last check.
   Duration unused_credit_time_{};
 };
@@ -145,6 +149,7 @@ class Process final : public SocketOwner, public ProcessRecord {
   void check_budgets();
   // Brings the next tick forward if the tick interval has become shorter.
   void schedule_tick();
+  void schedule_probe_scan();
 
   void pause_process();
   void resume_process();
@@ -166,6 +171,8 @@ class Process final : public SocketOwner, public ProcessRecord {
   flow::MemoryBudget send_budget;
   flow::MemoryBudget inbox_budget;
   const PeerSettings settings;
+  ProbeResults probe_results;
+  ProbeTimers probe_timers{probe_results};
   Application application{*this};
   std::map<ConnectionId, Link*> socket_links;
   Incarnation stored_incarnation;
@@ -189,6 +196,7 @@ class Process final : public SocketOwner, public ProcessRecord {
   bool has_excess_ = false;
   TimePoint ticked_at_;
   TimePoint next_tick_at_ = TimePoint::max();
+  bool is_probe_scan_scheduled_ = false;
   std::optional<TimePoint> paused_at_;
   std::vector<std::function<void()>> deferred_steps_;
 };

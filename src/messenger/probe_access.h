@@ -1,0 +1,16 @@
+// The probes of a Messenger, for the cluster library. See session/peer_probe.h. Thread-safe.
+#pragma once
+
+#include "seqlink/messenger.h"
+#include "session/probe_results.h"
+
+namespace seqlink::detail {
+
+class ProbeAccess {
+ public:
+  [[nodiscard]] static session::ProbeResults& get_results(Messenger& messenger);
+  // Has no effect without a connection to `peer_name`.
+  static void probe_peer(Messenger& messenger, std::string_view peer_name);
+};
+
+}  // namespace seqlink::detail

@@ -1,0 +1,54 @@
+#include "session/peer_probe.h"
+
+namespace seqlink::session {
+
+bool PeerProbe::try_start_timer(ProbeTimers::Kind kind, TimePoint now) {
+  if (state_ == State::idle) {
+    timers_ = context_.is_peer_client ? nullptr : context_.host.get_probe_timers();
+    if (timers_ == nullptr || !timers_->get_results().is_enabled()) return false;
+    wait_start_time_ = now;
+  }
+  timers_->start_timer(timer_, kind, context_.host, now);
+  return true;
+}
+
+void PeerProbe::stop_timer() {
+  if (state_ != State::idle) timers_->stop_timer(timer_);
+}
+
+void PeerProbe::start_wait(TimePoint now) {
+  if (try_start_timer(is_one_way_ ? ProbeTimers::Kind::one_way_wait : ProbeTimers::Kind::wait, now))
+    state_ = State::waiting;
+}
+
+void PeerProbe::start_ping(TimePoint now) {
+  if (state_ > State::waiting || !try_start_timer(ProbeTimers::Kind::ping, now)) return;
+  state_ = State::ping_unwritten;
+  // A longer wait was one for the limit on Pings, and no delay of the network.
+  wait_start_time_ = std::max(wait_start_time_, now - ProbeTimers::kPingDelay);
+}
+
+void PeerProbe::handle_expiry(TimePoint now) {
+  if (state_ == State::waiting) return start_ping(now);
+  stop_timer();
+  state_ = State::unanswered;
+  timers_->get_results().set_unanswered(context_.peer_name, true);
+}
+
+void PeerProbe::handle_answer(TimePoint now) {
+  is_one_way_ = now - wait_start_time_ >= ProbeTimers::kPingDelay && state_ != State::unanswered;
+  if (state_ != State::waiting) timers_->get_results().record_delay(now - wait_start_time_);
+  reset_state();
+}
+
+void PeerProbe::end_connection() {
+  if (state_ != State::unanswered) reset_state();
+}
+
+void PeerProbe::reset_state() {
+  stop_timer();
+  if (std::exchange(state_, State::idle) == State::unanswered)
+    timers_->get_results().set_unanswered(context_.peer_name, false);
+}
+
+}  // namespace seqlink::session

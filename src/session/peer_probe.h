@@ -1,0 +1,67 @@
+// Finds out within a fraction of a second that a peer has stopped answering. A message that gets no frame in
+// return is followed by a Ping, which the peer's library threads answer whatever its handlers do. If that
+// stays unanswered, the peer is listed in the ProbeResults until its next frame, or the end of the session.
+// Nothing else follows here. Guarded like its Peer.
+#pragma once
+
+#include "session/peer_context.h"
+#include "session/probe_timers.h"
+
+namespace seqlink::session {
+
+class PeerProbe {
+ public:
+  explicit PeerProbe(PeerContext& context) : context_(context) {}
+  PeerProbe(const PeerProbe&) = delete;
+  PeerProbe& operator=(const PeerProbe&) = delete;
+  ~PeerProbe() { stop_timer(); }
+
+  void record_received_message(Channel channel) { last_received_channel_ = channel; }
+  // A fragment of `message` is being written.
+  void record_sent_message(const Message& message, TimePoint now) {
+    if (state_ == State::idle && expects_answer(message)) start_wait(now);
+  }
+  // Sends a Ping at once, unless one is unanswered. Precondition: the connection is streaming.
+  void start_ping(TimePoint now);
+  // Any frame answers.
+  void record_answer(TimePoint now) {
+    if (state_ != State::idle) handle_answer(now);
+  }
+  // The time of a reconnect is no evidence. A peer that is listed stays so.
+  void end_connection();
+  void reset_state();
+
+  [[nodiscard]] bool is_timer_expired() const { return timer_.has_expired(); }
+  // Precondition: is_timer_expired(), and the host has read the active connection since.
+  void handle_expiry(TimePoint now);
+
+  [[nodiscard]] bool has_unwritten_ping() const { return state_ == State::ping_unwritten; }
+  void record_ping_write() {
+    if (state_ == State::ping_unwritten) state_ = State::ping_written;
+  }
+
+ private:
+  // The timeout runs in ping_unwritten too, because a failed peer's socket can be full.
+  enum class State : std::uint8_t { idle, waiting, ping_unwritten, ping_written, unanswered };
+
+  // By the channel rule, a plain message that answers another is on a higher channel.
+  [[nodiscard]] bool expects_answer(const Message& message) const {
+    return is_plain_tag(message.call_tag) ? message.channel <= last_received_channel_
+                                          : is_request_tag(message.call_tag);
+  }
+  void start_wait(TimePoint now);
+  void handle_answer(TimePoint now);
+  // Returns false if this peer is not probed.
+  [[nodiscard]] bool try_start_timer(ProbeTimers::Kind kind, TimePoint now);
+  void stop_timer();
+
+  PeerContext& context_;
+  ProbeTimers* timers_ = nullptr;  // Those of the latest timer.
+  TimePoint wait_start_time_;
+  ProbeTimers::Timer timer_;
+  State state_ = State::idle;
+  Channel last_received_channel_ = kChannelCount - 1;
+  bool is_one_way_ = false;  // The last wait outlasted kPingDelay.
+};
+
+}  // namespace seqlink::session

@@ -1,0 +1,62 @@
+// What the probes of one messenger have found: the peers that do not answer, and the timeout.
+// Thread-safe. Its mutex is taken after a Peer's and after that of ProbeTimers.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <set>
+#include <string>
+
+#include "common/mutex.h"
+#include "session/probe_timeout.h"
+
+namespace seqlink::session {
+
+class ProbeResults {
+ public:
+  // No probe is sent before this. Call it once. `on_change` follows each change of get_unanswered_peers, on
+  // any thread and with a Peer's mutex held.
+  void enable_probes(std::function<void()> on_change) {
+    on_change_ = std::move(on_change);
+    is_enabled_.store(true, std::memory_order_release);
+  }
+  [[nodiscard]] bool is_enabled() const { return is_enabled_.load(std::memory_order_acquire); }
+
+  [[nodiscard]] std::set<std::string> get_unanswered_peers() const {
+    const MutexLock lock(mutex_);
+    return unanswered_peers_;
+  }
+  [[nodiscard]] Duration get_timeout() const {
+    const MutexLock lock(mutex_);
+    return timeout_.get_timeout();
+  }
+
+  void set_unanswered(const std::string& peer_name, bool is_unanswered) {
+    {
+      const MutexLock lock(mutex_);
+      if (is_unanswered) {
+        unanswered_peers_.insert(peer_name);
+      } else {
+        unanswered_peers_.erase(peer_name);
+      }
+    }
+    on_change_();
+  }
+  void record_traffic(TimePoint now) {
+    const MutexLock lock(mutex_);
+    timeout_.record_traffic(now);
+  }
+  void record_delay(Duration delay) {
+    const MutexLock lock(mutex_);
+    timeout_.record_delay(delay);
+  }
+
+ private:
+  std::function<void()> on_change_;
+  std::atomic<bool> is_enabled_ = false;
+  mutable Mutex mutex_;
+  ProbeTimeout timeout_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> unanswered_peers_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace seqlink::session

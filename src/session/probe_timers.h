@@ -1,0 +1,95 @@
+// The timers of the PeerProbes that one thread polls, and the limit on their Pings.
+//
+// Nearly every timer is stopped by an answer long before it expires. So starting one wakes no thread, and the
+// polling thread scans the few that are running. Time counts only while that thread polls, so its own pauses
+// and backlogs are no evidence against a peer.
+//
+// Sans-I/O and thread-safe. Its mutex is taken after a Peer's.
+#pragma once
+
+#include <atomic>
+#include <limits>
+#include <vector>
+
+#include "flow/wakeup_handler.h"
+#include "session/probe_results.h"
+
+namespace seqlink::session {
+
+class ProbeTimers {
+ public:
+  // A message waits this long for any frame before a Ping follows it.
+  static constexpr Duration kPingDelay = std::chrono::milliseconds(20);
+
+  enum class Kind : std::uint8_t {
+    wait,          // Expires after kPingDelay, once the limit allows a Ping.
+    one_way_wait,  // The same at a lower priority.
+    ping,          // Expires after the timeout of the ProbeResults.
+  };
+
+  // Only its ProbeTimers changes it.
+  class Timer {
+   public:
+    [[nodiscard]] bool has_expired() const { return has_expired_.load(std::memory_order_relaxed); }
+
+   private:
+    friend class ProbeTimers;
+    std::uint32_t index_ = kStopped;  // In entries_.
+    std::atomic<bool> has_expired_ = false;
+  };
+
+  explicit ProbeTimers(ProbeResults& results) : results_(results) {}
+
+  [[nodiscard]] ProbeResults& get_results() const { return results_; }
+
+  // Restarts a timer that is running. Its expiry calls `handler`. Both must exist until then, or stop_timer.
+  void start_timer(Timer& timer, Kind kind, flow::WakeupHandler& handler, TimePoint now);
+  void stop_timer(Timer& timer);
+
+  // These two are for the polling thread. It calls the first after each poll, once it has read its sockets.
+  void expire_timers(TimePoint now) {
+    if (now >= next_scan_time_ || now - last_scan_time_ >= kScanInterval / 2) scan_timers(now);
+  }
+  // After a quiet period, a timer that another thread starts waits for the next poll or tick.
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return is_busy_ || running_count_.load(std::memory_order_relaxed) > 0 ? next_scan_time_
+                                                                          : TimePoint::max();
+  }
+
+ private:
+  static constexpr std::uint32_t kStopped = std::numeric_limits<std::uint32_t>::max();
+  static constexpr Duration kScanInterval = std::chrono::milliseconds(20);
+  static constexpr double kMaxPingBurst = 32;
+
+  struct Entry {
+    Timer* timer = nullptr;
+    flow::WakeupHandler* handler = nullptr;
+    TimePoint start_time;
+    Kind kind = Kind::wait;
+    bool is_limited = false;  // Only the limit on Pings keeps it from expiring.
+  };
+
+  void scan_timers(TimePoint now);
+  void remove_entry(std::uint32_t index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void expire_entry(std::uint32_t index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void expire_waits(Kind kind, double min_ping_budget) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void add_running_count(int difference) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    running_count_.store(running_count_.load(std::memory_order_relaxed) + difference,
+                         std::memory_order_relaxed);
+  }
+
+  ProbeResults& results_;
+
+  // Owned by the polling thread.
+  TimePoint last_scan_time_;
+  TimePoint next_scan_time_;
+  bool is_busy_ = false;  // Waits start in each interval, possibly on other threads.
+
+  Mutex mutex_;
+  std::atomic<int> running_count_ = 0;  // The entries that are not limited.
+  std::uint32_t new_wait_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<Entry> entries_ ABSL_GUARDED_BY(mutex_);
+  double ping_budget_ ABSL_GUARDED_BY(mutex_) = kMaxPingBurst;
+};
+
+}  // namespace seqlink::session

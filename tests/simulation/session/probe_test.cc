@@ -1,0 +1,120 @@
+// How soon a message shows that its peer has stopped answering, and what the probes cost.
+#include <gmock/gmock.h>
+
+#include "simulation/session/simulation.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+// Two daemons, of which the first has measured a network without delays.
+class ProbeTest : public testing::Test {
+ protected:
+  ProbeTest() {
+    exchange_messages(5s);
+    simulation.run_for(100ms);
+  }
+
+  void send_request() { link.owner.application.send_message(link, 0, 100); }
+  void exchange_messages(Duration duration) {
+    Process& peer = simulation.get_process(1);
+    for (Duration time{}; time < duration; time += 100ms) {
+      send_request();
+      simulation.run_for(5ms);
+      peer.application.send_message(peer.get_link("daemon.0"), 1, 100);
+      simulation.run_for(95ms);
+    }
+  }
+  [[nodiscard]] bool is_unanswered() const {
+    return !link.owner.probe_results.get_unanswered_peers().empty();
+  }
+  // Returns `timeout` if the peer is not listed by then.
+  Duration measure_detection_time(Duration timeout = 5s) {
+    Duration time{};
+    for (; time < timeout && !is_unanswered(); time += 5ms) simulation.run_for(5ms);
+    return time;
+  }
+  // Returns whether the peer was listed.
+  bool pause_peer_after_request(Duration duration) {
+    simulation.get_process(1).pause_process();
+    send_request();
+    simulation.run_for(duration);
+    const bool was_unanswered = is_unanswered();
+    simulation.get_process(1).resume_process();
+    simulation.run_for(100ms);
+    EXPECT_FALSE(is_unanswered());
+    return was_unanswered;
+  }
+
+  Simulation simulation{
+      1, {.has_probes = true, .send_interval = 1'000'000h, .channel_count = 2, .has_calls = true}};
+  Link& link = simulation.get_process(0).get_link("daemon.1");
+};
+
+TEST_F(ProbeTest, IsolatedPeerIsListedWithin150MsAndUntilItReconnects) {
+  simulation.set_isolated(1, true);
+  send_request();
+  EXPECT_THAT(measure_detection_time(), AllOf(Ge(120ms), Le(150ms)));
+  simulation.run_for(30s);
+  EXPECT_TRUE(is_unanswered());
+  simulation.set_isolated(1, false);
+  simulation.run_for(8s);
+  EXPECT_FALSE(is_unanswered());
+}
+
+TEST_F(ProbeTest, PeerWithABlockedHandlerAnswers) {
+  simulation.get_process(1).application.block_handler(3s);
+  send_request();
+  EXPECT_EQ(measure_detection_time(3s), 3s);
+}
+
+TEST_F(ProbeTest, OwnPauseDoesNotCount) {
+  simulation.set_isolated(1, true);
+  send_request();
+  simulation.run_for(50ms);
+  link.owner.pause_process();
+  simulation.run_for(500ms);
+  link.owner.resume_process();
+  EXPECT_THAT(measure_detection_time(), AllOf(Ge(30ms), Le(100ms)));
+}
+
+TEST_F(ProbeTest, TimeoutFollowsRecentDelays) {
+  EXPECT_TRUE(pause_peer_after_request(300ms));
+  exchange_messages(15s);
+  EXPECT_FALSE(pause_peer_after_request(500ms));
+  simulation.run_for(10min);  // Without traffic, the delays stay the latest knowledge.
+  EXPECT_FALSE(pause_peer_after_request(500ms));
+  exchange_messages(31s);
+  EXPECT_TRUE(pause_peer_after_request(200ms));
+}
+
+TEST_F(ProbeTest, OutageDoesNotRaiseTheTimeout) {
+  EXPECT_TRUE(pause_peer_after_request(3s));
+  EXPECT_TRUE(pause_peer_after_request(200ms));
+}
+
+TEST_F(ProbeTest, RequestsAndRepliesCauseNoPing) {
+  const std::uint64_t ping_count = simulation.get_statistics().pings;
+  exchange_messages(20s);
+  EXPECT_EQ(simulation.get_statistics().pings, ping_count);
+}
+
+TEST_F(ProbeTest, OneWayTrafficCausesFewPingsAndStillShowsAFailure) {
+  constexpr int kMessageCount = 3000;
+  const std::uint64_t ping_count = simulation.get_statistics().pings;
+  for (int index = 0; index < kMessageCount; ++index) {
+    send_request();
+    simulation.run_for(10ms);
+  }
+  EXPECT_LT(simulation.get_statistics().pings - ping_count, kMessageCount * 3 / 200);
+  simulation.set_isolated(1, true);
+  simulation.run_for(10ms);
+  send_request();
+  EXPECT_LT(measure_detection_time(), 1500ms);
+}
+
+}  // namespace
+}  // namespace seqlink::session::simulation
