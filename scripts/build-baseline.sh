@@ -1,11 +1,12 @@
 #!/bin/bash
-# Usage: build-baseline.sh REVISION DIRECTORY
+# Usage: build-baseline.sh REVISION DIRECTORY [TARGET...]
 # Builds the libraries and the monitor of a Git revision with this working tree's load generator and checker.
 # The programs are then in DIRECTORY/build/release/bin. A second call for the same revision updates them.
+# A TARGET, such as seqlink-datapath-benchmark, is built in addition.
 set -euo pipefail
 
-if (($# != 2)); then
-  echo "usage: $0 REVISION DIRECTORY" >&2
+if (($# < 2)); then
+  echo "usage: $0 REVISION DIRECTORY [TARGET...]" >&2
   exit 2
 fi
 source_directory=$(realpath "$(dirname "$0")/..")
@@ -20,9 +21,12 @@ elif [[ ! -e baseline-$commit ]]; then
   echo "$2 is neither empty nor a baseline of $commit" >&2
   exit 2
 fi
-rm -rf tools/bench tools/check
+rm -rf tools/bench tools/check benchmarks/datapath
+cp -r "$source_directory/benchmarks/datapath" benchmarks/
 cp -r "$source_directory/tools/bench" "$source_directory/tools/check" tools/
+echo "add_subdirectory(../../benchmarks/datapath datapath)" >>tools/bench/CMakeLists.txt
 # Release 0.4.0 has the memory limits in src/session.
 [[ -d src/flow ]] || sed -i 's|"flow/|"session/|; s|flow::|session::|' tools/bench/workload/workload.cc
 cmake --preset release --log-level WARNING -DSEQLINK_BUILD_TESTS=OFF -DSEQLINK_BUILD_PYTHON=OFF
-cmake --build --preset release --parallel "${JOBS:-$(nproc)}" --target seqlink_cli seqlink-load seqlink-monitor
+cmake --build --preset release --parallel "${JOBS:-$(nproc)}" --target seqlink_cli seqlink-load seqlink-monitor \
+  "${@:3}"

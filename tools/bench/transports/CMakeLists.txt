@@ -5,11 +5,12 @@ seqlink_add_executable(seqlink-load-tcp SOURCES tcp_main.cc LIBRARIES seqlink::l
 
 pkg_check_modules(zeromq IMPORTED_TARGET libzmq)
 if(zeromq_FOUND)
-  seqlink_add_executable(seqlink-load-zeromq SOURCES zeromq_main.cc
-                         LIBRARIES seqlink::loop_transport PkgConfig::zeromq)
+  seqlink_add_library(zeromq_transport SOURCES zeromq_transport.cc PUBLIC seqlink::loop_transport PRIVATE PkgConfig::zeromq)
+  seqlink_add_executable(seqlink-load-zeromq SOURCES zeromq_main.cc LIBRARIES seqlink::zeromq_transport)
 endif()
 
 pkg_check_modules(grpc IMPORTED_TARGET grpc++)
 if(grpc_FOUND)
-  seqlink_add_executable(seqlink-load-grpc SOURCES grpc_main.cc LIBRARIES seqlink::loop_transport PkgConfig::grpc)
+  seqlink_add_library(grpc_transport SOURCES grpc_transport.cc PUBLIC seqlink::loop_transport PRIVATE PkgConfig::grpc)
+  seqlink_add_executable(seqlink-load-grpc SOURCES grpc_main.cc LIBRARIES seqlink::grpc_transport)
 endif()
