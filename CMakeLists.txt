@@ -9,6 +9,9 @@ option(SEQLINK_BUILD_TOOLS "Build the programs (needs SEQLINK_BUILD_MONITOR and 
 option(SEQLINK_BUILD_PYTHON "Build the Python module (needs SEQLINK_BUILD_MONITOR)" OFF)
 option(SEQLINK_BUILD_TESTS "Build the tests and examples (needs SEQLINK_BUILD_TOOLS)" OFF)
 option(SEQLINK_BUILD_FUZZERS "Build the libFuzzer targets (needs SEQLINK_BUILD_TESTS and clang)" OFF)
+# Saves about a fifth of the compile time (journal/ci-time.md). The presets turn it on. It is off here because it
+# needs the headers of every optional dependency.
+option(SEQLINK_PRECOMPILE_HEADERS "Precompile the headers of the dependencies" OFF)
 set(SEQLINK_SANITIZERS "" CACHE STRING "Value of -fsanitize for every target, such as address,undefined")
 set(SEQLINK_ON_DEMAND_DIRECTORIES "^$" CACHE STRING
     "Regular expression of the test and benchmark directories that the default target does not build")

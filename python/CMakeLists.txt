@@ -6,7 +6,7 @@ find_package(pybind11 REQUIRED)
 # The code that runs on the messenger's threads is a library, so that its allocations do not throw.
 seqlink_add_library(python_event_queue SOURCES event_queue.cc unreported_sends.cc withdrawal_holds.cc
                     PUBLIC seqlink::messenger)
-set_target_properties(seqlink_python_event_queue PROPERTIES CXX_VISIBILITY_PRESET hidden)
+set_target_properties(seqlink_python_event_queue PROPERTIES CXX_VISIBILITY_PRESET hidden DISABLE_PRECOMPILE_HEADERS ON)
 
 # The extension is the package's __init__, so PYTHONPATH=build/release/python makes `import seqlink` work.
 Python_add_library(seqlink_python MODULE WITH_SOABI

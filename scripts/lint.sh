@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.." || exit 1
 
 list_files() {
   local pattern=$1
-  find .ci benchmarks examples include packaging python scripts src tests tools -type f \
+  find .ci benchmarks cmake examples include packaging python scripts src tests tools -type f \
     -regextype posix-extended -regex "$pattern" 2>/dev/null | sort
 }
 mapfile -t cpp_files < <(list_files '.*\.(cc|h)')

@@ -1,16 +1,32 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+# The paths are in a header, because on the command line they would keep ccache from sharing any test's object
+# between build directories.
+file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/build_paths.h CONTENT [[
+#pragma once
+#define SEQLINK_SOURCE_DIRECTORY "@PROJECT_SOURCE_DIR@"
+#define SEQLINK_BINARY_DIRECTORY "@CMAKE_RUNTIME_OUTPUT_DIRECTORY@"
+]])
+
+# A test's own code takes longer to compile than to run, unless it is a simulator.
+set(SEQLINK_TEST_OPTIMIZATION -Og)
+seqlink_add_precompiled_header(test test.h -fPIE -DGTEST_HAS_PTHREAD=1 ${SEQLINK_TEST_OPTIMIZATION})
+seqlink_add_precompiled_header(simulation test.h -fPIE -DGTEST_HAS_PTHREAD=1)
+
 # seqlink_add_test(NAME LABEL unit|simulation|integration [PROCESSORS N] SOURCES ... LIBRARIES ...)
 # Builds one GoogleTest program and registers each of its cases with CTest. PROCESSORS is the number of
 # cores that one case keeps busy (default 1), which CTest reserves for it.
 function(seqlink_add_test name)
   cmake_parse_arguments(ARG "" "LABEL;PROCESSORS" "SOURCES;LIBRARIES" ${ARGN})
-  seqlink_add_executable(${name} SOURCES ${ARG_SOURCES}
-                         LIBRARIES ${ARG_LIBRARIES} GTest::gmock GTest::gtest_main)
+  if(ARG_LABEL STREQUAL "simulation")
+    seqlink_add_executable(${name} PRECOMPILED_HEADER simulation SOURCES ${ARG_SOURCES})
+  else()
+    seqlink_add_executable(${name} PRECOMPILED_HEADER test SOURCES ${ARG_SOURCES})
+    target_compile_options(${name} PRIVATE ${SEQLINK_TEST_OPTIMIZATION})
+  endif()
+  target_link_libraries(${name} PRIVATE ${ARG_LIBRARIES} GTest::gmock GTest::gtest_main)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_compile_definitions(${name} PRIVATE SEQLINK_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
-                                             SEQLINK_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
   if(NOT ARG_PROCESSORS)
     set(ARG_PROCESSORS 1)
   endif()

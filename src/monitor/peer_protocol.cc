@@ -72,7 +72,9 @@ FeatureVersion decode_supported_version(const Message& message) {
 }
 
 std::string encode_chunk_prefix(std::uint64_t transfer_id, std::uint64_t number) {
-  return encode_integer(transfer_id) + encode_integer(number);
+  std::string prefix = encode_integer(transfer_id);
+  append_integer(prefix, number);
+  return prefix;
 }
 
 std::optional<SyncChunk> decode_chunk(const Payload& payload) {

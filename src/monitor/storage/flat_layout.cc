@@ -48,8 +48,9 @@ Result<std::string> read_flat_position(const fs::path& directory) {
     if (!metadata && metadata.error().code == ErrorCode::io_error)
       return tl::make_unexpected(metadata.error());
     if (!metadata || metadata->last_index == consensus::LogIndex{}) continue;
-    position =
-        std::max(position, encode_integer(metadata->term.value) + encode_integer(metadata->last_index.value));
+    std::string candidate = encode_integer(metadata->term.value);
+    append_integer(candidate, metadata->last_index.value);
+    position = std::max(position, candidate);
   }
   return position;
 }

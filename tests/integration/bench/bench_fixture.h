@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "bench/run/rate_search.h"
+#include "build_paths.h"
 #include "cli/deploy/child_process.h"
 #include "common/file.h"
 #include "support/temporary_directory.h"

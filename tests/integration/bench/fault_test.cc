@@ -1,4 +1,5 @@
 // Each fault kind hits its targets, has its visible effect, and breaks no promise.
+#include "build_paths.h"
 #include "check/history.h"
 #include "integration/bench/bench_fixture.h"
 

@@ -8,8 +8,7 @@ seqlink_add_executable(messenger_idle_daemon SOURCES idle_daemon.cc LIBRARIES se
 seqlink_add_executable(messenger_process_scenarios SOURCES process_scenarios.cc LIBRARIES seqlink::messenger)
 target_include_directories(messenger_process_scenarios PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 add_dependencies(messenger_test messenger_process_scenarios messenger_idle_daemon)
-target_compile_definitions(messenger_test PRIVATE SEQLINK_IDLE_DAEMON_PATH="$<TARGET_FILE:messenger_idle_daemon>"
-                                                  SEQLINK_SANITIZERS="${SEQLINK_SANITIZERS}")
+target_compile_definitions(messenger_test PRIVATE SEQLINK_SANITIZERS="${SEQLINK_SANITIZERS}")
 
 add_library(heap_sampler MODULE soak/heap_sampler.cc)
 seqlink_set_compile_options(heap_sampler)

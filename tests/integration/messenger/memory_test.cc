@@ -8,6 +8,7 @@
 #include <set>
 #include <thread>
 
+#include "build_paths.h"
 #include "integration/messenger/fixture.h"
 
 namespace seqlink::test {
@@ -235,7 +236,8 @@ TEST_F(MemoryTest, ProcessWith200IdleSessionsHasAtMost32MiBResident) {
     GTEST_SKIP() << "a sanitizer's shadow memory counts as resident";
   std::deque<TestNode> peers;
   ASSERT_TRUE(save_credentials(environment.directory, "daemon.200", make_config(200).credentials));
-  std::vector<std::string> arguments = {SEQLINK_IDLE_DAEMON_PATH, environment.directory, "daemon.200"};
+  std::vector<std::string> arguments = {std::string(SEQLINK_BINARY_DIRECTORY) + "/messenger_idle_daemon",
+                                        environment.directory, "daemon.200"};
   for (std::size_t index = 0; index < 200; ++index) {
     const TestNode& peer = peers.emplace_back(make_config(101 + 2 * index));
     arguments.insert(arguments.end(), {peer->get_name(), to_string(peer->get_listen_address())});

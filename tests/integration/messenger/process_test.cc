@@ -1,6 +1,7 @@
 // The messenger in its host process: fork, exit, resource limits and resident memory.
 #include <future>
 
+#include "build_paths.h"
 #include "integration/messenger/fixture.h"
 #include "support/messenger/forked_child.h"
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "build_paths.h"
 #include "common/file.h"
 #include "seqlink/metrics.h"
 #include "seqlink/version.h"

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <regex>
+#include "build_paths.h"
 
 namespace seqlink::bench {
 namespace {

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "build_paths.h"
 #include "unit/check/history_fixture.h"
 
 namespace seqlink::check {
