@@ -207,7 +207,8 @@ class DetectorBenchmark final : private map::MapHost {
     for (const std::string& command : std::exchange(commands_, {})) {
       std::ignore = service_.apply_command(command, now_);
       const auto changes = map_.apply_update(map::decode_map_message(command).value().update());
-      for (const map::MapEntry* entry : changes.value()) {
+      for (const map::DaemonRow* row : changes.value().rows) {
+        const map::MapEntry* entry = map_.find_entry(row->name);
         if (entry->state != DaemonState::down || entry->cause == StateCause::administrator) continue;
         result_.mark_down_time = now_;
         result_.false_mark_down_count += find_daemon(entry->name).death_time ? 0 : 1;

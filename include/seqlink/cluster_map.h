@@ -110,6 +110,21 @@ struct ClusterSettings {
   friend bool operator==(const ClusterSettings&, const ClusterSettings&) = default;
 };
 
+inline constexpr std::size_t kMaxMapValueCount = 128;
+inline constexpr std::size_t kMaxMapValueBytes = std::size_t{256} << 10;  // Of all values together.
+// The monitors keep the changes of this many epochs.
+inline constexpr std::size_t kMapHistoryEpochCount = 500;
+
+// A value of the application, such as a placement table. It changes in the same epochs as the daemons'
+// states, and every daemon and client can read it.
+struct MapValue {
+  std::string key;                   // validate_name accepts it.
+  std::optional<std::string> value;  // Empty in a change that deletes the key.
+  MapEpoch epoch;                    // Of its latest change.
+
+  friend bool operator==(const MapValue&, const MapValue&) = default;
+};
+
 // The map at `epoch`, or the part of it that changed. Sorted by name.
 struct DaemonList {
   MapEpoch epoch;
@@ -120,6 +135,19 @@ struct DaemonList {
   std::vector<std::string> unheard_daemons;
   // Likewise: those that send statuses, and whose address or client_address has answered no probe for 10 s.
   std::vector<std::string> unverified_daemons;
+  std::vector<MapValue> values;              // Sorted by key.
+  std::vector<std::string> removed_daemons;  // Only in a change: an administrator has removed these names.
+};
+
+// All that one epoch has changed. Each list is sorted.
+struct MapChange {
+  MapEpoch epoch;
+  std::vector<DaemonInfo> daemons;
+  std::vector<std::string> removed_daemons;
+  std::vector<MapValue> values;
+  std::optional<ClusterSettings> settings;  // Empty if they are those of the previous epoch.
+
+  friend bool operator==(const MapChange&, const MapChange&) = default;
 };
 
 }  // namespace seqlink

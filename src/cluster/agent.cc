@@ -70,14 +70,14 @@ void Agent::handle_message(const std::string& monitor_name, const Message& messa
 
 void Agent::handle_map_changes(const MapChanges& changes, TimePoint now) {
   // This precedes mark_joined, so that the first handshake already refuses a peer's old incarnations.
-  for (const map::MapEntry* entry : map_.get_contact_changes()) {
-    if (entry->name == config_.name) continue;
-    observer_.handle_contact_change(entry->name);
-    host_.update_peer(entry->name,
-                      {entry->address, entry->incarnation, entry->state == DaemonState::retired});
+  for (const map::DaemonRow* row : changes.contact_changes) {
+    if (row->name == config_.name) continue;
+    observer_.handle_contact_change(row->name);
+    host_.update_peer(row->name,
+                      {row->get_address(), row->incarnation, row->get_state() == DaemonState::retired});
   }
   const map::MapEntry* own_entry = map_.find_entry(config_.name);
-  if (std::ranges::count(changes, own_entry) > 0 &&
+  if (std::ranges::count(changes.rows, map_.get_table().find_row(config_.name)) > 0 &&
       (state_ == MemberState::booting || own_entry->address != config_.address ||
        (recovery_ && own_entry->state == DaemonState::down))) {
     next_status_time_ = now;  // The leader ignores a request that precedes the entry's latest change.

@@ -54,9 +54,9 @@ class ClientRuntime final : public MapRuntime {
   void handle_map_message(const std::string& monitor_name, const Message& message) override {
     const MapSubscriber::Event event = subscriber_->handle_message(monitor_name, message, Clock::now());
     if (event.changes) {
-      for (const map::MapEntry* entry : get_map().get_contact_changes()) {
-        messenger_->update_peer(entry->name, {entry->client_address.value_or(entry->address),
-                                              entry->incarnation, entry->state == DaemonState::retired});
+      for (const map::DaemonRow* row : event.changes->contact_changes) {
+        messenger_->update_peer(row->name, {row->get_address_for_clients(), row->incarnation,
+                                            row->get_state() == DaemonState::retired});
       }
       queue_map_changes(*event.changes);
     }

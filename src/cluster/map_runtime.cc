@@ -27,16 +27,16 @@ MapEpoch MapRuntime::get_map_epoch() const {
 std::optional<DaemonInfo> MapRuntime::find_daemon(std::string_view name) const {
   if (fork_detector_.is_in_child()) return std::nullopt;
   const std::lock_guard lock(mutex_);
-  const DaemonInfo* daemon = map_.find_entry(name);
-  return daemon == nullptr ? std::nullopt : std::optional(*daemon);
+  return map_.copy_entry(name);
 }
 
 DaemonList MapRuntime::list_daemons() const {
   if (fork_detector_.is_in_child()) return {};
   const std::lock_guard lock(mutex_);
   DaemonList list{.epoch = map_.get_epoch(), .settings = map_.get_settings()};
-  list.daemons.reserve(map_.get_entries().size());
-  for (const auto& [name, entry] : map_.get_entries()) list.daemons.push_back(entry);
+  std::vector<const map::DaemonRow*> rows;
+  for (const map::DaemonRow& row : map_.get_table().get_rows()) rows.push_back(&row);
+  std::ranges::move(map::decode_rows(std::move(rows)), std::back_inserter(list.daemons));
   return list;
 }
 
@@ -214,9 +214,10 @@ Result<MapChanges> MapRuntime::apply_map_update(const map::proto::MapUpdate& upd
 
 void MapRuntime::queue_map_changes(const MapChanges& changes) {
   if (!on_map_change_) return;
+  const std::vector<map::MapEntry> entries = map::decode_rows(changes.rows);
   std::unique_lock lock(mutex_);
-  for (const map::MapEntry* entry : changes)
-    unreported_changes_.insert_or_assign(unreported_changes_.end(), entry->name, *entry);
+  for (const map::MapEntry& entry : entries)
+    unreported_changes_.insert_or_assign(unreported_changes_.end(), entry.name, entry);
   reported_epoch_ = map_.get_epoch();
   reported_settings_ = map_.get_settings();
   if (std::exchange(is_dispatch_posted_, true)) return;

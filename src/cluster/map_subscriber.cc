@@ -26,6 +26,9 @@ MapSubscriber::MapSubscriber(std::string name, std::string cluster_id,
 MapSubscriber::Event MapSubscriber::handle_message(const std::string& monitor_name, const Message& message,
                                                    TimePoint now) {
   auto body = map::decode_map_message(message.payload.get_text());
+  // Subscribers share the payload, so a daemon's own record travels beside it.
+  if (body && body->has_update() && !message.metadata.empty())
+    body->mutable_update()->add_records(std::string(message.metadata.get_text()));
   auto event = body ? handle_body(monitor_name, std::move(*body), now)
                     : Result<Event>(tl::make_unexpected(body.error()));
   if (event) return std::move(*event);
@@ -43,8 +46,9 @@ Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monit
   }
   if (body.has_refusal()) return Event{.history_error = body.refusal().reason()};
   if (body.has_crash_queries()) return Event{.crash_queries = std::move(*body.mutable_crash_queries())};
-  // Another monitor may have been faster.
-  if (body.has_update() && body.update().epoch() > host_.get_map().get_epoch().value) {
+  // Another monitor may have been faster, or this one's send queue may have refused the previous update.
+  const std::uint64_t epoch = host_.get_map().get_epoch().value;
+  if (body.has_update() && body.update().epoch() > epoch && body.update().base_epoch() <= epoch) {
     auto changes = host_.apply_map_update(body.update());
     SEQLINK_RETURN_IF_ERROR(changes);
     map_digest_ = body.map_digest();
@@ -101,6 +105,7 @@ bool MapSubscriber::poll_monitor_change(TimePoint now) {
 void MapSubscriber::send_message(map::proto::MapMessage body, TimePoint now) {
   body.set_cluster_id(cluster_id_);
   body.set_map_digest(map_digest_);
+  body.set_accepts_compact_records(true);
   selector_.handle_request_sent(now);
   // A monitor whose answers are late may still pass statuses on, and under overload the handshakes with the
   // others can take longer than the leader waits.

@@ -16,7 +16,7 @@
 
 namespace seqlink::cluster {
 
-using MapChanges = std::vector<const map::MapEntry*>;
+using map::MapChanges;
 
 // No function may call back into the subscriber or its owner.
 class SubscriberHost {

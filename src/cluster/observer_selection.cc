@@ -14,49 +14,58 @@ namespace {
 // Bounds the probes of a daemon if most others are down, or on one host.
 constexpr std::size_t kMaxNeighborCount = 64;
 
-using Successors = std::vector<std::pair<std::uint64_t, const map::MapEntry*>>;  // With their distances.
+bool can_be_neighbor(const DaemonInfo& self, const map::DaemonRow& row) {
+  return row.name != self.name && (row.shared->host == self.host ? row.get_state() == DaemonState::up
+                                                                 : row.get_state() != DaemonState::retired);
+}
 
-// Adds each daemon whose nearest predecessors on `host_count` other hosts include `self`.
-void add_remote_neighbors(const DaemonInfo& self, Successors successors, std::size_t host_count,
-                          std::vector<const map::MapEntry*>& neighbors) {
-  const auto end =
-      successors.begin() + static_cast<std::ptrdiff_t>(std::min(successors.size(), kMaxNeighborCount));
-  std::ranges::partial_sort(successors, end, {}, &Successors::value_type::first);
-  successors.erase(end, successors.end());
-  std::set<std::string_view> nearer_hosts;
-  for (const auto& [distance, entry] : successors) {
-    if (entry->host == self.host) break;
-    if (nearer_hosts.size() - nearer_hosts.count(entry->host) < host_count &&
-        std::ranges::count(neighbors, entry) == 0)
-      neighbors.push_back(entry);
-    if (entry->state == DaemonState::up) nearer_hosts.insert(entry->host);
+// Calls `visit` with the successors of `self` on the ring, nearest first, until it returns false.
+template <typename Visitor>
+void visit_successors(const DaemonInfo& self, const map::DaemonTable& table, const Visitor& visit) {
+  const std::size_t own_index = table.find_index(self.name);
+  for (const auto rows : {table.get_rows().subspan(own_index), table.get_rows().first(own_index)}) {
+    for (const map::DaemonRow& row : rows) {
+      if (can_be_neighbor(self, row) && !visit(row)) return;
+    }
   }
+}
+
+// Adds each daemon whose nearest predecessors on `host_count` other hosts include `self`. With a
+// `failure_domain`, only its daemons count.
+void add_remote_neighbors(const DaemonInfo& self, const map::DaemonMap& daemon_map,
+                          std::optional<std::string_view> failure_domain, std::size_t host_count,
+                          std::vector<const map::MapEntry*>& neighbors) {
+  std::set<std::string_view> nearer_hosts;
+  std::size_t successor_count = 0;
+  visit_successors(self, daemon_map.get_table(), [&](const map::DaemonRow& row) {
+    if (failure_domain && row.shared->failure_domain != failure_domain) return true;
+    const std::string& host = row.shared->host;
+    if (host == self.host) return false;
+    if (nearer_hosts.size() - nearer_hosts.count(host) < host_count) {
+      const map::MapEntry* entry = daemon_map.find_entry(row.name);
+      if (std::ranges::count(neighbors, entry) == 0) neighbors.push_back(entry);
+    }
+    if (row.get_state() == DaemonState::up) nearer_hosts.insert(host);
+    return nearer_hosts.size() <= host_count && ++successor_count < kMaxNeighborCount;
+  });
 }
 
 }  // namespace
 
 std::vector<const map::MapEntry*> select_neighbors(const DaemonInfo& self, const map::DaemonMap& daemon_map) {
-  const std::uint64_t own_hash = map::hash_name(self.name);
-  const std::string_view own_domain = map::get_failure_domain(self);
   std::vector<const map::MapEntry*> neighbors;
-  Successors successors;
-  Successors rack_successors;
+  if (const map::MapEntry* own_entry = daemon_map.find_entry(self.name)) neighbors.push_back(own_entry);
+  const map::DaemonRow* nearest = nullptr;
   bool has_other_host = false;
-  for (const auto& [name, entry] : daemon_map.get_entries()) {
-    if (name == self.name) {
-      neighbors.push_back(&entry);
-    } else if (entry.host == self.host ? entry.state == DaemonState::up
-                                       : entry.state != DaemonState::retired) {
-      successors.emplace_back(map::hash_name(name) - own_hash, &entry);
-      has_other_host |= entry.host != self.host;
-      if (self.client_address && map::get_failure_domain(entry) == own_domain)
-        rack_successors.push_back(successors.back());
-    }
-  }
-  if (!has_other_host && !successors.empty())
-    neighbors.push_back(std::ranges::min(successors, {}, &Successors::value_type::first).second);
-  add_remote_neighbors(self, std::move(successors), map::kNeighborHostCount, neighbors);
-  add_remote_neighbors(self, std::move(rack_successors), 1, neighbors);
+  visit_successors(self, daemon_map.get_table(), [&](const map::DaemonRow& row) {
+    if (nearest == nullptr) nearest = &row;
+    has_other_host = row.shared->host != self.host;
+    return !has_other_host;
+  });
+  if (!has_other_host && nearest != nullptr) neighbors.push_back(daemon_map.find_entry(nearest->name));
+  add_remote_neighbors(self, daemon_map, std::nullopt, map::kNeighborHostCount, neighbors);
+  if (self.client_address)
+    add_remote_neighbors(self, daemon_map, map::get_failure_domain(self), 1, neighbors);
   return neighbors;
 }
 

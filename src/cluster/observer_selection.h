@@ -16,8 +16,7 @@ namespace seqlink::cluster {
 // The daemons form a ring, by the hashes of their names. Each one that is not retired is a neighbor of its
 // nearest predecessors that are up, one on each of map::kNeighborHostCount other hosts. A firewall may admit
 // only its own rack to a client_address, so one predecessor on another host of that rack is added. In a
-// cluster on one host, the nearest predecessor is. Each daemon is also its own neighbor. Takes time linear in
-// the map's size.
+// cluster on one host, the nearest predecessor is. Each daemon is also its own neighbor.
 [[nodiscard]] std::vector<const map::MapEntry*> select_neighbors(const DaemonInfo& self,
                                                                  const map::DaemonMap& daemon_map);
 

@@ -1,41 +1,59 @@
 // The cluster map in memory, as a monitor or a daemon holds it.
 //
-// Entries are never removed, because a name's last incarnation must outlive its process. So the change since
+// Entries are never deleted, because a name's last incarnation must outlive its process. So the change since
 // any earlier epoch is the set of entries with a higher changed_epoch, and no history is needed to compute
-// it. Pointers to entries stay valid for the life of the map. Not thread-safe.
+// it.
+//
+// Each daemon has a small row. Its MapEntry is decoded from that when it is first needed, and is kept current
+// from then on, so a subscriber pays for the entries of its peers only. Pointers to entries stay valid for
+// the life of the map. Const functions may run concurrently.
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <string>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
 
 #include "map/cluster_record.h"
+#include "map/daemon_table.h"
 #include "map/map_message.h"
+#include "map/map_values.h"
 
 namespace seqlink::map {
+
+// What one update has changed.
+struct MapChanges : TableChanges {
+  std::vector<MapValue> values;
+};
+
+enum class UpdateFormat {
+  records,  // For subscribers of release 0.4.0.
+  compact,
+};
 
 class DaemonMap {
  public:
   using Entries = std::map<std::string, MapEntry, std::less<>>;
 
-  DaemonMap() = default;
-  DaemonMap(const DaemonMap& other);
-  DaemonMap(DaemonMap&&) = default;
-  DaemonMap& operator=(DaemonMap&&) = default;
-
-  // Returns the entries that changed. An error leaves the map unchanged.
+  // An error leaves the map unchanged.
   // Errors: invalid_argument (the map's epoch is outside the update's range), corrupt_data.
-  [[nodiscard]] Result<std::vector<const MapEntry*>> apply_update(const proto::MapUpdate& update);
-  [[nodiscard]] proto::MapUpdate make_update(MapEpoch base_epoch) const;
+  [[nodiscard]] Result<MapChanges> apply_update(const proto::MapUpdate& update);
+  [[nodiscard]] proto::MapUpdate make_update(MapEpoch base_epoch,
+                                             UpdateFormat format = UpdateFormat::records) const;
 
-  // Of the entries that the last update changed, those with another address or incarnation, or a retirement.
-  // A messenger needs only these, and a storm's mark-downs and recoveries are none of them.
-  [[nodiscard]] const std::vector<const MapEntry*>& get_contact_changes() const { return contact_changes_; }
-
+  // In a map from compact updates, only the subscriber's own entry has boot_nonce and superseded_boots.
   [[nodiscard]] const MapEntry* find_entry(std::string_view name) const;
-  [[nodiscard]] const Entries& get_entries() const { return entries_; }
+  // Keeps no decoded entry, so an application can look up every daemon.
+  [[nodiscard]] std::optional<MapEntry> copy_entry(std::string_view name) const;
+  // For monitors. It would multiply the memory of a subscriber's map by five.
+  [[nodiscard]] const Entries& get_entries() const;
+  // Sorted by name.
+  [[nodiscard]] std::vector<const MapEntry*> list_changed_entries(MapEpoch after_epoch) const;
+
+  [[nodiscard]] const DaemonTable& get_table() const { return table_; }
+  [[nodiscard]] const MapValues& get_values() const { return values_; }
   [[nodiscard]] MapEpoch get_epoch() const { return epoch_; }
   [[nodiscard]] const ClusterRecord& get_cluster_record() const { return cluster_record_; }
   [[nodiscard]] const ClusterSettings& get_settings() const { return cluster_record_.settings; }
@@ -43,13 +61,26 @@ class DaemonMap {
   [[nodiscard]] Incarnation get_boot_floor(std::string_view name) const;
 
  private:
+  struct DecodedEntries {
+    DecodedEntries() = default;
+    DecodedEntries(const DecodedEntries& other);
+    DecodedEntries(DecodedEntries&& other) noexcept { *this = std::move(other); }
+    DecodedEntries& operator=(DecodedEntries&& other) noexcept;
+
+    const MapEntry& store_entry(MapEntry entry);
+
+    mutable std::mutex mutex;  // Const functions of the map hold it.
+    Entries by_name;
+    // A daemon looks up each of its peers every second, and a search of by_name misses the cache at each
+    // level.
+    std::unordered_map<std::string_view, MapEntry*> index;
+  };
+
   MapEpoch epoch_;
   ClusterRecord cluster_record_;
-  Entries entries_;
-  std::vector<const MapEntry*> contact_changes_;
-  // A daemon looks up each of its peers every second, and a search of entries_ misses the cache at each
-  // level.
-  std::unordered_map<std::string_view, MapEntry*> index_;
+  DaemonTable table_;
+  MapValues values_;
+  mutable DecodedEntries decoded_;
 };
 
 // The lowest incarnation that peers accept. They record a retired incarnation n as n + 1.

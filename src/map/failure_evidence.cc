@@ -65,9 +65,7 @@ void FailureDetector::advance_clock(TimePoint now) {
 void FailureDetector::follow_map() {
   const MapEpoch previous_epoch = std::exchange(observed_epoch_, map_.get_epoch());
   if (previous_epoch == map_.get_epoch()) return;
-  for (const auto& [name, entry] : map_.get_entries()) {
-    if (entry.changed_epoch > previous_epoch) update_observation(entry);
-  }
+  for (const MapEntry* entry : map_.list_changed_entries(previous_epoch)) update_observation(*entry);
 }
 
 void FailureDetector::update_observation(const MapEntry& entry) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "seqlink/cluster_map.h"
 #include "seqlink/error.h"
 #include "seqlink/message.h"
 
@@ -29,6 +30,13 @@ class MapHost {
   // Queues `message` on the open session with a daemon or a monitor. Returns false if there is no session
   // or it refused the message.
   virtual bool send_map_message(const std::string& peer_name, const Message& message) = 0;
+
+  // Sends an update to a subscriber that has `known_epoch`. The host may do that later, on another thread, in
+  // the order of these calls. It reports a refusal by the result, or to MapService::handle_refused_update.
+  virtual bool send_map_update(const std::string& peer_name, const Message& update,
+                               MapEpoch /*known_epoch*/) {
+    return send_map_message(peer_name, update);
+  }
 
   // Appends `command` to the replicated log. It may be lost: the service proposes again.
   virtual void propose_map_command(std::string command) = 0;

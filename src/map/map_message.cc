@@ -165,6 +165,7 @@ std::string encode_record(const MapEntry& entry) {
   record.set_changed_epoch(entry.changed_epoch.value);
   record.set_stall_cause(static_cast<proto::StallCause>(entry.stall_cause));
   record.set_is_held(entry.is_held);
+  record.set_is_removed(entry.is_removed);
   record.set_supports_flags(entry.supports_flags);
   record.set_is_unresponsive(entry.is_unresponsive);
   record.set_unresponsive_cause(static_cast<proto::UnresponsiveCause>(entry.unresponsive_cause));
@@ -199,6 +200,7 @@ Result<MapEntry> decode_record(std::string_view encoded) {
                  MapEpoch{record.changed_epoch()}};
   entry.superseded_boots.assign(record.superseded_boots().begin(), record.superseded_boots().end());
   entry.supports_flags = record.supports_flags();
+  entry.is_removed = record.is_removed();
   apply_metadata(record.metadata(), entry);
   return entry;
 }

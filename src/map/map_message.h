@@ -61,6 +61,7 @@ struct MapEntry : DaemonInfo {
   MapEpoch changed_epoch;
   std::vector<std::uint64_t> superseded_boots;  // See has_superseded_boot.
   bool supports_flags = false;                  // A precondition of is_unresponsive. See proto::DaemonRecord.
+  bool is_removed = false;                      // See proto::DaemonRecord.
 
   friend bool operator==(const MapEntry&, const MapEntry&) = default;
 };

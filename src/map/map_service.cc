@@ -155,9 +155,19 @@ class MapService::State {
     }
     const Message heartbeat = get_heartbeat(interest.peer_filter, now);
     // The history of a subscriber that is ahead cannot be compared yet, so it gets no update.
-    if (epoch <= own_epoch) subscriptions_.renew_subscription(peer_name, epoch, std::move(interest), now);
+    if (epoch <= own_epoch) {
+      subscriptions_.renew_subscription(peer_name, epoch, std::move(interest), now);
+      subscriptions_.send_update(peer_name);
+    }
     host_.send_map_message(peer_name, heartbeat);
     return {};
+  }
+
+  // The subscribers of a failed leader arrive during the election, and need the next leader's first epoch.
+  void subscribe_during_election(const std::string& peer_name, MapEpoch epoch, std::uint64_t digest,
+                                 Interest interest, TimePoint now) {
+    if (leader_name_.empty() && epoch <= store_.get_map().get_epoch() && !is_other_history(epoch, digest))
+      subscriptions_.renew_subscription(peer_name, epoch, std::move(interest), now);
   }
 
   Result<void> handle_client_message(const std::string& peer_name, const Message& message, TimePoint now,
@@ -172,21 +182,25 @@ class MapService::State {
       return refuse_message(peer_name, fmt::format("cluster_id is \"{:.80}\", expected \"{}\"",
                                                    body->cluster_id(), cluster_id_));
     }
+    const UpdateFormat format =
+        body->accepts_compact_records() ? UpdateFormat::compact : UpdateFormat::records;
     if (body->has_status()) {
       body->mutable_status()->mutable_key_fingerprints()->Assign(key_fingerprints.begin(),
                                                                  key_fingerprints.end());
-      return handle_status(peer_name, *body->mutable_status(), body->map_digest(), now);
+      return handle_status(peer_name, *body->mutable_status(), body->map_digest(), format, now);
     }
     if (!body->has_subscription())
       return make_error(ErrorCode::permission_denied,
                         "expected a status or a subscription from a peer that is no member");
-    if (!is_serving(now)) return {};
     const MapEpoch epoch{body->subscription().map_epoch()};
-    return serve_subscriber(peer_name, epoch, is_other_history(epoch, body->map_digest()), {}, now);
+    subscribe_during_election(peer_name, epoch, body->map_digest(), {.format = format}, now);
+    if (!is_serving(now)) return {};
+    return serve_subscriber(peer_name, epoch, is_other_history(epoch, body->map_digest()), {.format = format},
+                            now);
   }
 
   Result<void> handle_status(const std::string& peer_name, proto::DaemonStatus& status,
-                             std::uint64_t map_digest, TimePoint now) {
+                             std::uint64_t map_digest, UpdateFormat format, TimePoint now) {
     if (status.name() != get_certificate_name(peer_name)) {
       return make_error(ErrorCode::permission_denied,
                         fmt::format("expected its own status, got that of \"{:.80}\"", status.name()));
@@ -197,8 +211,9 @@ class MapService::State {
         session.contact_time_ms == 0 ? get_heartbeat_time_ms(now) : session.contact_time_ms;
     session = {status.incarnation(), status.boot_nonce(), status.sequence(),
                std::max(status.echoed_time_ms(), previous_time_ms), session.disconnect_time};
+    subscribe_during_election(peer_name, {status.map_epoch()}, map_digest, {.format = format}, now);
     if (!is_serving(now)) return {};
-    Interest interest{std::exchange(*status.mutable_peer_filter(), {}), has_impaired_path(status)};
+    Interest interest{std::exchange(*status.mutable_peer_filter(), {}), has_impaired_path(status), format};
     drop_late_reports(status, status.echoed_time_ms(), now);
     status.set_is_disconnected(now < session.disconnect_time + kLateDeliveryInterval);
     const MapEntry* entry = store_.get_map().find_entry(status.name());
@@ -317,7 +332,7 @@ MapService::~MapService() = default;
 
 Result<void> MapService::load_map(const StoreScanner& scan_store, TimePoint now) {
   SEQLINK_RETURN_IF_ERROR(state_->store_.load_map(scan_store));
-  state_->subscriptions_.clear_cache();
+  state_->subscriptions_.cancel_subscriptions();
   state_->restart_role(now);
   return {};
 }
@@ -365,6 +380,10 @@ void MapService::handle_disconnect(const std::string& peer_name, TimePoint now) 
 void MapService::handle_session_reset(const std::string& peer_name) {
   state_->subscriptions_.cancel_subscription(peer_name);
   state_->daemon_sessions_.erase(peer_name);
+}
+
+void MapService::handle_refused_update(const std::string& peer_name, MapEpoch known_epoch) {
+  state_->subscriptions_.handle_refused_update(peer_name, known_epoch);
 }
 
 void MapService::handle_admin_request(std::string_view peer_name, const proto::AdminRequest& request,

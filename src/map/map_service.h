@@ -45,6 +45,9 @@ class MapService {
   // Call when the connection of any peer closes.
   void handle_disconnect(const std::string& peer_name, TimePoint now);
   void handle_session_reset(const std::string& peer_name);
+  // Takes the arguments of a MapHost::send_map_update that has returned true. The subscriber's next message
+  // causes another attempt, and it ignores the updates that were queued in between.
+  void handle_refused_update(const std::string& peer_name, MapEpoch known_epoch);
 
   // Calls `callback` exactly once, possibly before it returns. LIST and READ_EPOCH are served from this
   // monitor's applied map. The others need the leader and a peer_name "admin.*", and make all

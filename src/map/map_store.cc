@@ -120,12 +120,9 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
     return {};
   }
 
-  // In an update of one epoch every record is a change, so `changed` is in the order of the records.
   std::vector<StoreWrite> writes;
-  int record_index = 0;
-  for (const MapEntry* entry : *changed) {
-    writes.push_back({std::string(kDaemonKeyPrefix) + entry->name, update.records(record_index++)});
-  }
+  for (const std::string& record : update.records())
+    writes.push_back({std::string(kDaemonKeyPrefix) + decode_record(record)->name, record});
   if (!update.cluster_record().empty()) writes.push_back({std::string(kClusterKey), update.cluster_record()});
   if (starts_history) {
     skips_[epoch] = {update.base_epoch()};

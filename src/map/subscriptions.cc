@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "map/daemon_requests.h"
 #include "map/name_hash.h"
 
 namespace seqlink::map {
@@ -12,14 +13,14 @@ namespace {
 // Nothing more is queued for a paused or dead daemon. It gets one merged update if it returns.
 constexpr Duration kSubscriptionLifetime = std::chrono::seconds(5);
 
-// Rounds the number of changed entries up to three significant bits. An update then grows by under a quarter,
-// and all updates to one epoch together take under 8 times the map's size, wherever the subscribers are.
-MapEpoch round_base_epoch(const std::vector<MapEpoch>& changed_epochs, MapEpoch known_epoch) {
-  const auto changed_count = static_cast<std::size_t>(
-      std::ranges::lower_bound(changed_epochs, known_epoch, std::greater()) - changed_epochs.begin());
-  const std::size_t step = std::max<std::size_t>(std::bit_floor(changed_count) / 4, 1);
-  const std::size_t rounded_count = (changed_count + step - 1) / step * step;
-  return rounded_count < changed_epochs.size() ? changed_epochs[rounded_count] : MapEpoch{};
+// Rounds the lag up to three significant bits. An update then spans under a quarter more epochs, and there
+// are at most 33 different ones to each epoch, wherever the subscribers are.
+MapEpoch round_base_epoch(MapEpoch known_epoch, MapEpoch epoch) {
+  constexpr std::uint64_t kMaxLag = 512;
+  const std::uint64_t lag = epoch.value - known_epoch.value;
+  if (lag > kMaxLag) return {};
+  const std::uint64_t step = std::max<std::uint64_t>(std::bit_floor(lag) / 4, 1);
+  return {epoch.value - std::min(epoch.value, (lag + step - 1) / step * step)};
 }
 
 bool has_process_started_or_ended(const MapEntry& entry, MapEpoch previous_epoch) {
@@ -36,7 +37,40 @@ void Subscriptions::renew_subscription(const std::string& peer_name, MapEpoch kn
   subscriber.sent_epoch = std::max(subscriber.sent_epoch, known_epoch);
   subscriber.renewal_time = now;
   subscriber.interest = std::move(interest);
-  send_update(peer_name, subscriber);
+}
+
+void Subscriptions::handle_refused_update(const std::string& peer_name, MapEpoch known_epoch) {
+  if (const auto found = subscribers_.find(peer_name); found != subscribers_.end())
+    found->second.sent_epoch = std::min(found->second.sent_epoch, known_epoch);
+}
+
+void Subscriptions::cancel_subscriptions() {
+  subscribers_.clear();
+  flagged_hashes_.clear();
+  published_epoch_ = cached_epoch_ = {};
+}
+
+Subscriptions::UrgentChanges Subscriptions::collect_urgent_changes(MapEpoch previous_epoch) {
+  UrgentChanges changes{.is_for_all_subscribers = map_.get_cluster_record().changed_epoch > previous_epoch ||
+                                                  map_.get_values().get_changed_epoch() > previous_epoch};
+  for (const MapEntry* entry : map_.list_changed_entries(previous_epoch)) {
+    const std::uint64_t hash = hash_name(entry->name);
+    const bool has_flag_changed =
+        entry->is_unresponsive ? flagged_hashes_.insert(hash).second : flagged_hashes_.erase(hash) > 0;
+    // No work fails over to avoid a stalled daemon, and overload stalls many.
+    if (entry->is_stalled && !has_flag_changed) continue;
+    changes.for_impaired_peers.push_back(hash);
+    if (has_flag_changed || has_process_started_or_ended(*entry, previous_epoch))
+      changes.for_all_peers.push_back(hash);
+    // A peer_filter lacks the sessions that were opened after its status.
+    changes.is_for_all_subscribers |= entry->is_unresponsive && !is_connecting(*entry);
+  }
+  return changes;
+}
+
+const MapEntry* Subscriptions::find_own_entry(std::string_view peer_name) const {
+  return get_peer_role(peer_name) == PeerRole::daemon ? map_.find_entry(get_certificate_name(peer_name))
+                                                      : nullptr;
 }
 
 void Subscriptions::publish_epoch(TimePoint now) {
@@ -45,39 +79,28 @@ void Subscriptions::publish_epoch(TimePoint now) {
   std::erase_if(subscribers_, [&](const auto& subscriber) {
     return now - subscriber.second.renewal_time > kSubscriptionLifetime;
   });
-  // Hashes of names. No work fails over to avoid a stalled daemon, and overload stalls many.
-  std::vector<std::uint64_t> process_changes;
-  std::vector<std::uint64_t> all_changes;
-  for (const auto& [name, entry] : map_.get_entries()) {
-    if (entry.changed_epoch <= previous_epoch || entry.is_stalled) continue;
-    all_changes.push_back(hash_name(name));
-    if (has_process_started_or_ended(entry, previous_epoch)) process_changes.push_back(all_changes.back());
-  }
-  const bool have_settings_changed = map_.get_cluster_record().changed_epoch > previous_epoch;
+  const UrgentChanges changes = collect_urgent_changes(previous_epoch);
   for (auto& [peer_name, subscriber] : subscribers_) {
     const Interest& interest = subscriber.interest;
-    const MapEntry* own_entry = map_.find_entry(get_certificate_name(peer_name));
+    const MapEntry* own_entry = find_own_entry(peer_name);
     const auto is_peer = [&](std::uint64_t hash) { return is_in_filter(interest.peer_filter, hash); };
-    if (interest.peer_filter.empty() || have_settings_changed ||
-        (own_entry != nullptr && own_entry->changed_epoch > previous_epoch) ||
-        std::ranges::any_of(interest.has_impaired_path ? all_changes : process_changes, is_peer)) {
+    if (interest.peer_filter.empty() || (own_entry != nullptr && own_entry->changed_epoch > previous_epoch) ||
+        std::ranges::any_of(interest.has_impaired_path ? changes.for_impaired_peers : changes.for_all_peers,
+                            is_peer)) {
       send_update(peer_name, subscriber);
     }
   }
+  if (!changes.is_for_all_subscribers) return;
+  // Those for which a message may be waiting have been sent theirs first.
+  for (auto& [peer_name, subscriber] : subscribers_) send_update(peer_name, subscriber);
 }
 
-const Message& Subscriptions::get_update(MapEpoch known_epoch) {
-  if (std::exchange(cached_epoch_, map_.get_epoch()) != map_.get_epoch()) {
-    updates_by_base_epoch_.clear();
-    changed_epochs_.clear();
-    for (const auto& [name, entry] : map_.get_entries()) changed_epochs_.push_back(entry.changed_epoch);
-    std::ranges::sort(changed_epochs_, std::greater());
-  }
-  const MapEpoch base_epoch = round_base_epoch(changed_epochs_, known_epoch);
-  const auto [cached, is_new] = updates_by_base_epoch_.try_emplace(base_epoch);
+const Message& Subscriptions::get_shared_update(MapEpoch base_epoch, UpdateFormat format) {
+  if (std::exchange(cached_epoch_, map_.get_epoch()) != map_.get_epoch()) shared_updates_.clear();
+  const auto [cached, is_new] = shared_updates_.try_emplace({base_epoch, format});
   if (is_new) {
     proto::MapMessage body;
-    *body.mutable_update() = map_.make_update(base_epoch);
+    *body.mutable_update() = map_.make_update(base_epoch, format);
     body.set_cluster_id(cluster_id_);
     body.set_map_digest(store_.get_digest(map_.get_epoch()));
     cached->second = encode_map_message(std::move(body));
@@ -87,8 +110,14 @@ const Message& Subscriptions::get_update(MapEpoch known_epoch) {
 
 void Subscriptions::send_update(const std::string& peer_name, Subscriber& subscriber) {
   if (subscriber.sent_epoch >= map_.get_epoch()) return;
+  const MapEpoch base_epoch = round_base_epoch(subscriber.sent_epoch, map_.get_epoch());
+  Message update = get_shared_update(base_epoch, subscriber.interest.format);
+  if (const MapEntry* entry = find_own_entry(peer_name);
+      subscriber.interest.format == UpdateFormat::compact && entry != nullptr &&
+      entry->changed_epoch > base_epoch)
+    update.metadata = Payload::adopt_string(encode_record(*entry));
   // After a refusal, the daemon's next status causes another attempt.
-  if (host_.send_map_message(peer_name, get_update(subscriber.sent_epoch)))
+  if (host_.send_map_update(peer_name, update, subscriber.sent_epoch))
     subscriber.sent_epoch = map_.get_epoch();
 }
 

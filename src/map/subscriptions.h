@@ -1,15 +1,17 @@
 // Sends the map to the daemons and clients that follow it through one monitor.
 //
 // A subscriber gets one update from its last epoch to the current one, however many epochs lie between, and
-// subscribers that lack about as many entries share one encoded payload.
+// subscribers that lag by about as many epochs share one encoded payload.
 //
-// A daemon gets a change at once only if a message may wait for it: a change of its own entry, the end or
-// start of a peer's process, and any change of a peer while it reports an impaired path. Any other change
-// answers its next status, so that an epoch does not wake the whole cluster at one moment. Sans-I/O, and
-// owned by the map service's thread.
+// Every subscriber gets an is_unresponsive verdict, a value or a setting at once. A daemon gets another
+// change at once only if a message may wait for it: a change of its own entry, the end or start of a peer's
+// process or of a peer's flag, and any change of a peer while it reports an impaired path. The rest answers
+// its next status, so that an epoch does not wake the whole cluster at one moment. Sans-I/O, and owned by the
+// map service's thread.
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,10 +20,11 @@
 
 namespace seqlink::map {
 
-// Which changes a subscriber needs at once.
+// Which changes a subscriber needs at once, and in which format.
 struct Interest {
   std::string peer_filter;  // See DaemonStatus. Empty: every change.
   bool has_impaired_path = false;
+  UpdateFormat format = UpdateFormat::records;
 };
 
 class Subscriptions {
@@ -30,14 +33,18 @@ class Subscriptions {
   Subscriptions(const MapStore& store, MapHost& host, std::string cluster_id)
       : store_(store), map_(store.get_map()), host_(host), cluster_id_(std::move(cluster_id)) {}
 
-  // Starts or renews the subscription, and sends what the daemon lacks.
+  // Starts or renews the subscription. Sends nothing.
   void renew_subscription(const std::string& peer_name, MapEpoch known_epoch, Interest interest,
                           TimePoint now);
+  // Sends what the subscriber lacks. Precondition: it has a subscription.
+  void send_update(const std::string& peer_name) { send_update(peer_name, subscribers_.at(peer_name)); }
+  // See MapService::handle_refused_update.
+  void handle_refused_update(const std::string& peer_name, MapEpoch known_epoch);
   void cancel_subscription(const std::string& peer_name) { subscribers_.erase(peer_name); }
   // Takes constant time unless the map's epoch has changed since the last call.
   void publish_epoch(TimePoint now);
-  // Call when the map has been replaced.
-  void clear_cache() { cached_epoch_ = {}; }
+  // Call when the map has been replaced. Each subscriber's next message then has its history compared again.
+  void cancel_subscriptions();
 
   [[nodiscard]] std::size_t get_subscriber_count() const { return subscribers_.size(); }
 
@@ -48,8 +55,16 @@ class Subscriptions {
     Interest interest;
   };
 
-  // Returns an update from `known_epoch`, or from an earlier epoch, to the current one.
-  [[nodiscard]] const Message& get_update(MapEpoch known_epoch);
+  // The changes since the last published epoch, as hashes of names.
+  struct UrgentChanges {
+    std::vector<std::uint64_t> for_all_peers;
+    std::vector<std::uint64_t> for_impaired_peers;  // Includes the others.
+    bool is_for_all_subscribers = false;
+  };
+
+  [[nodiscard]] UrgentChanges collect_urgent_changes(MapEpoch previous_epoch);
+  [[nodiscard]] const MapEntry* find_own_entry(std::string_view peer_name) const;
+  [[nodiscard]] const Message& get_shared_update(MapEpoch base_epoch, UpdateFormat format);
   void send_update(const std::string& peer_name, Subscriber& subscriber);
 
   const MapStore& store_;
@@ -58,9 +73,9 @@ class Subscriptions {
   std::string cluster_id_;
   std::map<std::string, Subscriber> subscribers_;
   MapEpoch published_epoch_;
+  std::set<std::uint64_t> flagged_hashes_;  // Of the names with is_unresponsive at published_epoch_.
   MapEpoch cached_epoch_;
-  std::vector<MapEpoch> changed_epochs_;               // Of each entry at cached_epoch_, in descending order.
-  std::map<MapEpoch, Message> updates_by_base_epoch_;  // Each ends at cached_epoch_.
+  std::map<std::pair<MapEpoch, UpdateFormat>, Message> shared_updates_;  // From each base to cached_epoch_.
 };
 
 }  // namespace seqlink::map

@@ -193,9 +193,20 @@ Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& 
   const std::uint64_t epoch = map_.get_epoch().value;
   environment_.require_invariant(changes.has_value(), "{} got an update from epoch {} at epoch {}",
                                  slot_.name, update.base_epoch(), epoch);
-  environment_.require_invariant(epoch < history.size() && history[epoch].get_entries() == map_.get_entries(),
-                                 "the map of {} differs from the committed map at epoch {}", slot_.name,
-                                 epoch);
+  // A daemon needs the nonces of its own entry only.
+  const auto is_same_entry = [this](const auto& committed, const auto& received) {
+    map::MapEntry expected = committed.second;
+    if (expected.name != slot_.name) {
+      expected.boot_nonce = received.second.boot_nonce;
+      expected.superseded_boots = received.second.superseded_boots;
+    }
+    return received.second == expected;
+  };
+  environment_.require_invariant(
+      epoch < history.size() &&
+          std::ranges::equal(history[epoch].get_entries(), map_.get_entries(), is_same_entry) &&
+          history[epoch].get_values().get_values_by_key() == map_.get_values().get_values_by_key(),
+      "the map of {} differs from the committed map at epoch {}", slot_.name, epoch);
   return changes;
 }
 

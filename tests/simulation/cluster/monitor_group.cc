@@ -32,6 +32,13 @@ bool SimulatedMonitor::send_map_message(const std::string& peer_name, const Mess
   return true;
 }
 
+// As in the server, the service learns of a refusal late, and may have sent further updates by then.
+bool SimulatedMonitor::send_map_update(const std::string& peer_name, const Message& update,
+                                       MapEpoch known_epoch) {
+  if (!send_map_message(peer_name, update)) refused_updates.emplace_back(peer_name, known_epoch);
+  return true;
+}
+
 void SimulatedMonitor::propose_map_command(std::string command) {
   if (group.leader_ != machine) return;
   if (is_dropping_proposals) return;
@@ -163,6 +170,8 @@ void MonitorGroup::run_step() {
     if (!monitor->is_running()) continue;
     // The tick comes first, so that a deposed leader acts once more after a pause.
     monitor->service->handle_tick(now);
+    for (const auto& [peer_name, known_epoch] : std::exchange(monitor->refused_updates, {}))
+      monitor->service->handle_refused_update(peer_name, known_epoch);
     follow_leader(*monitor);
     for (const auto& [name, session] : monitor->sessions) monitor->check_connection(*session);
     for (auto& [sender, messages] : monitor->messages_by_sender) {

@@ -33,6 +33,7 @@ class MonitorGroup;
 struct SimulatedMonitor final : map::MapHost {
   SimulatedMonitor(MonitorGroup& owner, Machine index);
   bool send_map_message(const std::string& peer_name, const Message& message) override;
+  bool send_map_update(const std::string& peer_name, const Message& update, MapEpoch known_epoch) override;
   void propose_map_command(std::string command) override;
   // Reports a connection that the daemon's side has closed, or that has timed out.
   void check_connection(MonitorSession& session);
@@ -49,6 +50,7 @@ struct SimulatedMonitor final : map::MapHost {
   bool is_dropping_proposals = false;
   std::map<std::string, std::shared_ptr<MonitorSession>> sessions;
   std::map<Machine, std::deque<Message>> messages_by_sender;
+  std::vector<std::pair<std::string, MapEpoch>> refused_updates;
 };
 
 class MonitorGroup {

@@ -1,0 +1,124 @@
+// Which subscribers a follower sends each epoch to, and in which format.
+#include <gtest/gtest.h>
+
+#include "map/daemon_requests.h"
+#include "map/map_service.h"
+#include "map/name_hash.h"
+
+namespace seqlink::map {
+namespace {
+
+using Names = std::vector<std::string>;
+
+class SubscriptionsTest : public testing::Test, public MapHost {
+ protected:
+  SubscriptionsTest() {
+    service.set_leader("monitor.1", 1, now);
+    commit_flag(std::nullopt);
+  }
+
+  bool send_map_message(const std::string& peer_name, const Message& message) override {
+    if (!decode_map_message(message.payload.get_text())->has_update()) return true;
+    recipients.push_back(peer_name);
+    last_message = message;
+    return true;
+  }
+  void propose_map_command(std::string /*command*/) override {}
+
+  // Returns the recipients of the epoch.
+  Names commit_update(proto::MapUpdate update) {
+    update.set_base_epoch(service.get_epoch().value);
+    update.set_epoch(service.get_epoch().get_next().value);
+    proto::MapMessage body;
+    *body.mutable_update() = std::move(update);
+    EXPECT_FALSE(service.apply_command(encode_map_message(body).payload.get_text(), now).empty());
+    recipients.clear();
+    service.handle_tick(now);
+    return recipients;
+  }
+
+  // Changes the flag of daemon.9.
+  Names commit_flag(std::optional<UnresponsiveCause> cause, bool is_stalled = false) {
+    MapEntry entry{{.name = "daemon.9",
+                    .host = "host.9",
+                    .address = {"192.0.2.9", 7000},
+                    .incarnation = {1},
+                    .is_stalled = is_stalled,
+                    .state_epoch = {1}},
+                   77,
+                   service.get_epoch().get_next()};
+    set_unresponsive(entry, cause);
+    proto::MapUpdate update;
+    update.add_records(encode_record(entry));
+    return commit_update(update);
+  }
+
+  void send_status(const std::string& name, std::string_view peer_name, MapEpoch epoch = {1},
+                   bool accepts_compact_records = true) {
+    proto::MapMessage body;
+    body.set_accepts_compact_records(accepts_compact_records);
+    proto::DaemonStatus& status = *body.mutable_status();
+    status.set_name(name);
+    status.set_incarnation(1);
+    status.set_map_epoch(epoch.value);
+    status.mutable_peer_filter()->assign(400, '\0');
+    add_to_filter(*status.mutable_peer_filter(), hash_name(peer_name));
+    service.handle_client_message(name, encode_map_message(body), now);
+  }
+
+  [[nodiscard]] proto::MapUpdate get_last_update() const {
+    return decode_map_message(last_message.payload.get_text()).value().update();
+  }
+
+  TimePoint now{std::chrono::hours(1)};
+  Names recipients;
+  Message last_message;
+  MapService service{"monitor.0", *this};
+};
+
+TEST_F(SubscriptionsTest, VerdictGoesToEveryDaemonAtOnceAndToItsPeersFirst) {
+  send_status("daemon.1", "daemon.8");
+  send_status("daemon.2", "daemon.9");
+  EXPECT_EQ(commit_flag(UnresponsiveCause::unanswered_probes, /*is_stalled=*/true),
+            (Names{"daemon.2", "daemon.1"}));
+}
+
+TEST_F(SubscriptionsTest, OtherChangesOfTheFlagGoOnlyToPeersAtOnce) {
+  send_status("daemon.1", "daemon.8");
+  send_status("daemon.2", "daemon.9");
+  EXPECT_EQ(commit_flag(UnresponsiveCause::connecting), Names{"daemon.2"});
+  EXPECT_EQ(commit_flag(std::nullopt), Names{"daemon.2"});
+  EXPECT_EQ(commit_flag(std::nullopt, /*is_stalled=*/true), Names{});
+}
+
+TEST_F(SubscriptionsTest, DaemonThatArrivesDuringAnElectionGetsTheNextLeadersFirstEpoch) {
+  service.set_leader("", 2, now);
+  send_status("daemon.1", "daemon.9", {});
+  EXPECT_EQ(recipients, Names{});
+  service.set_leader("monitor.2", 2, now);
+  EXPECT_EQ(commit_flag(UnresponsiveCause::unanswered_probes), Names{"daemon.1"});
+}
+
+TEST_F(SubscriptionsTest, LateRefusalMakesTheNextUpdateStartAtTheLastDeliveredEpoch) {
+  send_status("daemon.1", "daemon.9");
+  commit_flag(UnresponsiveCause::unanswered_probes);
+  commit_flag(std::nullopt);
+  EXPECT_EQ(get_last_update().base_epoch(), 2);
+  service.handle_refused_update("daemon.1", {1});
+  send_status("daemon.1", "daemon.9");
+  EXPECT_EQ(get_last_update().base_epoch(), 1);
+}
+
+TEST_F(SubscriptionsTest, DaemonGetsItsOwnRecordInEitherFormat) {
+  send_status("daemon.9", "daemon.1", {}, /*accepts_compact_records=*/false);
+  EXPECT_FALSE(get_last_update().has_compact_records());
+  EXPECT_EQ(decode_record(get_last_update().records(0)).value().boot_nonce, 77);
+
+  service.handle_session_reset("daemon.9");
+  send_status("daemon.9", "daemon.1", {});
+  EXPECT_TRUE(get_last_update().records().empty());
+  EXPECT_EQ(decode_record(last_message.metadata.get_text()).value().boot_nonce, 77);
+}
+
+}  // namespace
+}  // namespace seqlink::map
