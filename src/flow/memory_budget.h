@@ -178,8 +178,9 @@ class MemoryBudget {
   [[nodiscard]] bool serve_channel(Channel channel, const Waiter* caller)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  std::atomic<std::size_t> used_bytes_ = 0;
-  std::atomic<std::size_t> peak_bytes_ = 0;
+  // Each message changes it, so it shares its cache line with nothing that other cores read.
+  alignas(64) std::atomic<std::size_t> used_bytes_ = 0;
+  alignas(64) std::atomic<std::size_t> peak_bytes_ = 0;
   std::atomic<std::size_t> session_count_ = 0;
   std::atomic<TimePoint> evicted_at_{};
   // These five change only with mutex_ held.

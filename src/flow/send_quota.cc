@@ -14,6 +14,19 @@ bool SendQuota::try_admit_message(std::size_t cost, const PeerCondition& peer) {
   return true;
 }
 
+std::size_t SendQuota::reserve_capacity() {
+  constexpr std::size_t kReservedBytes = std::size_t{64} << 10;
+  if (has_refusal() || held_bytes_ > 0) return 0;
+  const std::size_t used_bytes = account_.get_used_bytes();
+  if (account_.get_capacity() < used_bytes + kReservedBytes / 2 &&
+      !account_.get_budget().is_under_pressure()) {
+    const std::size_t capacity = std::min(used_bytes + kReservedBytes, account_.get_standing_bytes());
+    if (capacity > account_.get_capacity() && account_.try_grow_by(capacity - used_bytes, /*is_ready=*/true))
+      kept_capacity_ = static_cast<std::uint32_t>(capacity);
+  }
+  return account_.get_capacity() - used_bytes;
+}
+
 bool SendQuota::try_find_capacity(std::size_t cost, const PeerCondition& peer) {
   // A smaller message leaves the held memory alone, unless it has nothing else to wait for.
   if (cost < held_bytes_ &&
@@ -99,6 +112,7 @@ void SendQuota::handle_tick(const PeerCondition& peer, bool is_blocked, bool may
     // Other waiters may have given up too, and each would hold the memory for another kRetryTimeout.
     if (account_.is_borrowing()) account_.dismiss_waiters();
   }
+  kept_capacity_ = 0;
   return_surplus();
   const bool is_paused = peer.is_responsive() && !peer.is_ready(account_.get_channel());
   if (has_release_) released_at_ = now;
@@ -111,7 +125,7 @@ void SendQuota::handle_tick(const PeerCondition& peer, bool is_blocked, bool may
 // Held memory comes on top of the share, where small messages do not take it.
 void SendQuota::return_surplus() {
   const std::size_t used_bytes = account_.get_used_bytes();
-  if (held_bytes_ == 0) return account_.shrink_to(used_bytes);
+  if (held_bytes_ == 0) return account_.shrink_to(std::max<std::size_t>(used_bytes, kept_capacity_));
   const std::size_t share_bytes = account_.get_budget().get_share_bytes(account_.get_channel());
   account_.shrink_to(std::max(used_bytes, share_bytes) + held_bytes_);
 }

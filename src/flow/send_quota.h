@@ -23,6 +23,9 @@ class SendQuota {
 
   // A success can also end the refusal, which the caller then reports like a result of try_end_refusal.
   [[nodiscard]] bool try_admit_message(std::size_t cost, const PeerCondition& peer);
+  // Returns the total cost that try_admit_message is certain to admit. The account keeps that capacity, which
+  // is within its standing bytes, until the next tick.
+  [[nodiscard]] std::size_t reserve_capacity();
   // `is_oldest` is false if an earlier message stays.
   void release_messages(std::size_t cost, bool is_oldest = true);
   // Returns true if refused senders should retry.
@@ -32,7 +35,8 @@ class SendQuota {
                    TimePoint now);
 
   [[nodiscard]] bool needs_tick() const {
-    return has_refusal() || held_bytes_ > 0 || account_.is_borrowing() || paused_time_ != Duration::zero();
+    return has_refusal() || held_bytes_ > 0 || kept_capacity_ > 0 || account_.is_borrowing() ||
+           paused_time_ != Duration::zero();
   }
   // A peer that has paused the channel may still receive messages, which the account takes for progress.
   [[nodiscard]] Duration get_stall_time() const { return std::max(account_.get_stall_time(), paused_time_); }
@@ -56,6 +60,7 @@ class SendQuota {
   std::uint32_t held_bytes_ = 0;  // For a retry, until held_until_.
   std::uint32_t min_refused_cost_ = 0;
   std::uint32_t max_refused_cost_ = 0;
+  std::uint32_t kept_capacity_ = 0;  // By reserve_capacity.
   // What remains of the messages that were queued at the refusal. Later, smaller ones do not delay it.
   std::size_t bytes_ahead_ = 0;
   TimePoint held_until_;

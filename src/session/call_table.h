@@ -2,14 +2,18 @@
 //
 // A callback leaves the table exactly once. No function destroys one, because its destructor is application
 // code and the owner holds a lock.
+//
+// A call allocates nothing in a steady state. The calls are a queue in the order of their IDs, and a deadline
+// enters the heap only if its call still exists when the host's timer asks for deadlines.
 #pragma once
 
+#include <algorithm>
 #include <bitset>
-#include <map>
 #include <optional>
-#include <set>
 #include <utility>
+#include <vector>
 
+#include "common/ring_queue.h"
 #include "flow/message_source.h"
 #include "seqlink/messenger.h"
 #include "session/call_tag.h"
@@ -19,27 +23,22 @@ namespace seqlink::session {
 class CallTable {
  public:
   [[nodiscard]] CallId allocate_id() { return last_id_ = last_id_.get_next(); }
+  [[nodiscard]] CallId get_last_id() const { return last_id_; }
 
-  // Moves from `callback`.
+  // Moves from `callback`. Precondition: `id` is above that of every earlier call.
   void add_call(CallId id, TimePoint deadline, CallCallback& callback) {
-    if (!spare_call_) spare_call_ = calls_.extract(calls_.emplace_hint(calls_.end(), id, Call()));
-    if (!spare_deadline_) spare_deadline_ = deadlines_.extract(deadlines_.emplace(deadline, id).first);
-    spare_call_.key() = id;
-    spare_call_.mapped().deadline = deadline;
-    spare_call_.mapped().callback = std::move(callback);
-    spare_deadline_.value() = {deadline, id};
-    calls_.insert(calls_.end(), std::move(spare_call_));
-    deadlines_.insert(deadlines_.end(), std::move(spare_deadline_));
+    calls_.push_back({.id = id, .deadline = deadline, .callback = std::move(callback)});
+    ++call_count_;
   }
 
   // The call is on `channel`, and `source` waits for its result. Has no effect if the call has ended.
-  void set_source(CallId id, Channel channel, const std::weak_ptr<const flow::MessageSource>& source) {
-    const auto entry = calls_.find(id);
-    if (entry == calls_.end()) return;
-    entry->second.channel = channel;
-    entry->second.source = source;
+  void set_source(CallId id, Channel channel, std::weak_ptr<const flow::MessageSource> source) {
+    Call* call = find_call(calls_, id);
+    if (call == nullptr) return;
     source_inboxes_.add_source(source);
     source_channels_.set(channel);
+    call->channel = channel;
+    call->source = std::move(source);
   }
 
   // These two can also count the sources of calls that have ended.
@@ -53,10 +52,11 @@ class CallTable {
     std::vector<CallId> ids;
     if (!source_channels_[channel] || !source_inboxes_.is_blocked()) return ids;
     source_channels_.reset(channel);
-    for (const auto& [id, call] : calls_) {
+    for (std::size_t index = 0; index < calls_.size(); ++index) {
+      const Call& call = calls_[index];
       if (call.channel != channel || call.source.expired()) continue;
       if (flow::is_blocking_inbox(call.source)) {
-        ids.push_back(id);
+        ids.push_back(call.id);
       } else {
         source_channels_.set(channel);
       }
@@ -64,56 +64,103 @@ class CallTable {
     return ids;
   }
 
-  [[nodiscard]] std::size_t get_call_count() const { return calls_.size(); }
-  [[nodiscard]] bool has_call(CallId id) const { return calls_.contains(id); }
+  [[nodiscard]] std::size_t get_call_count() const { return call_count_; }
+  [[nodiscard]] bool has_call(CallId id) const { return find_call(calls_, id) != nullptr; }
 
   // The maximum if the call has ended.
   [[nodiscard]] TimePoint get_deadline(CallId id) const {
-    const auto entry = calls_.find(id);
-    return entry != calls_.end() ? entry->second.deadline : TimePoint::max();
+    const Call* call = find_call(calls_, id);
+    return call != nullptr ? call->deadline : TimePoint::max();
   }
 
   // Removes the call. Returns an empty function if it has already ended.
   [[nodiscard]] CallCallback take_callback(CallId id) {
-    auto node = calls_.extract(id);
-    if (!node) return nullptr;
-    spare_deadline_ = deadlines_.extract({node.mapped().deadline, id});
-    spare_call_ = std::move(node);
-    spare_call_.mapped().source.reset();
-    if (calls_.empty()) source_channels_.reset();
-    return std::exchange(spare_call_.mapped().callback, nullptr);
+    Call* call = find_call(calls_, id);
+    if (call == nullptr) return nullptr;
+    CallCallback callback = std::exchange(call->callback, nullptr);
+    call->source.reset();
+    call->has_ended = true;
+    if (--call_count_ == 0) source_channels_.reset();
+    remove_ended_calls();
+    return callback;
   }
 
   // Removes the earliest deadline, if it is at most `now`. Its call stays in the table.
   [[nodiscard]] std::optional<CallId> take_expired_call(TimePoint now) {
-    if (deadlines_.empty() || get_next_deadline() > now) return std::nullopt;
-    return deadlines_.extract(deadlines_.begin()).value().second;
+    if (get_next_deadline() > now || deadlines_.empty()) return std::nullopt;
+    return pop_deadline();
   }
 
   [[nodiscard]] std::optional<CallId> get_oldest_call() const {
-    return calls_.empty() ? std::nullopt : std::optional(calls_.begin()->first);
+    return calls_.empty() ? std::nullopt : std::optional(calls_[0].id);
   }
 
-  [[nodiscard]] TimePoint get_next_deadline() const {
-    return deadlines_.empty() ? TimePoint::max() : deadlines_.begin()->first;
+  [[nodiscard]] TimePoint get_next_deadline() {
+    update_deadlines();
+    return deadlines_.empty() ? TimePoint::max() : deadlines_.front().first;
   }
 
  private:
   struct Call {
+    CallId id;
     TimePoint deadline;
     CallCallback callback;
+    std::weak_ptr<const flow::MessageSource> source{};
     Channel channel = 0;  // Set with the source.
-    std::weak_ptr<const flow::MessageSource> source;
+    bool has_ended = false;
   };
 
-  std::map<CallId, Call> calls_;
-  std::set<std::pair<TimePoint, CallId>> deadlines_;
-  // The nodes of the last call that ended, so that the next one allocates nothing.
-  decltype(calls_)::node_type spare_call_;
-  decltype(deadlines_)::node_type spare_deadline_;
+  // Returns null if the call has ended.
+  template <typename Calls>
+  [[nodiscard]] static auto find_call(Calls& calls, CallId id) -> decltype(&calls[0]) {
+    if (calls.empty() || id < calls[0].id) return nullptr;
+    // This is the call's index, unless the IDs have gaps.
+    std::size_t last = std::min<std::size_t>(id.value - calls[0].id.value, calls.size() - 1);
+    for (std::size_t first = 0; calls[last].id > id && first < last;) {
+      const std::size_t middle = first + (last - first) / 2;
+      calls[middle].id < id ? first = middle + 1 : last = middle;
+    }
+    return calls[last].id == id && !calls[last].has_ended ? &calls[last] : nullptr;
+  }
+
+  void remove_ended_calls() {
+    while (!calls_.empty() && calls_[0].has_ended) calls_.pop_front();
+    if (calls_.size() <= 2 * call_count_) return;
+    for (std::size_t remaining_count = calls_.size(); remaining_count > 0; --remaining_count) {
+      if (Call call = calls_.pop_front(); !call.has_ended) calls_.push_back(std::move(call));
+    }
+  }
+
+  // Adds the new calls to the heap, and leaves a call that has not ended at its top.
+  void update_deadlines() {
+    for (std::size_t index = calls_.size(); index-- > 0 && calls_[index].id > last_heap_id_;) {
+      if (calls_[index].has_ended) continue;
+      deadlines_.emplace_back(calls_[index].deadline, calls_[index].id);
+      std::ranges::push_heap(deadlines_, std::greater());
+    }
+    if (!calls_.empty()) last_heap_id_ = std::max(last_heap_id_, calls_[calls_.size() - 1].id);
+    if (deadlines_.size() > 2 * call_count_) {
+      std::erase_if(deadlines_, [this](const auto& entry) { return !has_call(entry.second); });
+      deadlines_.shrink_to_fit();
+      std::ranges::make_heap(deadlines_, std::greater());
+    }
+    while (!deadlines_.empty() && !has_call(deadlines_.front().second)) pop_deadline();
+  }
+
+  CallId pop_deadline() {
+    const CallId id = deadlines_.front().second;
+    std::ranges::pop_heap(deadlines_, std::greater());
+    deadlines_.pop_back();
+    return id;
+  }
+
   CallId last_id_;
-  flow::SourceInboxes source_inboxes_;
+  std::size_t call_count_ = 0;  // Without those that have ended.
+  RingQueue<Call> calls_;       // The first one has not ended.
   std::bitset<kChannelCount> source_channels_;
+  flow::SourceInboxes source_inboxes_;
+  std::vector<std::pair<TimePoint, CallId>> deadlines_;  // A min-heap, of calls up to last_heap_id_.
+  CallId last_heap_id_;
 };
 
 }  // namespace seqlink::session

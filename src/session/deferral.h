@@ -24,8 +24,8 @@ enum class Overdraft : std::uint8_t {
   unlimited,  // For the handler of a lower channel. The host then calls DeferralGate::extend_closure.
 };
 
-// What a sender does after a refusal.
-enum class Retry : std::uint8_t { when_writable, by_deferral };
+// What a sender does after a refusal. `unneeded`: Peer::reserve_send_capacity has ruled one out.
+enum class Retry : std::uint8_t { when_writable, by_deferral, unneeded };
 
 struct DeferredMessage {
   Message message;

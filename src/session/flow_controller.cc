@@ -90,6 +90,13 @@ bool FlowController::try_accept_message(SendChannel& sender, const Message& mess
   return true;
 }
 
+std::size_t FlowController::reserve_send_capacity(SessionState& session, Channel channel) {
+  if (!get_condition().is_connected || get_stall_time(session, channel) != Duration::zero()) return 0;
+  const std::size_t free_bytes = context_.use_channel(session, channel).sender.reserve_capacity();
+  return std::min<std::size_t>(
+      {free_bytes, send_limits_.payload_bytes[channel], send_limits_.metadata_bytes});
+}
+
 ErrorCode FlowController::get_refusal_code(const SessionState& session, Channel channel) const {
   if (get_stall_time(session, channel) < flow::kStuckTimeout) return ErrorCode::would_block;
   // One stream to one stuck peer takes nothing from others, and a client that does is evicted.
@@ -171,11 +178,12 @@ void FlowController::update_channels(TimePoint now) {
 }
 
 void FlowController::sample_delays(TimePoint now) {
-  for (ChannelState& channel : context_.session->channels) {
+  context_.session->channels.visit_changed_channels(Scan::delays, [&](ChannelState& channel) {
     channel.sender.get_account().sample_delay(now);
     if (get_condition().last_answer != flow::Answer::rejection)
       channel.receiver.get_account().sample_delay(now);
-  }
+    return get_condition().last_answer == flow::Answer::rejection;
+  });
 }
 
 void FlowController::handle_credit_request(const wire::CreditRequest& request, TimePoint now) {

@@ -41,6 +41,8 @@ class FlowController {
   }
   // Precondition: the session is open, and the message is valid.
   [[nodiscard]] bool try_accept_message(SendChannel& sender, const Message& message);
+  // See Peer::reserve_send_capacity. Precondition: the session is open.
+  [[nodiscard]] std::size_t reserve_send_capacity(SessionState& session, Channel channel);
   [[nodiscard]] ErrorCode get_refusal_code(const SessionState& session, Channel channel) const;
   // For how long the peer has made no progress on `channel`, or answered no probe.
   [[nodiscard]] Duration get_stall_time(const SessionState& session, Channel channel) const;

@@ -74,6 +74,11 @@ class Peer {
                                         Retry retry = Retry::when_writable) {
     return calls_.send_message(session, message, retry);
   }
+  // Returns a total cost of messages that send_message and start_call accept on `channel` with
+  // Retry::unneeded, if they are the next calls that change this Peer. It is 0 unless the channel is healthy.
+  [[nodiscard]] std::size_t reserve_send_capacity(SessionState& session, Channel channel) {
+    return session.reset_reason || session.deferrals ? 0 : flow_.reserve_send_capacity(session, channel);
+  }
   // Copies `holds` if it defers the message. would_block says that the limit is reached.
   [[nodiscard]] Expected<void, ErrorCode> send_or_defer(SessionState& session, const Message& message,
                                                         const DeferralHolds& holds, Overdraft overdraft) {

@@ -39,11 +39,12 @@ std::unique_ptr<ResetNotice> Peer::make_reset_notice(SessionState& session) {
 
 bool Peer::has_event() const {
   if (!sessions_.get_ended_sessions().empty()) return true;
-  return context_.session && (context_.session->has_connection_event ||
-                              context_.session->has_writable_event || context_.session->completions ||
-                              context_.session->channels.has_channel([this](const ChannelState& channel) {
-                                return can_dispatch(channel) && flow_.may_dispatch(channel.index);
-                              }));
+  const SessionState* session = context_.session.get();
+  if (session == nullptr) return false;
+  return session->has_connection_event || session->has_writable_event || session->completions ||
+         session->channels.has_changed_channel(
+             Scan::dispatch, can_dispatch,
+             [this](const ChannelState& channel) { return flow_.may_dispatch(channel.index); });
 }
 
 Event Peer::take_event() {

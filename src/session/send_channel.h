@@ -30,6 +30,7 @@ class SendChannel {
   // The application.
 
   [[nodiscard]] bool try_accept_message(const Message& message, const flow::PeerCondition& peer);
+  [[nodiscard]] std::size_t reserve_capacity() { return quota_.reserve_capacity(); }
   // Returns true if refused senders should retry.
   [[nodiscard]] bool try_end_refusal(const flow::PeerCondition& peer, TimePoint now);
   void request_confirmation() { ack_requested_ = get_last_accepted(); }

@@ -2,9 +2,12 @@
 // Peer.
 #pragma once
 
+#include <bit>
 #include <memory>
 #include <optional>
 
+#include "common/assert.h"
+#include "common/prefetch.h"
 #include "session/age_tracker.h"
 #include "session/deferral.h"
 #include "session/receive_channel.h"
@@ -49,7 +52,14 @@ inline constexpr auto can_dispatch = [](const ChannelState& channel) {
   return channel.receiver.can_dispatch();
 };
 
+// The searches through a session's channels that each message causes.
+enum class Scan : std::uint8_t { output, dispatch, acks, delays };
+
 // The channels that a session has used. The others take no memory, and no time in a loop.
+//
+// Each Scan has a bitmask of the channels that may have changed since it found nothing to do for them, and
+// touches no other. Any non-const access to a channel sets its bits, so a scan's condition must depend only
+// on that channel, and a reference that is kept across a scan must not be used to change it.
 class ChannelList {
  public:
   template <typename State>
@@ -61,7 +71,10 @@ class ChannelList {
     bool operator==(const Iterator&) const = default;
   };
 
-  [[nodiscard]] Iterator<ChannelState> begin() { return {first_ ? &*first_ : nullptr}; }
+  [[nodiscard]] Iterator<ChannelState> begin() {
+    changed_masks_.fill(used_mask_);
+    return {first_ ? &*first_ : nullptr};
+  }
   [[nodiscard]] Iterator<ChannelState> end() { return {}; }
   [[nodiscard]] Iterator<const ChannelState> begin() const { return {first_ ? &*first_ : nullptr}; }
   [[nodiscard]] Iterator<const ChannelState> end() const { return {}; }
@@ -70,8 +83,10 @@ class ChannelList {
   [[nodiscard]] ChannelState& use_channel(Channel index, flow::MemoryBudget& send_budget,
                                           flow::MemoryBudget& inbox_budget, std::uint32_t max_request_count) {
     ChannelState*& state = by_index_[index];
+    mark_changed(index);
     if (state != nullptr) [[likely]]
       return *state;
+    used_mask_ |= 1U << index;
     if (!first_) return *(state = &first_.emplace(send_budget, inbox_budget, index, max_request_count));
     auto added = std::make_unique<ChannelState>(send_budget, inbox_budget, index, max_request_count);
     added->next = std::move(first_->next);
@@ -86,17 +101,53 @@ class ChannelList {
     return channel != end();
   }
 
+  // Like has_channel for both predicates. Only `is_enabled` may depend on more than the channel.
+  template <typename Predicate, typename Filter>
+  [[nodiscard]] bool has_changed_channel(Scan scan, Predicate predicate, Filter is_enabled) const {
+    ChannelMask& mask = changed_masks_[static_cast<std::size_t>(scan)];
+#ifndef NDEBUG
+    for (const ChannelState& channel : *this)
+      SEQLINK_ASSERT((mask >> channel.index & 1U) != 0 || !predicate(channel), "channel {}", channel.index);
+#endif
+    for (unsigned remaining = mask; remaining != 0; remaining &= remaining - 1) {
+      const ChannelState& channel = *by_index_[std::countr_zero(remaining)];
+      if (!predicate(channel)) {
+        mask &= ~(1U << std::countr_zero(remaining));
+      } else if (is_enabled(channel)) {
+        return true;
+      }
+    }
+    return false;
+  }
+  // Calls function(ChannelState&), which returns whether the channel needs another call. It must not make the
+  // condition of another scan true.
+  template <typename Function>
+  void visit_changed_channels(Scan scan, Function function) {
+    ChannelMask& mask = changed_masks_[static_cast<std::size_t>(scan)];
+    for (unsigned remaining = mask; remaining != 0; remaining &= remaining - 1) {
+      if (!function(*by_index_[std::countr_zero(remaining)])) mask &= ~(1U << std::countr_zero(remaining));
+    }
+  }
+  void prefetch_channels() const {
+    for (unsigned remaining = used_mask_; remaining != 0; remaining &= remaining - 1)
+      prefetch_object(by_index_[std::countr_zero(remaining)]);
+  }
+
   // Start-time fair queuing: returns the eligible channel that is furthest behind its weight, or null. A
-  // channel that was idle goes first, but has saved nothing up.
+  // channel that was idle goes first, but has saved nothing up. `is_eligible` implies the condition of
+  // Scan::output or Scan::dispatch.
   template <typename Predicate>
   [[nodiscard]] ChannelState* select_channel(Resource resource, Predicate is_eligible) {
     const auto kind = static_cast<std::size_t>(resource);
+    const Scan scan = resource == Resource::connection ? Scan::output : Scan::dispatch;
     ChannelState* selected = nullptr;
-    for (ChannelState& channel : *this) {
+    visit_changed_channels(scan, [&](ChannelState& channel) {
       const bool is_earlier =
           selected == nullptr || channel.virtual_times[kind] < selected->virtual_times[kind];
       if (is_earlier && is_eligible(channel)) selected = &channel;
-    }
+      return true;
+    });
+    if (selected != nullptr) mark_changed(selected->index);
     return selected;
   }
   void charge_channel(Resource resource, ChannelState& channel, std::size_t cost, std::uint32_t weight) {
@@ -112,6 +163,15 @@ class ChannelList {
   }
 
  private:
+  using ChannelMask = std::uint8_t;
+  static_assert(kChannelCount <= 8);
+
+  void mark_changed(Channel index) {
+    for (ChannelMask& mask : changed_masks_) mask |= 1U << index;
+  }
+
+  mutable std::array<ChannelMask, 4> changed_masks_{};  // For each Scan.
+  ChannelMask used_mask_ = 0;
   std::array<std::uint64_t, 2> virtual_clocks_{};
   std::array<ChannelState*, kChannelCount> by_index_{};
   std::optional<ChannelState> first_;  // Stored inline: most sessions use one channel.

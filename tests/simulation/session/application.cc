@@ -187,7 +187,13 @@ bool Application::try_send(const Send& send) {
   if (world.options.has_calls) message.call_tag = {};
   SendResult result;
   get_link(*send.session).update_peer([&](Peer& peer) {
-    result = peer.send_message(*send.session, message);
+    // A quarter of the sizes take the path of another shard.
+    const bool is_reserved =
+        send.payload_bytes % 4 == 1 &&
+        flow::get_message_cost(message) <= peer.reserve_send_capacity(*send.session, send.channel);
+    result = peer.send_message(*send.session, message, is_reserved ? Retry::unneeded : Retry::when_writable);
+    check_that(result || !is_reserved, "session {} has refused a message within its reserved capacity",
+               send.session->id);
     world.checker.record_send(*send.session, message, result, process_.send_budget);
     check_that(result || result.error() != ErrorCode::unavailable || process_.is_memory_short(),
                "P4: session {} is unavailable although memory is not short", send.session->id);
