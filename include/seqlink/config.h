@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "seqlink/buffer_pool.h"
 #include "seqlink/credentials.h"
 #include "seqlink/types.h"
 
@@ -127,6 +128,11 @@ struct MessengerConfig {
 
   // A peer belongs to the first group that contains it. The remaining peers have the first dispatch thread.
   std::vector<PeerGroup> peer_groups;
+
+  // Payloads are received into these buffers, which must be aligned to payload_alignment_bytes. If none is
+  // free or fits, the payload gets the library's memory. Either way, its size counts against
+  // inbox_limit_bytes.
+  BufferPool receive_buffers{};
 };
 
 }  // namespace seqlink

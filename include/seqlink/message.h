@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstring>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -17,6 +18,9 @@ namespace seqlink {
 inline constexpr std::size_t kMaxMetadataBytes = std::size_t{64} << 10;
 inline constexpr std::size_t kMaxPayloadAlignmentBytes = 4096;
 
+// Tells the application that the library no longer uses its memory. It must not throw.
+using ReleaseCallback = std::function<void()>;
+
 // Immutable, reference-counted bytes. Copying a Payload copies no bytes. Safe to share between threads.
 class Payload {
  public:
@@ -27,19 +31,49 @@ class Payload {
   // Takes over the string's buffer.
   [[nodiscard]] static Payload adopt_string(std::string text);
 
+  // Uses the caller's memory, which must stay valid and unchanged until `on_release` runs. That happens
+  // exactly once, after the last copy or slice of the result is destroyed. A session keeps its copy until the
+  // message is confirmed or withdrawn, or else passes it to on_reset. It may replace a small payload by a
+  // copy earlier.
+  //
+  // `on_release` runs with no library lock held: as a handler on the dispatch thread that has read the
+  // confirmation, or else on the thread `seqlink-release`. So the thread that sends or destroys a payload may
+  // hold a lock that `on_release` takes. Messenger::shutdown waits for the callbacks that are due.
+  [[nodiscard]] static Payload wrap_buffer(std::span<const std::byte> bytes, ReleaseCallback on_release);
+
+  // The concatenation of `segments`, which is sent without joining them. The receiver gets contiguous bytes.
+  [[nodiscard]] static Payload gather_segments(std::span<const Payload> segments);
+
   // Shares `size` bytes from `offset`, which must lie inside this payload. The slice keeps the whole
   // buffer alive, while a queue limit counts only `size`.
   [[nodiscard]] Payload make_slice(std::size_t offset, std::size_t size) const;
 
-  [[nodiscard]] const std::byte* data() const { return data_.get(); }
-  [[nodiscard]] std::size_t size() const { return data_ ? size_ : 0; }
+  // Fills `destination` with the bytes from `offset`, which must lie inside this payload.
+  void copy_to(std::size_t offset, std::span<std::byte> destination) const;
+
+  [[nodiscard]] std::size_t size() const { return data_ ? size_ & ~kGatheredFlag : 0; }
   [[nodiscard]] bool empty() const { return size() == 0; }
+  // For a payload of several segments, the first call of one of these three makes a contiguous copy. That can
+  // throw std::bad_alloc.
+  [[nodiscard]] const std::byte* data() const { return is_gathered() ? join_segments() : data_.get(); }
   [[nodiscard]] std::span<const std::byte> get_bytes() const { return {data(), size()}; }
   [[nodiscard]] std::string_view get_text() const { return {reinterpret_cast<const char*>(data()), size()}; }
 
  private:
   friend class PayloadBuffer;
+  struct SegmentList;
+
+  static constexpr std::size_t kGatheredFlag =
+      ~(~std::size_t{0} >> 1);  // In size_, if data_ is a SegmentList.
+
   Payload(std::shared_ptr<const std::byte> data, std::size_t size) : data_(std::move(data)), size_(size) {}
+
+  [[nodiscard]] bool is_gathered() const { return (size_ & kGatheredFlag) != 0 && data_; }
+  // These four need is_gathered().
+  [[nodiscard]] const SegmentList& get_segment_list() const;
+  [[nodiscard]] Payload slice_segments(std::size_t offset, std::size_t size) const;
+  void copy_segments_to(std::size_t offset, std::span<std::byte> destination) const;
+  [[nodiscard]] const std::byte* join_segments() const;
 
   std::shared_ptr<const std::byte> data_;
   std::size_t size_ = 0;
@@ -59,6 +93,8 @@ class PayloadBuffer {
   [[nodiscard]] Payload to_payload() &&;
 
  private:
+  friend class BufferPool;
+
   std::shared_ptr<std::byte[]> data_;
   std::size_t size_ = 0;
 };

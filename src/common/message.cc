@@ -6,8 +6,18 @@
 #include "common/allocation.h"
 #include "common/assert.h"
 #include "common/payload_memory.h"
+#include "common/release_queue.h"
 
 namespace seqlink {
+namespace {
+
+void assert_range(std::size_t offset, std::size_t size, std::size_t payload_size) {
+  SEQLINK_ASSERT(offset <= payload_size, "offset {} payload size {}", offset, payload_size);
+  SEQLINK_ASSERT(size <= payload_size - offset, "offset {} size {} payload size {}", offset, size,
+                 payload_size);
+}
+
+}  // namespace
 
 Payload Payload::copy_from(std::span<const std::byte> bytes) {
   PayloadBuffer buffer(bytes.size());
@@ -28,11 +38,19 @@ Payload Payload::adopt_string(std::string text) {
   return {{owner, reinterpret_cast<const std::byte*>(owner->text.data())}, owner->text.size()};
 }
 
+Payload Payload::wrap_buffer(std::span<const std::byte> bytes, ReleaseCallback on_release) {
+  return {make_releasing_pointer(bytes.data(), std::move(on_release)), bytes.size()};
+}
+
 Payload Payload::make_slice(std::size_t offset, std::size_t size) const {
-  SEQLINK_ASSERT(offset <= this->size(), "offset {} payload size {}", offset, this->size());
-  SEQLINK_ASSERT(size <= this->size() - offset, "offset {} size {} payload size {}", offset, size,
-                 this->size());
-  return {{data_, data() + offset}, size};
+  assert_range(offset, size, this->size());
+  return is_gathered() ? slice_segments(offset, size) : Payload({data_, data_.get() + offset}, size);
+}
+
+void Payload::copy_to(std::size_t offset, std::span<std::byte> destination) const {
+  assert_range(offset, destination.size(), size());
+  if (is_gathered()) return copy_segments_to(offset, destination);
+  std::copy_n(data_.get() + offset, destination.size(), destination.data());
 }
 
 PayloadBuffer::PayloadBuffer(std::size_t size, std::size_t alignment_bytes) : size_(size) {

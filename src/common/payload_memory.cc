@@ -5,9 +5,9 @@
 
 #include <atomic>
 
+#include "common/block_cache.h"
 #include "common/extent_pool.h"
-#include "common/fork.h"
-#include "common/recycling_allocator.h"
+#include "common/process_singleton.h"
 #include "common/slab_pool.h"
 
 namespace seqlink {
@@ -20,10 +20,6 @@ constexpr Duration kIdleInterval = std::chrono::seconds(1);
 constexpr std::size_t kUnmapBatchBytes = std::size_t{8} << 20;
 constexpr std::size_t kDiscardBatchSlabCount = 16;
 constexpr Duration kUnmapBatchInterval = std::chrono::milliseconds(2);
-// The heap is faster, but only its owner may trim it. So it holds this much, and a backlog goes to slabs.
-constexpr std::size_t kMaxHeapBytes = std::size_t{16} << 20;
-
-std::atomic<std::size_t> heap_bytes = 0;
 
 struct ProcessMemory {
   const ForkDetector fork_detector;
@@ -40,14 +36,9 @@ struct ProcessMemory {
   }
 };
 
-// Never destroyed, because a global may own a payload. A child process creates its own, because the parent's
-// mutexes may be locked.
 ProcessMemory& get_process_memory() {
-  static std::atomic<ProcessMemory*> instance = nullptr;
-  ProcessMemory* memory = instance;
-  if (memory != nullptr && !memory->fork_detector.is_in_child()) return *memory;
-  auto created = std::make_unique<ProcessMemory>();
-  return instance.compare_exchange_strong(memory, created.get()) ? *created.release() : *memory;
+  static constinit ProcessSingleton<ProcessMemory> memory;
+  return memory.get_or_create_instance();
 }
 
 // For blocks below kMinExtentBytes.
@@ -64,16 +55,11 @@ struct SmallAllocator {
   [[nodiscard]] T* allocate(std::size_t count) {
     const std::size_t size = count * sizeof(T);
     if (memory != nullptr) return reinterpret_cast<T*>(memory->slabs.allocate_block(size, alignment_bytes));
-    void* block = alignment_bytes == 1 ? BlockCache::allocate_block(size)
-                                       : allocate_or_throw(size, std::align_val_t{alignment_bytes});
-    heap_bytes.fetch_add(size, std::memory_order_relaxed);
-    return static_cast<T*>(block);
+    return static_cast<T*>(allocate_payload_block(size));
   }
   void deallocate(T* block, std::size_t count) const {
     if (memory == nullptr) {
-      heap_bytes.fetch_sub(count * sizeof(T), std::memory_order_relaxed);
-      alignment_bytes == 1 ? BlockCache::free_block(block, count * sizeof(T))
-                           : ::operator delete(block, std::align_val_t{alignment_bytes});
+      free_heap_block(block, count * sizeof(T));
     } else if (!memory->fork_detector.is_in_child() &&
                memory->slabs.free_block(reinterpret_cast<std::byte*>(block))) {
       memory->release_unretained_extents();
@@ -81,8 +67,8 @@ struct SmallAllocator {
   }
   bool operator==(const SmallAllocator&) const = default;
 
-  ProcessMemory* memory;  // Null for the heap.
-  std::size_t alignment_bytes;
+  ProcessMemory* memory;        // Null for the heap.
+  std::size_t alignment_bytes;  // 1 for the heap.
 };
 
 }  // namespace
@@ -96,9 +82,17 @@ std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size, std::size
     };
     return {get_process_memory().pool.allocate_extent(size), free_extent};
   }
-  const bool uses_slabs = heap_bytes.load(std::memory_order_relaxed) > kMaxHeapBytes;
+  const bool uses_slabs = get_heap_block_bytes() > kMaxHeapBlockBytes;
   const SmallAllocator<std::byte> unaligned(uses_slabs ? &get_process_memory() : nullptr);
   if (alignment_bytes == 1) return std::allocate_shared_for_overwrite<std::byte[]>(unaligned, size);
+  if (!uses_slabs) {
+    // An aligned operator new leaves as many bytes unused, and needs a second block for the reference count.
+    std::size_t padded_size = size + alignment_bytes - 1;
+    auto block = std::allocate_shared_for_overwrite<std::byte[]>(unaligned, padded_size);
+    void* address = block.get();
+    return {std::move(block),
+            static_cast<std::byte*>(std::align(alignment_bytes, size, address, padded_size))};
+  }
   SmallAllocator<std::byte> aligned(unaligned.memory, alignment_bytes);
   return {aligned.allocate(size), [aligned, size](std::byte* block) { aligned.deallocate(block, size); },
           unaligned};

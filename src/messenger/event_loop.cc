@@ -194,7 +194,7 @@ void EventLoop::run_dispatch_loop() {
     config_.separate_handler_thread ? wait_for_dispatch() : poll_for_dispatch();
     const TimePoint now = Clock::now();
     record_cpu_shortage(shortage_detector, delay_reader, now);
-    if (dispatching_.empty() && due_tasks_.empty()) {
+    if (dispatching_.empty() && due_tasks_.empty() && releases_.empty()) {
       if (transmit_queue_.has_links()) transmit_queue_.transmit_next_link();
       continue;
     }
@@ -215,6 +215,7 @@ void EventLoop::run_dispatch_loop() {
 
 // Does one round of I/O, and collects the ready links and the due tasks.
 void EventLoop::poll_for_dispatch() {
+  const ReleaseBatch::Scope release_scope(releases_);
   if (!io_mutex_.try_lock()) {
     poller_.wake_waiter();
     io_mutex_.lock();
@@ -382,6 +383,7 @@ void EventLoop::run_handler(Function&& function) {
 }
 
 void EventLoop::dispatch_work(TimePoint now) {
+  if (!releases_.empty()) run_handler([&] { releases_.run_callbacks(); });
   turn_allocator_.begin_phase(now);
   for (const auto& link : dispatching_) {
     const bool is_finished = dispatch_time_slices(*link, now);

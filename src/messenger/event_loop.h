@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "common/mutex.h"
+#include "common/release_queue.h"
 #include "messenger/cpu_shortage_detector.h"
 #include "messenger/link_table.h"
 #include "messenger/stall_timer.h"
@@ -146,6 +147,7 @@ class EventLoop {
   TurnAllocator turn_allocator_;
   Links dispatching_;
   std::vector<TaskKey> due_tasks_;
+  ReleaseBatch releases_;
 
   Mutex mutex_;
   Links ready_ ABSL_GUARDED_BY(mutex_);

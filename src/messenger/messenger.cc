@@ -7,6 +7,7 @@
 #include "common/deadline.h"
 #include "common/fallback_memory.h"
 #include "common/log.h"
+#include "common/release_queue.h"
 #include "messenger/memory_fit.h"
 #include "messenger/probe_access.h"
 #include "messenger/runtime.h"
@@ -70,6 +71,12 @@ Result<void> validate_config(const MessengerConfig& config) {
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("payload_alignment_bytes {} is not a power of two from 1 to {}",
                                   config.payload_alignment_bytes, kMaxPayloadAlignmentBytes));
+  }
+  if (config.receive_buffers.get_alignment_bytes() < config.payload_alignment_bytes) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("receive_buffers are aligned to {} bytes, below payload_alignment_bytes {}",
+                    config.receive_buffers.get_alignment_bytes(), config.payload_alignment_bytes));
   }
   SEQLINK_RETURN_IF_ERROR(check_timeout("handshake_timeout", config.handshake_timeout));
   SEQLINK_RETURN_IF_ERROR(check_timeout("connection_timeout", config.connection_timeout));
@@ -206,6 +213,7 @@ bool TaskHandle::cancel() const {
 void Messenger::shutdown() {
   if (is_in_child(*runtime_)) return;
   runtime_->shutdown();
+  if (!runtime_->is_on_dispatch_thread()) flush_release_queue();
 }
 
 const std::string& Messenger::get_name() const { return runtime_->get_config().name; }

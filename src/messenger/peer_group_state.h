@@ -28,7 +28,8 @@ struct PeerGroupState {
                       config.channel_weights,
                       config.max_requests_in_progress,
                       start_time,
-                      &get_max_incarnation} {}
+                      &get_max_incarnation,
+                      config.receive_buffers} {}
 
   [[nodiscard]] std::size_t get_queue_limit(std::size_t config_limit_bytes) const {
     return group.fitted_limits ? group.fitted_limits->queue_limit_bytes : config_limit_bytes;

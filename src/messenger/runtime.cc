@@ -8,6 +8,7 @@
 #include "common/incarnation.h"
 #include "common/log.h"
 #include "common/payload_memory.h"
+#include "common/release_queue.h"
 #include "messenger/visit_links.h"
 
 namespace seqlink::detail {
@@ -106,6 +107,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
 void Runtime::run_maintenance() {
   report_allocation_failures();
   resume_log();
+  resume_release_queue();
   resolver_.resume_lookups();
   get_first_loop().schedule_task(release_idle_payload_memory(Clock::now()), [this] { run_maintenance(); });
 }

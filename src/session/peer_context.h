@@ -29,6 +29,8 @@ struct PeerSettings {
     return Incarnation{std::numeric_limits<std::uint64_t>::max() - 1};
   };
 
+  BufferPool receive_buffers{};
+
   std::shared_ptr<DialSpread> dial_spread = std::make_shared<DialSpread>();
 
   // The largest messages that the process sends and receives.

@@ -15,11 +15,14 @@ std::size_t get_padding_bytes(std::size_t payload_size, std::size_t alignment_by
 }
 
 // Returns false if memory is short. The peer chooses the sizes, so they neither use the reserve nor wait.
-bool try_allocate_buffers(const wire::Data& data, std::size_t alignment_bytes, PayloadBuffer& metadata,
-                          PayloadBuffer& payload) try {
+bool try_allocate_buffers(const wire::Data& data, const BufferPool& pool, std::size_t alignment_bytes,
+                          PayloadBuffer& metadata, PayloadBuffer& payload) try {
   if (!restore_memory_reserve()) return false;
   if (data.metadata_size > 0) metadata = PayloadBuffer(data.metadata_size);
-  payload = PayloadBuffer(data.payload_size, data.payload_size >= alignment_bytes ? alignment_bytes : 1);
+  std::optional<PayloadBuffer> pooled = pool ? pool.try_allocate_buffer(data.payload_size) : std::nullopt;
+  payload =
+      pooled ? std::move(*pooled)
+             : PayloadBuffer(data.payload_size, data.payload_size >= alignment_bytes ? alignment_bytes : 1);
   return true;
 } catch (const std::bad_alloc&) {
   return false;
@@ -76,7 +79,7 @@ bool ReceiveChannel::try_grant_early_credit(const wire::Data& data) {
   return true;
 }
 
-Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadline) {
+Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadline, const BufferPool& pool) {
   const SequenceNumber expected = get_received().get_next();
   if (partial_ || data.sequence != expected) {
     return wire::make_protocol_error("sequence {} on channel {}, expected {}{}", data.sequence.value,
@@ -106,7 +109,7 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadl
   entry.message.call_tag = {data.call_tag, deadline};
   PayloadBuffer metadata;
   PayloadBuffer payload;
-  if (!try_allocate_buffers(data, alignment_bytes, metadata, payload))
+  if (!try_allocate_buffers(data, pool, alignment_bytes, metadata, payload))
     return make_error(ErrorCode::resource_exhausted, "out of memory");
   if (data.metadata_size > 0 || data.fragment.size() < data.payload_size) {
     partial_ = std::make_unique<PartialMessage>(

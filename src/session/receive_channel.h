@@ -31,7 +31,8 @@ class ReceiveChannel {
   // Grants the credit for a message of the dialer's first flight, if it is the next one and fits in the
   // standing credit.
   [[nodiscard]] bool try_grant_early_credit(const wire::Data& data);
-  [[nodiscard]] Result<void> handle_data(const wire::Data& data, TimePoint deadline = TimePoint::max());
+  [[nodiscard]] Result<void> handle_data(const wire::Data& data, TimePoint deadline = TimePoint::max(),
+                                         const BufferPool& pool = {});
   [[nodiscard]] Result<void> handle_continuation(wire::Bytes fragment);
   void handle_ack_request(SequenceNumber sequence) { prompt_ack_end_ = sequence; }
   void handle_credit_request(const wire::CreditRequest& request, const flow::PeerCondition& peer);

@@ -82,9 +82,11 @@ void SendChannel::compact_range(std::size_t begin_index, std::size_t end_index) 
   if (payload_count < 2) return;
   std::optional<PayloadBuffer> buffer = try_allocate_payload_buffer(total_bytes);
   if (!buffer) return;  // The messages keep their payloads.
-  auto position = buffer->get_bytes().begin();
-  visit_small_payloads(
-      [&](const Payload& payload) { position = std::ranges::copy(payload.get_bytes(), position).out; });
+  wire::MutableBytes rest = buffer->get_bytes();
+  visit_small_payloads([&](const Payload& payload) {
+    payload.copy_to(0, rest.first(payload.size()));
+    rest = rest.subspan(payload.size());
+  });
   const Payload combined = std::move(*buffer).to_payload();
   std::size_t offset = 0;
   visit_small_payloads([&](Payload& payload) {
@@ -193,18 +195,21 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
                                                          std::size_t max_fragment_bytes) {
   const SequenceNumber sequence = cursor_.written.get_next();
   const Message& message = get_next_message();
-  const wire::Bytes metadata = message.metadata.get_bytes();
-  const wire::Bytes payload = message.payload.get_bytes();
-  const wire::Bytes rest = cursor_.offset < metadata.size()
-                               ? metadata.subspan(cursor_.offset)
-                               : payload.subspan(cursor_.offset - metadata.size());
-  const wire::Bytes fragment = rest.first(
-      std::min({rest.size(), max_fragment_bytes, writer.get_free_size() - wire::kMaxDataOverheadBytes}));
+  const Payload& metadata = message.metadata;
+  const Payload& payload = message.payload;
+  const bool is_metadata = cursor_.offset < metadata.size();
+  const Payload& part = is_metadata ? metadata : payload;
+  const std::size_t part_offset = is_metadata ? cursor_.offset : cursor_.offset - metadata.size();
+  const std::size_t fragment_size = std::min(
+      {part.size() - part_offset, max_fragment_bytes, writer.get_free_size() - wire::kMaxDataOverheadBytes});
+  const auto write_frame = [&](const auto& frame) {
+    writer.write_frame(frame, part, part_offset, fragment_size);
+  };
   const bool is_replay =
       cursor_.offset == 0 ? sequence <= started_ : std::exchange(cursor_.is_continuing, false);
   const bool is_continuation = cursor_.offset > 0;
   if (is_continuation) {
-    writer.write_frame(wire::Continuation{get_channel(), fragment});
+    write_frame(wire::Continuation{get_channel()});
   } else {
     cursor_.credit_bytes -= flow::get_message_cost(message);
     cursor_.min_credit_bytes = std::min(cursor_.min_credit_bytes, cursor_.credit_bytes);
@@ -221,23 +226,21 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
                           tag,
                           static_cast<std::uint32_t>(metadata.size()),
                           static_cast<std::uint32_t>(payload.size()),
-                          message.header.get_bytes(),
-                          fragment};
+                          message.header.get_bytes()};
     if (deadline != TimePoint::max()) {
-      writer.write_frame(
-          wire::CallData{data, static_cast<std::uint64_t>((std::max(deadline, now) - now).count())});
+      write_frame(wire::CallData{data, static_cast<std::uint64_t>((std::max(deadline, now) - now).count())});
     } else {
-      writer.write_frame(data);
+      write_frame(data);
     }
   }
-  cursor_.offset += fragment.size();
+  cursor_.offset += fragment_size;
   if (cursor_.offset == metadata.size() + payload.size()) {
     cursor_.offset = 0;
     cursor_.written = sequence;
   }
   // Later messages also move toward a peer that has stopped confirming.
   if (sequence == confirmed_.get_next()) get_account().record_progress();
-  return {is_continuation ? fragment.size() : flow::get_message_cost(fragment.size()), is_replay};
+  return {is_continuation ? fragment_size : flow::get_message_cost(fragment_size), is_replay};
 }
 
 std::size_t SendChannel::write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes,

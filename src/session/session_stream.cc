@@ -94,7 +94,8 @@ Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early
       return {};
     }
     is_skipping_early_message_ = false;
-    SEQLINK_RETURN_IF_ERROR(receiver.handle_data(*data, get_deadline(frame, now)));
+    SEQLINK_RETURN_IF_ERROR(
+        receiver.handle_data(*data, get_deadline(frame, now), context_.settings.receive_buffers));
     ++context_.session->received_fragment_count;  // Not after a failure: the count shows progress.
     liveness_.get_peer_probe().record_received_message(data->channel);
     return {};

@@ -261,6 +261,17 @@ class FrameWriter {
     frame.visit_fields([&](const auto&... fields) { (write_field(fields), ...); });
   }
 
+  // Writes `frame`, whose last field is an empty fragment, with a range of `source` as that fragment.
+  template <typename FrameType>
+  void write_frame(const FrameType& frame, const Payload& source, std::size_t offset, std::size_t size) {
+    write_frame(frame);
+    size_ -= sizeof(std::uint32_t);
+    write_field(static_cast<std::uint32_t>(size));
+    SEQLINK_ASSERT(size <= get_free_size(), "size {} free {}", size, get_free_size());
+    source.copy_to(offset, buffer_.subspan(size_, size));
+    size_ += size;
+  }
+
   [[nodiscard]] Bytes get_written_bytes() const { return buffer_.first(size_); }
   [[nodiscard]] std::size_t get_free_size() const { return buffer_.size() - size_; }
 

@@ -19,6 +19,16 @@ Message make_expected_message(const MessageTag& tag, Channel channel, std::size_
           {offset % 3 == 0 ? 0 : offset}};
 }
 
+// The second segment is a copy, so that a read past its end gets wrong bytes.
+Payload split_into_segments(const Payload& payload) {
+  const std::size_t offset = payload.size() / 3;
+  const std::size_t end_offset = std::min(payload.size(), offset + 100);
+  return Payload::gather_segments(
+      std::array{payload.make_slice(0, offset),
+                 Payload::copy_from(payload.make_slice(offset, end_offset - offset).get_bytes()),
+                 payload.make_slice(end_offset, payload.size() - end_offset)});
+}
+
 MessageTag get_tag(const Message& message) {
   MessageTag tag;
   check_that(message.header.copy_to(tag), "P1: header has {} bytes", message.header.get_bytes().size());
@@ -379,7 +389,12 @@ void Checker::record_handle(SessionRecord& session) {
 Message Checker::make_message(const SessionRecord& session, Channel channel, std::size_t payload_bytes,
                               std::size_t metadata_bytes, std::uint32_t remaining_hops) {
   const MessageTag tag{session.id, session.streams[channel].submitted_count, remaining_hops};
-  return make_expected_message(tag, channel, payload_bytes, metadata_bytes);
+  Message message = make_expected_message(tag, channel, payload_bytes, metadata_bytes);
+  if ((tag.session_id + tag.index) % 5 == 0) {
+    message.payload = split_into_segments(message.payload);
+    message.metadata = split_into_segments(message.metadata);
+  }
+  return message;
 }
 
 void Checker::record_send(SessionRecord& session, const Message& message, const SendResult& result,

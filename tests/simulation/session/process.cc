@@ -45,6 +45,13 @@ std::size_t get_max_message_bytes(const Options& options, std::size_t node_index
   return options.max_message_bytes / (options.has_smaller_receiver && node_index == 0 ? 2 : 1);
 }
 
+// It is often exhausted.
+BufferPool create_small_pool() {
+  constexpr std::size_t kBufferBytes = 16 << 10;
+  const auto memory = std::make_shared<PayloadBuffer>(3 * kBufferBytes, kMaxPayloadAlignmentBytes);
+  return BufferPool::create({{memory->get_bytes(), kBufferBytes}}, [memory] {}).value();
+}
+
 }  // namespace
 
 Link::Link(Process& host_process, const std::string& name)
@@ -456,7 +463,8 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                .send_budget = &send_budget,
                .inbox_budget = &inbox_budget,
                .channel_weights = world.options.channel_weights,
-               .max_requests_in_progress = world.options.max_requests_in_progress},
+               .max_requests_in_progress = world.options.max_requests_in_progress,
+               .receive_buffers = node_index % 2 == 0 ? create_small_pool() : BufferPool()},
       stored_incarnation(incarnation),
       node_index_(node_index) {
   settings.dial_spread->window_per_peer = world.options.dial_window_per_peer;

@@ -7,9 +7,10 @@
 #include <mutex>
 #include <thread>
 
+#include "common/block_cache.h"
 #include "common/fork.h"
+#include "common/fork_safe_static.h"
 #include "common/log.h"
-#include "common/recycling_allocator.h"
 #include "support/messenger/forked_child.h"
 #include "transport/aes_gcm.h"
 #include "transport/openssl.h"
@@ -61,7 +62,7 @@ TEST(ForkInitializationTest, Logger) {
 }
 
 TEST(ForkInitializationTest, BlockCacheKey) {
-  fork_during_first_call([] { std::ignore = BlockCache::take_block(BlockCache::kObjectSlotIndex, 1); });
+  fork_during_first_call([] { free_heap_block(allocate_object_block(1), 1); });
 }
 
 TEST(ForkInitializationTest, CipherFunctions) {
