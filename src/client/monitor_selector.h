@@ -34,6 +34,9 @@ class MonitorSelector {
   // Makes `name` the target, for example because it has said that it leads.
   void select_target(std::string_view name);
 
+  // The target has exceeded a timeout of the owner, so poll_target_change returns true next.
+  void expire_silence_timeout(TimePoint now) { silence_deadline_ = now; }
+
   // The owner sent the target something that it must answer.
   void handle_request_sent(TimePoint now);
   // Monitor `name` sent a message. If it is the target, `is_still_waiting` says whether it owes another.

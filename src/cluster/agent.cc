@@ -56,6 +56,7 @@ void Agent::handle_message(const std::string& monitor_name, const Message& messa
   if (event.changes) handle_map_changes(*event.changes, now);
   // A monitor ignores the close of a connection whose latest echo is old, and so would miss a crash.
   if (event.is_echo_outdated) next_status_time_ = now;
+  if (event.probe_message) probe_reporter_.handle_message(*event.probe_message, now);
   if (event.heartbeat) observer_.set_queried_daemons(*event.heartbeat);
   if (event.crash_queries && state_ == MemberState::up) {
     AddressChecker& checker = get_address_checker();
@@ -77,11 +78,12 @@ void Agent::handle_map_changes(const MapChanges& changes, TimePoint now) {
                       {row->get_address(), row->incarnation, row->get_state() == DaemonState::retired});
   }
   const map::MapEntry* own_entry = map_.find_entry(config_.name);
-  if (std::ranges::count(changes.rows, map_.get_table().find_row(config_.name)) > 0 &&
-      (state_ == MemberState::booting || own_entry->address != config_.address ||
-       (recovery_ && own_entry->state == DaemonState::down))) {
+  const bool has_own_change = std::ranges::count(changes.rows, map_.get_table().find_row(config_.name)) > 0;
+  if (has_own_change && (state_ == MemberState::booting || own_entry->address != config_.address ||
+                         (recovery_ && own_entry->state == DaemonState::down))) {
     next_status_time_ = now;  // The leader ignores a request that precedes the entry's latest change.
   }
+  if (has_own_change) probe_reporter_.repeat_report(now);
   host_.report_map_changes(changes);
   follow_own_entry(now);
 }
@@ -246,6 +248,7 @@ void Agent::announce_shutdown(TimePoint now) {
 void Agent::handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now) {
   if (is_connected) {
     connected_monitors_.insert(monitor_name);
+    probe_reporter_.repeat_report(now);
   } else if (connected_monitors_.erase(monitor_name) > 0) {
     schedule_urgent_status({}, now + 2 * map::kLateDeliveryInterval);
   }
@@ -291,6 +294,7 @@ void Agent::handle_timeout(TimePoint now) {
   const Duration lateness = now - next_status_time_;
   if (subscriber_.poll_monitor_change(now)) next_status_time_ = now;
   if (recovery_ && !recovery_->has_reached_peers && now >= recovery_->next_step_time) continue_recovery(now);
+  if (now >= probe_reporter_.get_next_deadline()) send_probe_report(now);
   const bool is_repeat_due = poll_refusal_repeats(now);
   const bool is_urgent = now >= get_urgent_status_time();
   if (now >= next_status_time_) {
@@ -309,6 +313,7 @@ void Agent::handle_timeout(TimePoint now) {
 TimePoint Agent::get_next_deadline() const {
   const TimePoint deadline =
       std::min({next_status_time_, get_urgent_status_time(), subscriber_.get_next_deadline(),
+                probe_reporter_.get_next_deadline(),
                 refusal_repeats_.empty() ? TimePoint::max() : refusal_repeats_.front().time});
   return recovery_ && !recovery_->has_reached_peers ? std::min(deadline, recovery_->next_step_time)
                                                     : deadline;
@@ -341,6 +346,12 @@ void Agent::measure_health(TimePoint now) {
   }
 }
 
+void Agent::send_probe_report(TimePoint now) {
+  const map::MapEntry* entry = map_.find_entry(config_.name);
+  if (state_ != MemberState::up || !entry->supports_flags) return probe_reporter_.cancel_report();
+  probe_reporter_.send_report({entry, peer_count_}, now);
+}
+
 void Agent::send_status(bool is_urgent, TimePoint now) {
   map::proto::MapMessage body;
   DaemonStatus& status = *body.mutable_status();
@@ -350,6 +361,9 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
   }
   if (state_ == MemberState::up || state_ == MemberState::down) {
     observer_.add_reports(status, now);
+    peer_count_ = status.peer_count();
+    status.set_probe_timeout_ms(
+        static_cast<std::uint32_t>(host_.get_probe_timeout() / std::chrono::milliseconds(1)));
     status.set_is_overloaded(overload_detector_.is_overloaded(now));
     status.set_is_on_time(!overload_detector_.is_starved(now));
     for (const auto& [name, time] : queued_peers_) status.add_queued_peers(name);

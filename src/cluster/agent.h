@@ -17,6 +17,7 @@
 #include "cluster/map_subscriber.h"
 #include "cluster/overload_detector.h"
 #include "cluster/peer_observer.h"
+#include "cluster/probe_reporter.h"
 #include "seqlink/cluster.h"
 
 namespace seqlink::cluster {
@@ -86,6 +87,7 @@ class Agent {
   [[nodiscard]] AwaitedPeers get_awaited_peers() const { return observer_.get_awaited_peers(); }
   [[nodiscard]] AddressChecker& get_address_checker() { return observer_.get_address_checker(); }
   [[nodiscard]] MapSubscriber& get_subscriber() { return subscriber_; }
+  [[nodiscard]] ProbeReporter& get_probe_reporter() { return probe_reporter_; }
 
  private:
   struct RefusalRepeat {
@@ -117,6 +119,7 @@ class Agent {
   void schedule_urgent_status(Duration min_interval, TimePoint now);
   [[nodiscard]] TimePoint get_urgent_status_time() const;
   void measure_health(TimePoint now);
+  void send_probe_report(TimePoint now);
   void send_status(bool is_urgent, TimePoint now);
 
   AgentConfig config_;  // `address` and `incarnation` are the current ones.
@@ -124,6 +127,7 @@ class Agent {
   const map::DaemonMap& map_;
   PeerObserver observer_;
   MapSubscriber subscriber_;
+  ProbeReporter probe_reporter_{host_, subscriber_};
 
   MemberState state_ = MemberState::booting;
   bool is_shutting_down_ = false;
@@ -135,6 +139,7 @@ class Agent {
 
   TimePoint next_status_time_;
   std::uint64_t status_sequence_ = 0;
+  std::size_t peer_count_ = 0;                 // As of the last status.
   std::deque<RefusalRepeat> refusal_repeats_;  // By time.
   TimePoint last_urgent_status_time_;
   TimePoint urgent_status_time_ = TimePoint::max();

@@ -47,9 +47,11 @@ class ClientRuntime final : public MapRuntime {
 
   void start_protocol(const std::vector<std::string>& monitor_names, const std::string& cluster_id) override {
     subscriber_.emplace(messenger_->get_name(), cluster_id, monitor_names, 0, *this);
+    probe_reporter_.emplace(*this, *subscriber_);
   }
 
   MapSubscriber& get_subscriber() override { return *subscriber_; }
+  ProbeReporter& get_probe_reporter() override { return *probe_reporter_; }
 
   void handle_map_message(const std::string& monitor_name, const Message& message) override {
     const MapSubscriber::Event event = subscriber_->handle_message(monitor_name, message, Clock::now());
@@ -68,6 +70,11 @@ class ClientRuntime final : public MapRuntime {
     }
   }
 
+  void handle_connection_change(const std::string& monitor_name, bool is_connected) override {
+    subscriber_->handle_connection_change(monitor_name, is_connected, Clock::now());
+    if (is_connected) probe_reporter_->repeat_report(Clock::now());
+  }
+
   TimePoint run_timers(TimePoint now) override {
     if (subscriber_->poll_monitor_change(now) || now >= next_renewal_time_) {
       map::proto::MapMessage body;
@@ -75,13 +82,16 @@ class ClientRuntime final : public MapRuntime {
       subscriber_->send_message(std::move(body), now);
       next_renewal_time_ = now + map::kStatusInterval;
     }
-    return std::min(next_renewal_time_, subscriber_->get_next_deadline());
+    if (now >= probe_reporter_->get_next_deadline()) probe_reporter_->send_report({}, now);
+    return std::min(
+        {next_renewal_time_, subscriber_->get_next_deadline(), probe_reporter_->get_next_deadline()});
   }
 
   std::optional<Result<void>> result_;  // Of wait_for_map. Guarded by mutex_.
 
   // Owned by the protocol's thread.
   std::optional<MapSubscriber> subscriber_;
+  std::optional<ProbeReporter> probe_reporter_;
   TimePoint next_renewal_time_;
 };
 

@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "common/result.h"
 #include "config/config_loader.h"
+#include "messenger/probe_access.h"
 
 namespace seqlink::cluster {
 namespace {
@@ -76,6 +77,7 @@ Result<void> MapRuntime::start_monitor_messenger() {
   monitor_messenger_ = std::move(*messenger);
   directory_.configure_messenger(*monitor_messenger_);
   post_protocol_task([this] { start_protocol(shuffle_monitor_names(), process_config_.cluster_id); });
+  enable_probes();
   config::start_config_reload(
       *monitor_messenger_, process_config_,
       {.on_credentials_change =
@@ -91,6 +93,28 @@ Result<void> MapRuntime::start_monitor_messenger() {
              run_protocol();
            }});
   return {};
+}
+
+void MapRuntime::enable_probes() {
+  detail::ProbeAccess::get_results(*messenger_).enable_probes([this] {
+    if (has_probe_result_.exchange(true)) return;
+    post_protocol_task([this] {
+      has_probe_result_ = false;
+      get_probe_reporter().handle_probe_result(Clock::now());
+    });
+  });
+}
+
+std::set<std::string> MapRuntime::list_unanswered_peers() const {
+  return detail::ProbeAccess::get_results(*messenger_).get_unanswered_peers();
+}
+
+Duration MapRuntime::get_probe_timeout() const {
+  return detail::ProbeAccess::get_results(*messenger_).get_timeout();
+}
+
+void MapRuntime::probe_peer(const std::string& peer_name) {
+  detail::ProbeAccess::probe_peer(*messenger_, peer_name);
 }
 
 void MapRuntime::apply_directory() {
@@ -169,7 +193,7 @@ void MapRuntime::handle_monitor_message(const Delivery& delivery) {
 void MapRuntime::handle_monitor_connection(const Session& session, bool is_connected) {
   const auto found = monitor_sessions_.find(session.get_peer_name());
   if (found == monitor_sessions_.end() || found->second != session) return;
-  get_subscriber().handle_connection_change(session.get_peer_name(), is_connected, Clock::now());
+  handle_connection_change(session.get_peer_name(), is_connected);
   run_protocol();
 }
 

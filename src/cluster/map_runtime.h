@@ -5,6 +5,7 @@
 // thread alone writes map_, so it reads map_ without mutex_. No thread calls a messenger with mutex_ held.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -14,7 +15,7 @@
 #include <string>
 
 #include "client/cluster_directory.h"
-#include "cluster/map_subscriber.h"
+#include "cluster/probe_reporter.h"
 #include "common/fork.h"
 #include "seqlink/messenger.h"
 #include "seqlink/process_config.h"
@@ -48,7 +49,9 @@ class MapRuntime : public virtual SubscriberHost {
   virtual void start_protocol(const std::vector<std::string>& monitor_names,
                               const std::string& cluster_id) = 0;
   [[nodiscard]] virtual MapSubscriber& get_subscriber() = 0;
+  [[nodiscard]] virtual ProbeReporter& get_probe_reporter() = 0;
   virtual void handle_map_message(const std::string& monitor_name, const Message& message) = 0;
+  virtual void handle_connection_change(const std::string& monitor_name, bool is_connected) = 0;
   // Does what is due, and returns the next deadline.
   [[nodiscard]] virtual TimePoint run_timers(TimePoint now) = 0;
   // The IP addresses of the monitors, as far as they are known.
@@ -73,17 +76,22 @@ class MapRuntime : public virtual SubscriberHost {
   void handle_monitor_connection(const Session& session, bool is_connected);
   void apply_directory();
   void check_monitor_refusal(const SessionStatus& status);
+  void enable_probes();
   void run_protocol();
   void dispatch_map_changes();
   [[nodiscard]] std::vector<std::string> shuffle_monitor_names() const;
 
   void send_to_monitor(const std::string& monitor_name, const Message& message) final;
   void close_monitor_session(const std::string& monitor_name) final;
+  [[nodiscard]] std::set<std::string> list_unanswered_peers() const final;
+  [[nodiscard]] Duration get_probe_timeout() const final;
+  void probe_peer(const std::string& peer_name) final;
   [[nodiscard]] Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) final;
 
   const ProcessConfig process_config_;
   const std::function<void(const DaemonList&)> on_map_change_;
   ForkDetector fork_detector_;
+  std::atomic<bool> has_probe_result_ = false;  // A task is posted for it.
 
   // Guarded by mutex_.
   map::DaemonMap map_;

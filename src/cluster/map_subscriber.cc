@@ -44,6 +44,8 @@ Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monit
         ErrorCode::permission_denied,
         fmt::format(R"(its cluster_id is "{:.80}", expected "{}")", body.cluster_id(), cluster_id_));
   }
+  record_answer(monitor_name);
+  if (body.has_probe_message()) return Event{.probe_message = std::move(*body.mutable_probe_message())};
   if (body.has_refusal()) return Event{.history_error = body.refusal().reason()};
   if (body.has_crash_queries()) return Event{.crash_queries = std::move(*body.mutable_crash_queries())};
   // Another monitor may have been faster, or this one's send queue may have refused the previous update.
@@ -77,6 +79,7 @@ void MapSubscriber::handle_heartbeat(const std::string& monitor_name, const map:
   // Completing the change would cost another handshake, and another copy of the update.
   if (monitor_name != selector_.get_target()) selector_.select_target(monitor_name);
   selector_.handle_reply(monitor_name, false, now);
+  record_answer(monitor_name);
 
   // Sessions stay open until a monitor answers, so an outage of all of them causes no repeated handshakes.
   std::erase_if(contacted_monitors_, [&](const auto& monitor) {
@@ -93,10 +96,38 @@ void MapSubscriber::handle_connection_change(const std::string& monitor_name, bo
   const auto contact = contacted_monitors_.find(monitor_name);
   if (contact == contacted_monitors_.end()) return;
   contact->second.is_connected = is_connected;
+  if (is_connected) record_answer(monitor_name);
   selector_.handle_connection_change(monitor_name, is_connected, now);
 }
 
+void MapSubscriber::await_answer(Duration timeout, TimePoint now) {
+  if (answer_timeout_ != Duration::zero()) return;
+  answer_timeout_ = timeout;
+  answer_deadline_ = now + timeout;
+}
+
+void MapSubscriber::record_answer(const std::string& monitor_name) {
+  if (monitor_name != selector_.get_target()) return;
+  answer_timeout_ = {};
+  answer_deadline_ = TimePoint::max();
+}
+
+void MapSubscriber::send_probe_message(std::string probe_message) {
+  // A session without a connection queues only one message, which must be the subscription.
+  const auto contact = contacted_monitors_.find(selector_.get_target());
+  if (contact == contacted_monitors_.end() || !contact->second.is_connected) return;
+  map::proto::MapMessage body;
+  body.set_cluster_id(cluster_id_);
+  body.set_probe_message(std::move(probe_message));
+  host_.send_to_monitor(contact->first, map::encode_map_message(std::move(body)));
+}
+
 bool MapSubscriber::poll_monitor_change(TimePoint now) {
+  if (now >= answer_deadline_) {
+    selector_.expire_silence_timeout(now);
+    answer_timeout_ *= 2;
+    answer_deadline_ = answer_timeout_ < kMonitorTimeouts.silence ? now + answer_timeout_ : TimePoint::max();
+  }
   if (!selector_.poll_target_change(now)) return false;
   SEQLINK_LOG(info, "{} changes to {}", name_, selector_.get_target());
   return true;

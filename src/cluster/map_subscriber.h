@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,11 @@ class SubscriberHost {
   virtual void send_to_monitor(const std::string& monitor_name, const Message& message) = 0;
   virtual void close_monitor_session(const std::string& monitor_name) = 0;
 
+  // The probes of the application's messenger. See session/peer_probe.h.
+  [[nodiscard]] virtual std::set<std::string> list_unanswered_peers() const { return {}; }
+  [[nodiscard]] virtual Duration get_probe_timeout() const { return {}; }
+  virtual void probe_peer(const std::string& /*peer_name*/) {}
+
   // The host owns the map, because the application's threads read it.
   [[nodiscard]] virtual const map::DaemonMap& get_map() const = 0;
   [[nodiscard]] virtual Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) = 0;
@@ -39,6 +45,7 @@ class MapSubscriber {
     std::optional<MapChanges> changes;
     std::optional<map::proto::Heartbeat> heartbeat;
     std::optional<map::proto::CrashQueries> crash_queries;
+    std::optional<std::string> probe_message;
     std::optional<std::string> history_error;  // The monitors have lost an epoch of this map.
     bool is_echo_outdated =
         false;  // With `heartbeat`: the echo that the monitor has expires before the next status.
@@ -59,11 +66,15 @@ class MapSubscriber {
   // Returns true if it has changed its monitor. The owner then sends its message at once.
   [[nodiscard]] bool poll_monitor_change(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return selector_.get_next_deadline().value_or(TimePoint::max());
+    return std::min(selector_.get_next_deadline().value_or(TimePoint::max()), answer_deadline_);
   }
 
   // `body` holds a status or a subscription.
   void send_message(map::proto::MapMessage body, TimePoint now);
+  void send_probe_message(std::string probe_message);
+  // Changes the monitor unless it sends anything within `timeout`. Each further one that does not accept a
+  // connection gets twice as long as the previous.
+  void await_answer(Duration timeout, TimePoint now);
 
  private:
   struct MonitorContact {
@@ -73,6 +84,7 @@ class MapSubscriber {
 
   [[nodiscard]] Result<Event> handle_body(const std::string& monitor_name, map::proto::MapMessage body,
                                           TimePoint now);
+  void record_answer(const std::string& monitor_name);
   void handle_heartbeat(const std::string& monitor_name, const map::proto::Heartbeat& heartbeat,
                         TimePoint now);
 
@@ -81,6 +93,8 @@ class MapSubscriber {
   SubscriberHost& host_;
   client::MonitorSelector selector_;
   std::map<std::string, MonitorContact> contacted_monitors_;  // The monitors that have a session.
+  TimePoint answer_deadline_ = TimePoint::max();
+  Duration answer_timeout_{};  // 0 if the target has answered since await_answer.
   std::uint64_t map_digest_ = 0;
   std::optional<TimePoint> behind_since_;  // Every heartbeat since then had an epoch below that of the map.
 };

@@ -66,6 +66,10 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   void handle_map_message(const std::string& monitor_name, const Message& message) override {
     agent_->handle_message(monitor_name, message, Clock::now());
   }
+  [[nodiscard]] ProbeReporter& get_probe_reporter() override { return agent_->get_probe_reporter(); }
+  void handle_connection_change(const std::string& monitor_name, bool is_connected) override {
+    agent_->handle_connection_change(monitor_name, is_connected, Clock::now());
+  }
   [[nodiscard]] TimePoint run_timers(TimePoint now) override;
 
   [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time) const override;

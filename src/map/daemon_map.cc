@@ -147,9 +147,14 @@ Incarnation DaemonMap::get_boot_floor(std::string_view name) const {
                   entry == nullptr ? Incarnation{} : map::get_boot_floor(*entry));
 }
 
+std::string_view get_label(const DaemonInfo& daemon, std::string_view key) {
+  const auto label = daemon.labels.find(key);
+  return label == daemon.labels.end() ? std::string_view() : label->second;
+}
+
 std::string_view get_failure_domain(const DaemonInfo& daemon) {
-  const auto rack = daemon.labels.find("rack");
-  return rack == daemon.labels.end() ? daemon.host : rack->second;
+  const std::string_view rack = get_label(daemon, "rack");
+  return rack.empty() ? daemon.host : rack;
 }
 
 Incarnation get_boot_floor(const DaemonInfo& daemon) {

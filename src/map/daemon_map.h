@@ -95,6 +95,8 @@ class DaemonMap {
   return settings.is_in_maintenance || settings.maintenance_hosts.contains(daemon.host);
 }
 
+// Empty if it has no such label.
+[[nodiscard]] std::string_view get_label(const DaemonInfo& daemon, std::string_view key);
 // Its rack label, or its host if it has none.
 [[nodiscard]] std::string_view get_failure_domain(const DaemonInfo& daemon);
 

@@ -61,6 +61,9 @@ class FailureDetector {
   [[nodiscard]] proto::CrashQueries take_crash_queries() { return std::exchange(crash_queries_, {}); }
   // See DaemonList::unverified_daemons. Takes time linear in the number of daemons.
   [[nodiscard]] std::vector<std::string> list_unverified_daemons() const;
+  // These two take an entry of the map. The first returns some daemons that have sessions with it.
+  [[nodiscard]] std::vector<const MapEntry*> list_known_peers(const MapEntry& entry) const;
+  [[nodiscard]] bool is_heard_by_peer(const MapEntry& entry) const;
 
  private:
   static constexpr Duration kNever = -std::chrono::days(365);

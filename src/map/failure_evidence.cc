@@ -117,6 +117,22 @@ bool FailureDetector::has_current_status(const Observation& observation) const {
          observation.status->map_epoch >= observation.entry->state_epoch;
 }
 
+std::vector<const MapEntry*> FailureDetector::list_known_peers(const MapEntry& entry) const {
+  const auto index = indexes_.find(&entry);
+  if (index == indexes_.end() || !observations_[index->second].status) return {};
+  std::vector<const MapEntry*> peers;
+  for (const Report& report : observations_[index->second].status->good_reports)
+    peers.push_back(observations_[report.peer].entry);
+  return peers;
+}
+
+bool FailureDetector::is_heard_by_peer(const MapEntry& entry) const {
+  const auto index = indexes_.find(&entry);
+  if (index == indexes_.end()) return false;
+  const StateTimers& timers = observations_[index->second].timers;
+  return clock_ - std::max(timers.peer_heard_time, timers.answer_time) < kStatusInterval;
+}
+
 void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint now) {
   advance_clock(now);
   const MapEntry* sender = map_.find_entry(status.name());

@@ -43,11 +43,12 @@ void log_change(const MapEntry& entry, std::string_view evidence) {
 
 }  // namespace
 
-MapLeader::MapLeader(const MapStore& store, MapHost& host, TimePoint now)
+MapLeader::MapLeader(const MapStore& store, MapHost& host, std::uint64_t term, TimePoint now)
     : store_(store),
       map_(store.get_map()),
       host_(host),
       detector_(map_, now),
+      unresponsive_detector_(map_, detector_, term, now),
       boot_order_(now),
       last_evaluation_time_(now - kEvaluationInterval),
       next_proposal_time_(now),
@@ -61,6 +62,7 @@ bool MapLeader::has_revoked_key(const proto::DaemonStatus& status) const {
 void MapLeader::handle_status(const proto::DaemonStatus& status, TimePoint now) {
   if (has_revoked_key(status)) return;
   detector_.record_status(status, now);
+  unresponsive_detector_.record_status(status);
   has_urgent_status_ |=
       is_urgent_status(status) || (detector_.is_awaiting_refusal() && !status.refusing_peers().empty());
   const BootOrder::Rank rank = boot_order_.record_status(map_, status, now);
@@ -95,8 +97,14 @@ bool MapLeader::handle_tick(TimePoint now) {
   return is_evaluation_due;
 }
 
-// A lost proposal must not mark a daemon down after the evidence against it has ended.
+// A lost proposal must not flag a daemon, or mark it down, after the evidence against it has ended.
 bool MapLeader::are_proposed_verdicts_current() const {
+  const auto is_proposed = [&](const FlagVerdict& verdict) {
+    return proposal_->flagged_entries.contains(verdict.entry);
+  };
+  if (std::ranges::count_if(unresponsive_detector_.get_verdicts(), is_proposed) <
+      std::ssize(proposal_->flagged_entries))
+    return false;
   std::set<std::pair<std::string_view, DaemonState>> current;
   for (const Verdict& verdict : verdicts_) current.emplace(verdict.name, verdict.state);
   return std::ranges::all_of(proposal_->adverse_verdicts, [&](const auto& verdict) {
@@ -115,10 +123,29 @@ void MapLeader::advance_proposal(TimePoint now) {
     fail_proposed_calls("the map change was withdrawn before it committed");
     withdrawn_proposal_ = std::exchange(proposal_, std::nullopt);
   }
-  const bool has_work = !requests_.empty() || !verdicts_.empty() || !admin_calls_.empty();
+  const std::span<const FlagVerdict> flag_verdicts = unresponsive_detector_.get_verdicts();
+  const bool has_work =
+      !requests_.empty() || !flag_verdicts.empty() || !verdicts_.empty() || !admin_calls_.empty();
   // Writes wait for these. The interval of the evaluations paces them, and each needs an earlier boot.
   const bool has_crash = std::ranges::count(verdicts_, StateCause::crash, &Verdict::cause) > 0;
-  if (has_crash || (has_work && now >= next_proposal_time_)) start_proposal(now);
+  const bool has_new_flag =
+      std::ranges::any_of(flag_verdicts, &FlagVerdict::is_set) && now >= next_flag_time_;
+  if (has_new_flag)
+    next_flag_time_ = now + kUrgentEvaluationIntervalPerDaemon * std::ssize(map_.get_entries());
+  if (has_crash || has_new_flag || (has_work && now >= next_proposal_time_)) start_proposal(now);
+}
+
+void MapLeader::add_flag_verdicts(const std::set<std::string_view>& admin_names, Proposal& proposal) const {
+  for (const FlagVerdict& verdict : unresponsive_detector_.get_verdicts()) {
+    const std::string& name = verdict.entry->name;
+    if (admin_names.contains(name) || proposal.changes.daemons.contains(name)) continue;
+    MapEntry entry = *verdict.entry;
+    set_unresponsive(entry,
+                     verdict.is_set ? std::optional(UnresponsiveCause::unanswered_probes) : std::nullopt);
+    entry.changed_epoch = map_.get_epoch().get_next();
+    proposal.changes.daemons[name] = {std::move(entry), verdict.evidence};
+    if (verdict.is_set) proposal.flagged_entries.insert(verdict.entry);
+  }
 }
 
 void MapLeader::start_proposal(TimePoint now) {
@@ -152,6 +179,7 @@ void MapLeader::start_proposal(TimePoint now) {
     entry.stalled_peers = std::move(verdict.stalled_peers);
     changes[verdict.name] = {std::move(entry), std::move(verdict.evidence)};
   }
+  add_flag_verdicts(admin_names, proposal);
   // An administrator's request that changes nothing is still proposed, with no record. That creates no epoch,
   // and shows that the answer was computed from the current map.
   if (changes.empty() && proposal.admin_calls.empty()) return;

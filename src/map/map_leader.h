@@ -19,6 +19,7 @@
 #include "map/failure_detector.h"
 #include "map/map_service.h"
 #include "map/map_store.h"
+#include "map/unresponsive_detector.h"
 
 namespace seqlink::map {
 
@@ -31,7 +32,7 @@ struct AdminOutcome {
 class MapLeader {
  public:
   // `store` and `host` must outlive the leader.
-  MapLeader(const MapStore& store, MapHost& host, TimePoint now);
+  MapLeader(const MapStore& store, MapHost& host, std::uint64_t term, TimePoint now);
 
   // Precondition: `status` has been validated.
   void handle_status(const proto::DaemonStatus& status, TimePoint now);
@@ -49,6 +50,7 @@ class MapLeader {
   }
   [[nodiscard]] const Queries& get_queries() const { return detector_.get_queries(); }
   [[nodiscard]] proto::CrashQueries take_crash_queries() { return detector_.take_crash_queries(); }
+  [[nodiscard]] UnresponsiveDetector& get_unresponsive_detector() { return unresponsive_detector_; }
 
  private:
   struct AdminCall {
@@ -65,6 +67,7 @@ class MapLeader {
     EpochChanges changes;
     std::vector<AdminCall> admin_calls;
     std::map<std::string, DaemonState> adverse_verdicts;  // Its mark-downs and retirements by the detector.
+    std::set<const MapEntry*> flagged_entries;
   };
 
   [[nodiscard]] bool has_revoked_key(const proto::DaemonStatus& status) const;
@@ -74,6 +77,7 @@ class MapLeader {
   void log_changes(const EpochChanges& changes) const;
   void advance_proposal(TimePoint now);
   void start_proposal(TimePoint now);
+  void add_flag_verdicts(const std::set<std::string_view>& admin_names, Proposal& proposal) const;
   [[nodiscard]] Result<AdminOutcome> add_admin_call(const AdminCall& call, EpochChanges& changes) const;
   [[nodiscard]] Result<proto::AdminReply> make_admin_reply(const AdminCall& call) const;
 
@@ -81,10 +85,12 @@ class MapLeader {
   const DaemonMap& map_;
   MapHost& host_;
   FailureDetector detector_;
+  UnresponsiveDetector unresponsive_detector_;
   BootOrder boot_order_;
   TimePoint last_evaluation_time_;
   bool has_urgent_status_ = false;  // Since the last evaluation.
   TimePoint next_proposal_time_;
+  TimePoint next_flag_time_;     // The same for an epoch that sets is_unresponsive.
   TimePoint epoch_budget_time_;  // When the epochs so far would have ended at the sustained rate.
   std::map<std::string, proto::DaemonStatus> requests_;
   std::vector<Verdict> verdicts_;

@@ -15,6 +15,7 @@
 #include "map/map_store.h"
 #include "map/name_hash.h"
 #include "map/path_report.h"
+#include "map/probe_relay.h"
 #include "map/subscriptions.h"
 #include "map/timing.h"
 
@@ -65,7 +66,8 @@ class MapService::State {
       : monitor_name_(std::move(monitor_name)),
         cluster_id_(std::move(cluster_id)),
         host_(host),
-        subscriptions_(store_, host, cluster_id_) {}
+        subscriptions_(store_, host, cluster_id_),
+        probe_relay_(store_.get_map(), host, cluster_id_) {}
 
  private:
   friend class MapService;
@@ -82,7 +84,8 @@ class MapService::State {
   void restart_role(TimePoint now) {
     if (leader_) leader_->fail_admin_requests();
     leader_.reset();
-    if (leader_name_ == monitor_name_) leader_.emplace(store_, host_, now);
+    if (leader_name_ == monitor_name_) leader_.emplace(store_, host_, term_, now);
+    probe_relay_.handle_leader_change();
     follower_names_.clear();
     unforwarded_statuses_.clear();
     next_forward_time_ = now;
@@ -184,6 +187,8 @@ class MapService::State {
     }
     const UpdateFormat format =
         body->accepts_compact_records() ? UpdateFormat::compact : UpdateFormat::records;
+    if (body->has_probe_message())
+      return probe_relay_.handle_client_message(peer_name, body->probe_message(), now);
     if (body->has_status()) {
       body->mutable_status()->mutable_key_fingerprints()->Assign(key_fingerprints.begin(),
                                                                  key_fingerprints.end());
@@ -207,6 +212,7 @@ class MapService::State {
     }
     SEQLINK_RETURN_IF_ERROR(validate_status(status));
     DaemonSession& session = daemon_sessions_[peer_name];
+    if (session.incarnation == 0) probe_relay_.add_daemon_session(peer_name);
     const std::uint64_t previous_time_ms =
         session.contact_time_ms == 0 ? get_heartbeat_time_ms(now) : session.contact_time_ms;
     session = {status.incarnation(), status.boot_nonce(), status.sequence(),
@@ -236,6 +242,8 @@ class MapService::State {
   Result<void> handle_monitor_message(const std::string& peer_name, const Message& message, TimePoint now) {
     auto body = decode_map_message(message.payload.get_text());
     SEQLINK_RETURN_IF_ERROR(body);
+    probe_relay_.add_monitor(peer_name);
+    if (body->has_probe_message()) return probe_relay_.handle_monitor_message(body->probe_message(), now);
     if (body->has_batch() && leader_) {
       for (proto::DaemonStatus& status : *body->mutable_batch()->mutable_statuses()) {
         SEQLINK_RETURN_IF_ERROR(validate_status(status));
@@ -244,6 +252,7 @@ class MapService::State {
       }
       follower_names_.insert(peer_name);
       host_.send_map_message(peer_name, get_heartbeat({}, now));
+      return probe_relay_.handle_monitor_message(body->batch().probe_message(), now);
     } else if (body->has_crash_queries() && peer_name == leader_name_) {
       send_to_witnesses(body->crash_queries());
     } else if (body->has_heartbeat() && peer_name == leader_name_) {
@@ -297,6 +306,7 @@ class MapService::State {
     for (auto& [peer_name, status] : unforwarded_statuses_) *batch.add_statuses() = std::move(status);
     unforwarded_statuses_.clear();
     batch.set_echoed_time_ms(leader_time_ms_);
+    batch.set_probe_message(probe_relay_.take_encoded_reports(now));
     host_.send_map_message(leader_name_, encode_map_message(std::move(body)));
   }
 
@@ -305,6 +315,7 @@ class MapService::State {
   MapHost& host_;
   MapStore store_;
   Subscriptions subscriptions_;
+  ProbeRelay probe_relay_;
   std::unordered_map<std::string, DaemonSession> daemon_sessions_;
 
   std::string leader_name_;
@@ -380,6 +391,7 @@ void MapService::handle_disconnect(const std::string& peer_name, TimePoint now) 
 void MapService::handle_session_reset(const std::string& peer_name) {
   state_->subscriptions_.cancel_subscription(peer_name);
   state_->daemon_sessions_.erase(peer_name);
+  state_->probe_relay_.remove_session(peer_name);
 }
 
 void MapService::handle_refused_update(const std::string& peer_name, MapEpoch known_epoch) {
@@ -412,12 +424,14 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
 void MapService::handle_tick(TimePoint now) {
   State& state = *state_;
   if (state.leader_) {
+    state.probe_relay_.exchange_with_detector(state.leader_->get_unresponsive_detector(), now);
     if (state.leader_->handle_tick(now)) {
       state.set_queries(state.leader_->get_queries());
       state.send_crash_queries(state.leader_->take_crash_queries());
     }
-  } else if (!state.leader_name_.empty() && now >= state.next_forward_time_) {
-    state.forward_statuses(now);
+  } else if (!state.leader_name_.empty()) {
+    state.probe_relay_.forward_urgent_reports(state.leader_name_, now);
+    if (now >= state.next_forward_time_) state.forward_statuses(now);
   }
   if (!state.leader_name_.empty()) state.subscriptions_.publish_epoch(now);
 }

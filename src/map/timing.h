@@ -63,6 +63,8 @@ inline constexpr Duration kCrashQueryDelay = std::chrono::milliseconds(400);
 inline constexpr Duration kCrashReportTime = kCrashConfirmationTime - kCrashQueryDelay;
 // A daemon becomes stalled, and ceases to be, once its paths have been bad or good for this long.
 inline constexpr Duration kStallHysteresis = std::chrono::milliseconds(2500);
+// An unresponsive daemon that has returned keeps its flag for at most this long while its sessions reconnect.
+inline constexpr Duration kMaxReconnectTime = std::chrono::seconds(5);
 // A daemon that shares its CPUs with overloaded ones is not down for silence until its last status is this
 // old.
 inline constexpr Duration kOverloadTimeout = std::chrono::seconds(60);

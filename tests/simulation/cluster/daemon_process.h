@@ -44,6 +44,7 @@ struct DaemonSlot {
   bool is_port_proxy_waiting = false;    // The proxy keeps those connections open instead.
   bool is_certificate_refused = false;   // By the monitors and by the probes of its keys.
   bool ignores_crash_queries = false;    // As if each were lost.
+  Duration probe_timeout = 100ms;
   // Each counts overlapping faults.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
   int mute_listener_count = 0;  // Its listeners accept, and never answer.
@@ -104,6 +105,7 @@ class DaemonProcess final : public AgentHost {
   }
   [[nodiscard]] bool has_reported_overload() const { return has_reported_overload_; }
   [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
+  [[nodiscard]] std::set<std::string> list_unanswered_peers() const override;
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
   [[nodiscard]] std::size_t get_update_count() const { return update_count_; }
   [[nodiscard]] std::size_t get_monitor_session_count() const { return monitor_sessions_.size(); }
@@ -120,6 +122,9 @@ class DaemonProcess final : public AgentHost {
     std::uint64_t connection_count = 0;
     bool needs_new_connection = false;
     bool is_observed = false;
+    bool is_probe_requested = false;
+    bool is_unanswered = false;
+    std::optional<Duration> ping_time;  // In running time, of the probe that is unanswered.
     // These three are in this process's running time, which excludes its pauses.
     Duration heard_time{};
     Duration probe_time{};     // When the peer's next frame is overdue.
@@ -155,6 +160,8 @@ class DaemonProcess final : public AgentHost {
     return worker_state_ == WorkerState::idle ? Duration() : environment_.get_time() - worker_busy_time_;
   }
   void receive_frame(std::size_t peer_index);
+  void run_peer_probe(std::size_t peer_index, bool can_answer);
+  void set_unanswered(Peer& peer, bool is_unanswered);
   void run_connection(std::size_t peer_index);
   void run_peer_session(std::size_t peer_index);
   void run_probes();
@@ -175,6 +182,8 @@ class DaemonProcess final : public AgentHost {
   Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) override;
   [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time) const override;
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override;
+  [[nodiscard]] Duration get_probe_timeout() const override { return slot_.probe_timeout; }
+  void probe_peer(const std::string& name) override;
   void set_closely_observed(const std::string& name, bool is_observed) override;
   void update_peer(const std::string& name, const PeerInfo& info) override;
   void mark_joined() override;

@@ -167,6 +167,37 @@ void DaemonProcess::receive_frame(std::size_t peer_index) {
   peer.confirmed_count += has_traffic(peer_index) ? 1 : 0;
 }
 
+void DaemonProcess::probe_peer(const std::string& name) {
+  peers_[parse_name_index(name)].is_probe_requested = true;
+}
+
+std::set<std::string> DaemonProcess::list_unanswered_peers() const {
+  std::set<std::string> names;
+  for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
+    if (peers_[peer_index].is_unanswered) names.insert(slots_[peer_index].name);
+  }
+  return names;
+}
+
+void DaemonProcess::set_unanswered(Peer& peer, bool is_unanswered) {
+  if (!is_unanswered) peer.ping_time.reset();
+  if (std::exchange(peer.is_unanswered, is_unanswered) != is_unanswered)
+    agent_.get_probe_reporter().handle_probe_result(get_local_time());
+}
+
+// A model of session::PeerProbe.
+void DaemonProcess::run_peer_probe(std::size_t peer_index, bool can_answer) {
+  Peer& peer = peers_[peer_index];
+  const bool is_requested = std::exchange(peer.is_probe_requested, false);
+  if (!peer.ping_time && (is_requested || has_traffic(peer_index) || running_time_ >= peer.probe_time))
+    peer.ping_time = running_time_;
+  if (can_answer) {
+    set_unanswered(peer, false);
+  } else if (running_time_ - peer.ping_time.value_or(running_time_) >= slot_.probe_timeout) {
+    set_unanswered(peer, true);
+  }
+}
+
 void DaemonProcess::run_connection(std::size_t peer_index) {
   const TimePoint now = environment_.get_time();
   Peer& peer = peers_[peer_index];
@@ -178,6 +209,7 @@ void DaemonProcess::run_connection(std::size_t peer_index) {
                           !(peer.remote->has_traffic(slot_.index) &&
                             environment_.has_fault(PathFault::large_packets, machine, slot_.machine));
   if (!is_sending || !environment_.can_connect(machine, slot_.machine)) peer.last_failure_time = now;
+  if (!(can_hear && is_closed)) run_peer_probe(peer_index, peer.last_failure_time != now);
   if (can_hear && is_sending && (now >= peer.next_keepalive_time || running_time_ >= peer.probe_time)) {
     receive_frame(peer_index);
     peer.next_keepalive_time = now + get_keepalive_interval(peer_index);
@@ -235,6 +267,7 @@ void DaemonProcess::accept_connection(DaemonProcess& remote) {
   peer.is_dial_refused = false;
   if (const AwaitedPeers awaited = agent_.get_awaited_peers(); awaited.has_up_peer || awaited.has_down_peer)
     agent_.handle_peer_connection(remote.slot_.name, get_local_time());
+  set_unanswered(peer, false);
   receive_frame(peer_index);
   peer.established_time = get_local_time();
   peer.next_keepalive_time =
@@ -244,6 +277,7 @@ void DaemonProcess::accept_connection(DaemonProcess& remote) {
 // The application opens a new session at once.
 void DaemonProcess::reset_session(std::size_t peer_index) {
   Peer& peer = peers_[peer_index];
+  set_unanswered(peer, false);
   peer = {.port = peer.port,
           .lowest_accepted = peer.lowest_accepted,
           .is_open = peer.is_open,

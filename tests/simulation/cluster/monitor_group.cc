@@ -23,7 +23,8 @@ bool SimulatedMonitor::send_map_message(const std::string& peer_name, const Mess
   for (const auto& peer : group.monitors_) {
     if (peer->name != peer_name) continue;
     peer->messages_by_sender[machine].push_back(message);
-    ++group.monitor_message_count_;
+    const bool is_about_probes = map::decode_map_message(message.payload.get_text())->has_probe_message();
+    ++(is_about_probes ? group.probe_message_count_ : group.monitor_message_count_);
     return true;
   }
   const auto session = sessions.find(peer_name);

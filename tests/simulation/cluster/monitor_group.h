@@ -74,6 +74,8 @@ class MonitorGroup {
   // An entry can commit long after its leader's decision.
   [[nodiscard]] TimePoint get_proposal_time(MapEpoch epoch) const { return proposal_times_[epoch.value]; }
   [[nodiscard]] std::size_t get_monitor_message_count() const { return monitor_message_count_; }
+  // The urgent reports and queries of probes, which the previous count omits.
+  [[nodiscard]] std::size_t get_probe_message_count() const { return probe_message_count_; }
 
  private:
   friend struct SimulatedMonitor;
@@ -102,6 +104,7 @@ class MonitorGroup {
   std::vector<TimePoint> proposal_times_{kStartTime};
   std::size_t refusal_percent_ = 0;
   std::size_t monitor_message_count_ = 0;
+  std::size_t probe_message_count_ = 0;
 };
 
 }  // namespace seqlink::cluster::simulation

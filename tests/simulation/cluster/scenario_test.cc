@@ -109,6 +109,8 @@ TEST_P(ClusterScenarioTest, ReportsOfAThirdOfTheDaemonsAreMergedIntoAFewEpochs) 
   EXPECT_LE(world->get_map().get_epoch().value - epoch, 12);
   // Each of 4 followers sends 4 batches a second, and the leader answers each.
   EXPECT_LE(world->get_monitors().get_monitor_message_count() - message_count, 4 * 4 * 2 * 10);
+  // The 80 survivors report about 1,000 paths.
+  EXPECT_LE(world->get_monitors().get_probe_message_count(), 80);
 }
 
 TEST_P(ClusterScenarioTest, BlockedHandlersShowAsStalledAndAKilledDaemonIsStillDetected) {

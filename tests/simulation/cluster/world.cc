@@ -31,6 +31,8 @@ World::World(std::uint64_t seed, Topology topology)
                       .has_client_address = topology.has_client_network});
     if (topology.hosts_per_rack != 0)
       slots_.back().labels["rack"] = fmt::format("rack.{}", host_index / topology.hosts_per_rack);
+    if (topology.hosts_per_zone != 0)
+      slots_.back().labels["zone"] = fmt::format("zone.{}", host_index / topology.hosts_per_zone);
     for (std::size_t peer_index = 0; peer_index < index; ++peer_index) {
       if (environment_.draw_index(100) >= topology.peer_percent) continue;
       slots_[index].peer_indexes.push_back(peer_index);
@@ -52,6 +54,7 @@ void World::run_step() {
   if (!monitors_.can_commit()) no_quorum_time_ = environment_.get_time();
   const auto& history = monitors_.get_history();
   for (; checked_epoch_ + 1 < history.size(); ++checked_epoch_) {
+    check_flags(history[checked_epoch_], history[checked_epoch_ + 1]);
     for (const auto& [name, entry] : history[checked_epoch_ + 1].get_entries()) {
       if (entry.state_epoch.value > checked_epoch_)
         check_transition(history[checked_epoch_].find_entry(name), entry);
@@ -92,6 +95,7 @@ std::optional<std::string> World::find_unconverged_daemon() const {
     }
     if (process == nullptr || !process->is_alive()) return slot.name + " has not booted";
     if (entry->state != DaemonState::up || entry->is_stalled) return slot.name + " is not up";
+    if (entry->is_unresponsive) return slot.name + " is unresponsive";
     if (entry->address.port != process->get_port()) return slot.name + " has another port in the map";
     if (process->get_map().get_epoch() != get_map().get_epoch()) return slot.name + " has an old map";
     for (const auto& other : slot.processes) {
@@ -230,6 +234,7 @@ bool World::may_be_overloaded(std::size_t index, std::size_t running_count) cons
 
 void World::check_detection() {
   const TimePoint now = environment_.get_time();
+  record_flag_evidence();
   record_monitor_health();
   extend_starvation_times();
   if (!is_healthy()) unhealthy_time_ = now;

@@ -23,6 +23,7 @@ struct Topology {
   std::size_t hosts_per_rack = 0;     // With 0, no daemon has a rack label.
   std::size_t traffic_percent = 100;  // The probability that one direction of a session carries messages.
   bool has_client_network = false;
+  std::size_t hosts_per_zone = 0;  // With 0, no daemon has a zone label.
 };
 
 // The causes of the mark-downs that the failure detector decides.
@@ -96,6 +97,8 @@ class World {
   [[nodiscard]] const map::MapEntry& get_entry(std::size_t index) const;
   // The number of times that any daemon entered a state for `cause`.
   [[nodiscard]] std::size_t count_changes(StateCause cause) const;
+  // The number of times that any daemon was flagged for unanswered probes.
+  [[nodiscard]] std::size_t get_flag_count() const { return flag_count_; }
   // As `seqlink status` judges it, except that a minority of the monitors may be faulty.
   [[nodiscard]] bool is_healthy() const;
   [[nodiscard]] const std::vector<std::string>& get_unverified_names() const { return unverified_names_; }
@@ -120,6 +123,8 @@ class World {
     TimePoint starvation_report_time;
     TimePoint starvation_belief_time;
     TimePoint unreachable_time;  // When it last did not run, or a host could not connect to it.
+    TimePoint unanswered_time;   // When a peer last listed it as unanswered.
+    TimePoint mute_time;         // When it last could not answer the leader.
     TimePoint down_time;
     TimePoint up_time;
     std::array<TimePoint, 2> reachable_times;  // Of its address and its client address.
@@ -137,6 +142,8 @@ class World {
   void record_monitor_fault(Duration duration);
   void check_transition(const map::MapEntry* previous, const map::MapEntry& entry);
   void check_mark_down(const map::MapEntry& entry);
+  void record_flag_evidence();
+  void check_flags(const map::DaemonMap& previous, const map::DaemonMap& current);
   void check_retirement(const map::MapEntry& previous);
   void record_monitor_health();
   [[nodiscard]] bool may_be_overloaded(std::size_t index, std::size_t running_count) const;
@@ -158,6 +165,7 @@ class World {
   std::multimap<TimePoint, std::function<void()>> actions_;
   std::map<StateCause, std::size_t> change_counts_;
   std::size_t checked_epoch_ = 0;
+  std::size_t flag_count_ = 0;
   TimePoint monitor_fault_end_time_;  // Includes cuts between daemons and monitors.
   TimePoint monitor_contact_time_;    // When a monitor last answered any daemon.
   TimePoint no_quorum_time_;          // When the monitors last could not commit, which is unhealthy.

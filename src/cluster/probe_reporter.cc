@@ -1,0 +1,117 @@
+#include "cluster/probe_reporter.h"
+
+#include <algorithm>
+
+#include "map/daemon_requests.h"
+#include "map/path_report.h"
+#include "map/probes.pb.h"
+#include "map/timing.h"
+
+namespace seqlink::cluster {
+namespace {
+
+// The interval between reports doubles while changes follow each other, as in an overloaded cluster.
+constexpr Duration kMinChangeInterval = std::chrono::milliseconds(5);
+constexpr Duration kMaxChangeInterval = std::chrono::milliseconds(320);
+// A monitor that is sending an epoch to its subscribers answers later.
+constexpr Duration kMonitorTimeoutPerDaemon = std::chrono::microseconds(50);
+
+}  // namespace
+
+void ProbeReporter::handle_message(const std::string& encoded, TimePoint now) {
+  map::proto::ProbeMessage message;
+  if (!message.ParseFromString(encoded) || !message.has_query()) return;
+  query_term_ = message.query().time().term();
+  query_time_ns_ = message.query().time().time_ns();
+  is_query_unanswered_ = true;
+  check_time_ = now;
+  for (const std::string& name : message.query().peer_names()) host_.probe_peer(name);
+}
+
+void ProbeReporter::schedule_check(TimePoint now) {
+  check_time_ = std::min(check_time_, std::max(now, last_change_time_ + change_interval_));
+}
+
+void ProbeReporter::repeat_report(TimePoint now) {
+  repeat_time_ = now;
+  is_repeat_urgent_ = true;
+}
+
+void ProbeReporter::cancel_report() {
+  check_time_ = repeat_time_ = TimePoint::max();
+  is_query_unanswered_ = false;
+}
+
+const map::MapEntry* ProbeReporter::find_peer(const std::string& name) const {
+  const map::MapEntry* entry = host_.get_map().find_entry(name);
+  return entry != nullptr && entry->state == DaemonState::up && entry->supports_flags ? entry : nullptr;
+}
+
+bool ProbeReporter::is_awaiting_verdict(const std::string& name) const {
+  const map::MapEntry* entry = find_peer(name);
+  return entry != nullptr && !entry->is_unresponsive;
+}
+
+// Only these can set or clear a flag.
+bool ProbeReporter::has_urgent_change(const std::set<std::string>& peers) const {
+  const auto has_failed = [&](const std::string& name) {
+    return !reported_peers_.contains(name) && is_awaiting_verdict(name);
+  };
+  const auto has_answered = [&](const std::string& name) {
+    return !peers.contains(name) && find_peer(name) != nullptr;
+  };
+  return std::ranges::any_of(peers, has_failed) || std::ranges::any_of(reported_peers_, has_answered);
+}
+
+void ProbeReporter::send_report(const Witness& witness, TimePoint now) {
+  std::set<std::string> peers = host_.list_unanswered_peers();
+  std::erase_if(peers, [this](const std::string& name) { return find_peer(name) == nullptr; });
+  const bool is_flagged =
+      witness.entry != nullptr && witness.entry->is_unresponsive && !map::is_connecting(*witness.entry);
+  const bool should_repeat = is_flagged || !peers.empty();
+  const bool has_change = has_urgent_change(peers);
+  check_time_ = TimePoint::max();
+  if (!should_repeat) repeat_time_ = TimePoint::max();
+  if (should_repeat) repeat_time_ = std::min(repeat_time_, now + map::kStatusInterval);
+  const bool is_urgent = has_change || is_query_unanswered_ || (should_repeat && is_repeat_urgent_);
+  is_query_unanswered_ = is_repeat_urgent_ = false;
+  if (!is_urgent && now < repeat_time_) return;
+  if (should_repeat) repeat_time_ = now + map::kStatusInterval;
+  if (has_change) {
+    const bool is_series = now - std::exchange(last_change_time_, now) < map::kStatusInterval;
+    change_interval_ = is_series ? std::min(2 * change_interval_, kMaxChangeInterval) : kMinChangeInterval;
+  }
+  reported_peers_ = std::move(peers);
+  send_current_report(witness, is_urgent, now);
+}
+
+void ProbeReporter::send_current_report(const Witness& witness, bool is_urgent, TimePoint now) {
+  const Duration timeout = host_.get_probe_timeout();
+  map::proto::ProbeMessage message;
+  map::proto::ProbeReport& report = *message.mutable_report();
+  if (witness.entry != nullptr) {
+    report.set_name(witness.entry->name);
+    report.set_incarnation(witness.entry->incarnation.value);
+    report.set_boot_nonce(witness.entry->boot_nonce);
+    report.set_sequence(++sequence_);
+    report.set_is_urgent(is_urgent);
+    report.set_map_epoch(host_.get_map().get_epoch().value);
+    report.set_timeout_ms(static_cast<std::uint32_t>(timeout / std::chrono::milliseconds(1)));
+    report.set_is_isolated(reported_peers_.size() > 1 && 3 * reported_peers_.size() > 2 * witness.peer_count);
+    report.mutable_latest_query()->set_term(query_term_);
+    report.mutable_latest_query()->set_time_ns(query_time_ns_);
+  }
+  for (const std::string& name : reported_peers_) {
+    if (report.is_isolated()) break;
+    report.add_unanswered_peers(map::get_peer_key(name));
+    // The monitor may have failed together with that peer, and would then never send the verdict.
+    if (is_awaiting_verdict(name)) report.set_needs_ack(true);
+  }
+  subscriber_.send_probe_message(message.SerializeAsString());
+  if (report.needs_ack()) {
+    const auto daemon_count = std::ssize(host_.get_map().get_table().get_rows());
+    subscriber_.await_answer(timeout + kMonitorTimeoutPerDaemon * daemon_count, now);
+  }
+}
+
+}  // namespace seqlink::cluster

@@ -1,0 +1,58 @@
+// Tells the monitors at once which peers leave a process's probes unanswered, and answers the leader's
+// queries. It sends nothing while every peer answers. See map/unresponsive_detector.h. Sans-I/O, and owned by
+// one thread.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "cluster/map_subscriber.h"
+
+namespace seqlink::cluster {
+
+class ProbeReporter {
+ public:
+  // The sender of a report. A client has none.
+  struct Witness {
+    const map::MapEntry* entry = nullptr;  // It records this process.
+    std::size_t peer_count = 0;
+  };
+
+  // Both must outlive the reporter.
+  ProbeReporter(SubscriberHost& host, MapSubscriber& subscriber) : host_(host), subscriber_(subscriber) {}
+
+  // Takes MapMessage::probe_message.
+  void handle_message(const std::string& encoded, TimePoint now);
+  // SubscriberHost::list_unanswered_peers may have changed.
+  void handle_probe_result(TimePoint now) { schedule_check(now); }
+  // After a new connection to a monitor, or a change of the process's own entry.
+  void repeat_report(TimePoint now);
+
+  [[nodiscard]] TimePoint get_next_deadline() const { return std::min(check_time_, repeat_time_); }
+  // The owner calls one of these two at that time.
+  void send_report(const Witness& witness, TimePoint now);
+  void cancel_report();
+
+ private:
+  void schedule_check(TimePoint now);
+  void send_current_report(const Witness& witness, bool is_urgent, TimePoint now);
+  // Returns null unless the daemon is up, and the leader can flag it.
+  [[nodiscard]] const map::MapEntry* find_peer(const std::string& name) const;
+  [[nodiscard]] bool is_awaiting_verdict(const std::string& name) const;
+  [[nodiscard]] bool has_urgent_change(const std::set<std::string>& peers) const;
+
+  SubscriberHost& host_;
+  MapSubscriber& subscriber_;
+  std::uint64_t sequence_ = 0;
+  std::set<std::string> reported_peers_;
+  TimePoint check_time_ = TimePoint::max();
+  TimePoint repeat_time_ = TimePoint::max();
+  TimePoint last_change_time_;  // When a report last had an urgent change.
+  Duration change_interval_{};
+  std::uint64_t query_term_ = 0;
+  std::int64_t query_time_ns_ = 0;
+  bool is_query_unanswered_ = false;
+  bool is_repeat_urgent_ = false;
+};
+
+}  // namespace seqlink::cluster

@@ -1,0 +1,362 @@
+#include "map/unresponsive_detector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "map/daemon_requests.h"
+#include "map/timing.h"
+
+namespace seqlink::map {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Reports that arrive together share their queries, and many suspects do not fill the leader's thread.
+constexpr Duration kMinEvaluationInterval = milliseconds(2);
+constexpr Duration kEvaluationIntervalPerDaemon = std::chrono::microseconds(10);
+// A longer gap between two evaluations is a pause of this monitor, after which answers may be unread.
+constexpr Duration kMaxClockStep = milliseconds(20);
+
+// A suspect has at least this long to answer, and this multiple of the time that a witness has needed.
+constexpr Duration kMinAnswerTimeout = milliseconds(20);
+constexpr int kAnswerDelayMultiple = 3;
+// A query can be lost, and a daemon that has answered can fail later.
+constexpr Duration kMinRepeatInterval = milliseconds(125);
+constexpr Duration kMaxRepeatInterval = kStatusInterval;
+// Each is on another host. Some may have failed together with the suspect, or have lost their monitor.
+constexpr std::size_t kMaxAskedWitnessCount = 6;
+
+// A daemon that is flagged again within kFlapInterval stays so for longer each time.
+constexpr Duration kFlapInterval = std::chrono::seconds(60);
+constexpr Duration kMinFlapBackoff = std::chrono::seconds(1);
+constexpr Duration kMaxFlapBackoff = std::chrono::seconds(8);
+
+bool may_be_flagged(const MapEntry& entry) { return is_available(entry) && entry.supports_flags; }
+
+}  // namespace
+
+void UnresponsiveDetector::follow_map() {
+  const MapEpoch previous_epoch = std::exchange(observed_epoch_, map_.get_epoch());
+  if (previous_epoch == observed_epoch_) return;
+  for (const MapEntry* entry : map_.list_changed_entries(previous_epoch)) {
+    const std::uint64_t key = get_peer_key(entry->name);
+    if (!peer_keys_.find_index(key)) {
+      peer_keys_.add_key(key, static_cast<DaemonIndex>(daemons_.size()));
+      daemons_.push_back({.entry = entry});
+    }
+    const DaemonIndex index = *peer_keys_.find_index(key);
+    follow_entry(index);
+    follow_flag(index);
+  }
+  const auto has_daemons = [](const auto& host) { return !host.second.daemons.empty(); };
+  up_host_count_ = static_cast<std::size_t>(std::ranges::count_if(hosts_, has_daemons));
+  std::size_t up_count = 0;
+  for (const auto& [name, host] : hosts_) up_count += host.daemons.size();
+  max_flag_count_ = (up_count + 2) / 3;
+  for (const auto& [name, zone] : zones_) {
+    if (2 * zone.daemons.size() <= up_count) max_flag_count_ = std::max(max_flag_count_, zone.daemons.size());
+  }
+}
+
+void UnresponsiveDetector::follow_entry(DaemonIndex index) {
+  Daemon& daemon = daemons_[index];
+  const MapEntry& entry = *daemon.entry;
+  if (std::exchange(daemon.incarnation, entry.incarnation) != entry.incarnation) {
+    set_unanswered_peers(index, {});
+    daemon.report = {};
+  }
+  const auto set_domain = [&](Domain*& domain, Domains& domains, std::string_view name) {
+    if (domain != nullptr) domain->daemons.erase(index);
+    domain = entry.state == DaemonState::up && !name.empty() ? &domains[std::string(name)] : nullptr;
+    if (domain != nullptr) domain->daemons.insert(index);
+  };
+  set_domain(daemon.host, hosts_, entry.host);
+  set_domain(daemon.rack, racks_, get_label(entry, "rack"));
+  set_domain(daemon.zone, zones_, get_label(entry, "zone"));
+}
+
+void UnresponsiveDetector::follow_flag(DaemonIndex index) {
+  Daemon& daemon = daemons_[index];
+  if (!daemon.entry->is_unresponsive || is_connecting(*daemon.entry)) {
+    flagged_.erase(index);
+  } else if (flagged_.insert(index).second) {
+    const bool is_flapping = clock_ - std::exchange(daemon.flag_time, clock_) < kFlapInterval;
+    daemon.min_flag_duration =
+        is_flapping ? std::clamp(2 * daemon.min_flag_duration, kMinFlapBackoff, kMaxFlapBackoff) : Duration();
+    daemon.flag_epoch = daemon.entry->changed_epoch;
+    daemon.return_time = kNever;
+  }
+}
+
+std::optional<DaemonIndex> UnresponsiveDetector::find_process(std::string_view name,
+                                                              std::uint64_t incarnation,
+                                                              std::uint64_t boot_nonce) {
+  follow_map();
+  const std::optional<DaemonIndex> index = peer_keys_.find_index(get_peer_key(name));
+  if (!index) return std::nullopt;
+  const MapEntry& entry = *daemons_[*index].entry;
+  const bool is_match =
+      entry.name == name && entry.incarnation.value == incarnation && entry.boot_nonce == boot_nonce;
+  return is_match ? index : std::nullopt;
+}
+
+void UnresponsiveDetector::record_status(const proto::DaemonStatus& status) {
+  if (status.probe_timeout_ms() == 0) return;
+  if (const auto index = find_process(status.name(), status.incarnation(), status.boot_nonce()))
+    daemons_[*index].probe_timeout = milliseconds(status.probe_timeout_ms());
+}
+
+void UnresponsiveDetector::record_report(const proto::ProbeReport& message, TimePoint now) {
+  const auto index = find_process(message.name(), message.incarnation(), message.boot_nonce());
+  if (!index || message.sequence() <= daemons_[*index].report.sequence) return;
+  Daemon& daemon = daemons_[*index];
+  Report& report = daemon.report;
+  daemon.probe_timeout = milliseconds(message.timeout_ms());
+  report.sequence = message.sequence();
+  report.map_epoch = {message.map_epoch()};
+  report.is_isolated = message.is_isolated();
+  if (clock_ - std::exchange(report.arrival_time, clock_) > kReportLifetime) daemon.return_time = kNever;
+  if (daemon.return_time == kNever && report.map_epoch >= daemon.flag_epoch) daemon.return_time = clock_;
+  const TimePoint query{Duration(message.latest_query().time_ns())};
+  if (message.latest_query().term() == term_ && query > report.latest_query && query <= now) {
+    report.latest_query = query;
+    report.answer_delay = now - query;
+  }
+  std::vector<DaemonIndex> peers;
+  for (const std::uint64_t key : message.unanswered_peers()) {
+    // A report made before the peer's latest boot or mark-up is about an earlier failure.
+    const std::optional<DaemonIndex> peer = peer_keys_.find_index(key);
+    if (peer && daemons_[*peer].entry->state_epoch <= report.map_epoch) peers.push_back(*peer);
+  }
+  std::ranges::sort(peers);
+  set_unanswered_peers(*index, std::move(peers));
+}
+
+void UnresponsiveDetector::record_client_suspect(std::uint64_t peer_key) {
+  follow_map();
+  // Clients cause at most one inquiry of a daemon in each kMaxRepeatInterval.
+  const std::optional<DaemonIndex> index = peer_keys_.find_index(peer_key);
+  if (index && !inquiries_.contains(*index)) suspects_.insert(*index);
+}
+
+void UnresponsiveDetector::set_unanswered_peers(DaemonIndex reporter_index, std::vector<DaemonIndex> peers) {
+  std::vector<DaemonIndex>& previous_peers = daemons_[reporter_index].report.unanswered_peers;
+  for (const DaemonIndex peer : previous_peers) {
+    if (!std::ranges::binary_search(peers, peer)) daemons_[peer].reporters.erase(reporter_index);
+  }
+  for (const DaemonIndex peer : peers) {
+    if (!std::ranges::binary_search(previous_peers, peer)) daemons_[peer].reporters.insert(reporter_index);
+    if (may_be_flagged(*daemons_[peer].entry) && is_witness(reporter_index)) suspects_.insert(peer);
+  }
+  if (peers.empty()) {
+    reporters_.erase(reporter_index);
+  } else {
+    reporters_.insert(reporter_index);
+  }
+  previous_peers = std::move(peers);
+}
+
+void UnresponsiveDetector::expire_reports() {
+  if (clock_ < expiry_check_time_) return;
+  expiry_check_time_ = clock_ + kEvaluationInterval;
+  for (const DaemonIndex index : std::vector(reporters_.begin(), reporters_.end())) {
+    if (clock_ - daemons_[index].report.arrival_time > kReportLifetime) set_unanswered_peers(index, {});
+  }
+}
+
+// The first reports come from the witnesses that have seen the least of the network's delays.
+void UnresponsiveDetector::update_median_timeout() {
+  if (clock_ - median_timeout_time_ < kEvaluationInterval) return;
+  median_timeout_time_ = clock_;
+  std::vector<Duration> timeouts;
+  for (const Daemon& daemon : daemons_) {
+    if (daemon.probe_timeout > Duration::zero() && daemon.host != nullptr)
+      timeouts.push_back(daemon.probe_timeout);
+  }
+  if (timeouts.empty()) return;
+  const auto median = timeouts.begin() + (std::ssize(timeouts) - 1) / 2;
+  std::ranges::nth_element(timeouts, median);
+  median_timeout_ = *median;
+}
+
+bool UnresponsiveDetector::has_witness(const Daemon& daemon) const {
+  return std::ranges::any_of(daemon.reporters, [this](DaemonIndex index) { return is_witness(index); });
+}
+
+bool UnresponsiveDetector::add_witness(std::vector<DaemonIndex>& witnesses, DaemonIndex index,
+                                       DaemonIndex suspect_index) const {
+  // In a cluster on one host, each daemon counts as a host.
+  const auto is_same_host = [&](DaemonIndex other) {
+    return other == index || (up_host_count_ > 1 && daemons_[other].host == daemons_[index].host);
+  };
+  if (!is_witness(index) || is_same_host(suspect_index) || std::ranges::any_of(witnesses, is_same_host))
+    return false;
+  witnesses.push_back(index);
+  return true;
+}
+
+std::size_t UnresponsiveDetector::count_required_witnesses(const Daemon& suspect) const {
+  const std::size_t count = up_host_count_ > 1 ? up_host_count_ : suspect.host->daemons.size();
+  return std::clamp<std::size_t>(count - 1, 1, kRequiredHostCount);
+}
+
+bool UnresponsiveDetector::is_mostly_reported(const Domain& domain) const {
+  const auto is_reported = [this](DaemonIndex index) { return has_witness(daemons_[index]); };
+  return 2 * std::ranges::count_if(domain.daemons, is_reported) > std::ssize(domain.daemons);
+}
+
+void UnresponsiveDetector::open_inquiries() {
+  std::set<const Domain*> hosts;
+  std::set<const Domain*> racks;
+  for (const DaemonIndex index : std::exchange(suspects_, {})) {
+    const Daemon& daemon = daemons_[index];
+    if (!may_be_flagged(*daemon.entry)) continue;
+    if (!inquiries_.contains(index)) hosts.insert(daemon.host);
+    if (daemon.rack != nullptr) racks.insert(daemon.rack);
+  }
+  std::erase_if(racks, [this](const Domain* rack) { return !is_mostly_reported(*rack); });
+  hosts.merge(racks);
+  for (const Domain* domain : hosts) {
+    for (const DaemonIndex index : domain->daemons)
+      inquiries_.try_emplace(index, Inquiry{last_evaluation_time_, clock_, clock_});
+  }
+}
+
+bool UnresponsiveDetector::continue_inquiry(DaemonIndex index, Inquiry& inquiry) {
+  const Daemon& daemon = daemons_[index];
+  if (!may_be_flagged(*daemon.entry)) return false;
+  const bool is_reported = has_witness(daemon);
+  if (!is_reported && clock_ - inquiry.start_time >= kMaxRepeatInterval + median_timeout_) return false;
+  if (clock_ >= inquiry.repeat_time && (is_reported || !has_answered(index, inquiry))) {
+    if (has_answered(index, inquiry)) {
+      inquiry.first_query = last_evaluation_time_;
+      inquiry.start_time = clock_;
+    }
+    inquiry.repeat_interval = std::clamp(2 * inquiry.repeat_interval, kMinRepeatInterval, kMaxRepeatInterval);
+    inquiry.repeat_time = clock_ + inquiry.repeat_interval;
+    inquiry.asked_witnesses.clear();
+    inquiry.has_requested_probes = false;
+    queries_.try_emplace(index);
+  }
+  if (!has_answered(index, inquiry)) ask_witnesses(index, inquiry);
+  return true;
+}
+
+void UnresponsiveDetector::ask_witnesses(DaemonIndex index, Inquiry& inquiry) {
+  for (const DaemonIndex reporter : daemons_[index].reporters) {
+    if (inquiry.asked_witnesses.size() == kMaxAskedWitnessCount) return;
+    if (add_witness(inquiry.asked_witnesses, reporter, index)) queries_.try_emplace(reporter);
+  }
+  if (clock_ - inquiry.start_time < kMinAnswerTimeout || std::exchange(inquiry.has_requested_probes, true))
+    return;
+  std::vector<DaemonIndex> witnesses = inquiry.asked_witnesses;
+  for (const MapEntry* entry : detector_.list_known_peers(*daemons_[index].entry)) {
+    const DaemonIndex peer = *peer_keys_.find_index(get_peer_key(entry->name));
+    if (witnesses.size() < kMaxAskedWitnessCount && add_witness(witnesses, peer, index))
+      queries_[peer].push_back(index);
+  }
+}
+
+void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquiry, Findings& findings) const {
+  const Daemon& daemon = daemons_[index];
+  const std::size_t required_count = count_required_witnesses(daemon);
+  const auto list_witnesses = [&](const auto& predicate) {
+    std::vector<DaemonIndex> witnesses;
+    for (const DaemonIndex reporter : daemon.reporters) {
+      if (predicate(daemons_[reporter])) add_witness(witnesses, reporter, index);
+      if (witnesses.size() == required_count) break;
+    }
+    return witnesses;
+  };
+  if (list_witnesses([](const Daemon&) { return true; }).size() < required_count) return;
+  findings.reported.insert(index);
+  if (has_answered(index, inquiry)) return;
+  const TimePoint oldest_query = std::max(inquiry.first_query, last_evaluation_time_ - kReportLifetime);
+  const std::vector<DaemonIndex> witnesses = list_witnesses([&](const Daemon& witness) {
+    return witness.report.latest_query >= oldest_query &&
+           clock_ - inquiry.start_time >=
+               std::max({kMinAnswerTimeout, kAnswerDelayMultiple * witness.report.answer_delay,
+                         median_timeout_ - witness.probe_timeout});
+  });
+  if (witnesses.size() < required_count) return;
+  const Daemon& witness = daemons_[witnesses.front()];
+  findings.evidence[index] = fmt::format(
+      "peers such as {} have had no answer for {} ms, and the leader for {} ms", witness.entry->name,
+      witness.probe_timeout / milliseconds(1), (clock_ - inquiry.start_time) / milliseconds(1));
+  findings.domains.insert(daemon.host);
+  if (daemon.rack != nullptr) findings.domains.insert(daemon.rack);
+}
+
+void UnresponsiveDetector::judge_domain(const Domain& domain, Findings& findings) const {
+  std::vector<DaemonIndex> silent_daemons;
+  for (const DaemonIndex index : domain.daemons) {
+    const auto inquiry = inquiries_.find(index);
+    if (inquiry == inquiries_.end()) continue;
+    if (has_answered(index, inquiry->second) || clock_ - inquiry->second.start_time < kMinAnswerTimeout)
+      return;
+    silent_daemons.push_back(index);
+  }
+  if (!is_mostly_reported(domain)) return;
+  for (const DaemonIndex index : silent_daemons) {
+    findings.reported.insert(index);
+    findings.evidence.try_emplace(index, "most daemons of its host or rack are reported, and none answers");
+  }
+}
+
+bool UnresponsiveDetector::has_recovered(const Daemon& daemon) const {
+  if (clock_ - daemon.flag_time < daemon.min_flag_duration) return false;
+  const Report& report = daemon.report;
+  // A daemon that reaches no monitor still serves its peers.
+  if (daemon.return_time == kNever || clock_ - report.arrival_time > kReportLifetime) {
+    return clock_ - daemon.flag_time >= kMaxReconnectTime && !has_witness(daemon) &&
+           detector_.is_heard_by_peer(*daemon.entry);
+  }
+  const bool has_all_connections =
+      !report.is_isolated && !has_witness(daemon) &&
+      std::ranges::none_of(report.unanswered_peers, [this](DaemonIndex index) { return is_witness(index); });
+  return has_all_connections || report.arrival_time - daemon.return_time >= kMaxReconnectTime;
+}
+
+void UnresponsiveDetector::evaluate_daemons(TimePoint now) {
+  const Duration interval =
+      kMinEvaluationInterval + kEvaluationIntervalPerDaemon * (std::ssize(inquiries_) + std::ssize(flagged_));
+  if (now - last_evaluation_time_ < interval) return;
+  clock_ += std::min(now - std::exchange(last_evaluation_time_, now), interval + kMaxClockStep);
+  follow_map();
+  expire_reports();
+  open_inquiries();
+  if (!inquiries_.empty()) update_median_timeout();
+
+  Findings findings;
+  for (auto inquiry = inquiries_.begin(); inquiry != inquiries_.end();) {
+    const bool is_open = continue_inquiry(inquiry->first, inquiry->second);
+    if (is_open) judge_daemon(inquiry->first, inquiry->second, findings);
+    inquiry = is_open ? std::next(inquiry) : inquiries_.erase(inquiry);
+  }
+  for (const Domain* domain : findings.domains) judge_domain(*domain, findings);
+
+  verdicts_.clear();
+  if (flagged_.size() + findings.reported.size() <= max_flag_count_) {
+    for (auto& [index, evidence] : findings.evidence)
+      verdicts_.push_back({daemons_[index].entry, true, std::move(evidence)});
+  }
+  for (const DaemonIndex index : flagged_) {
+    if (has_recovered(daemons_[index])) verdicts_.push_back({daemons_[index].entry, false});
+  }
+}
+
+proto::ProbeQueryBatch UnresponsiveDetector::take_queries() {
+  proto::ProbeQueryBatch batch;
+  for (const auto& [index, peers] : std::exchange(queries_, {})) {
+    proto::ProbeQueryBatch::Entry& entry = *batch.add_entries();
+    entry.set_daemon_name(daemons_[index].entry->name);
+    proto::ProbeQuery& query = *entry.mutable_query();
+    query.mutable_time()->set_term(term_);
+    query.mutable_time()->set_time_ns(last_evaluation_time_.time_since_epoch().count());
+    for (const DaemonIndex peer : peers) query.add_peer_names(daemons_[peer].entry->name);
+  }
+  return batch;
+}
+
+}  // namespace seqlink::map

@@ -1,0 +1,155 @@
+// Decides, on the leader, when to set and to clear DaemonInfo::is_unresponsive for unanswered probes.
+//
+// 1. A witness reports that a daemon leaves its probe unanswered. That opens an inquiry: the leader asks the
+//    witness, the daemon and the rest of its host for a report.
+// 2. If the daemon stays silent, the leader also has some of its peers probe it.
+// 3. It is flagged once witnesses on several hosts have answered and still report it, and it has had several
+//    times as long for its own answer. A host or rack of which most is reported, and none answers, is flagged
+//    whole.
+//
+// Safety: a daemon that answers the leader is never flagged, whatever its peers report. The FailureDetector
+// judges such conflicts. Only a report that follows a recent query counts, so a delayed one flags nobody. No
+// flag is set while the flagged and the reported daemons together exceed a third of the cluster, or one zone.
+//
+// It holds only what this leader has observed. Sans-I/O, and owned by the map service's thread.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "map/failure_detector.h"
+#include "map/probes.pb.h"
+
+namespace seqlink::map {
+
+struct FlagVerdict {
+  const MapEntry* entry = nullptr;
+  bool is_set = false;
+  std::string evidence;  // For the log.
+};
+
+class UnresponsiveDetector {
+ public:
+  // `map` and `detector` must outlive it.
+  UnresponsiveDetector(const DaemonMap& map, const FailureDetector& detector, std::uint64_t term,
+                       TimePoint now)
+      : map_(map), detector_(detector), term_(term), last_evaluation_time_(now) {}
+
+  // Both ignore any process but the one in the map.
+  void record_status(const proto::DaemonStatus& status);
+  void record_report(const proto::ProbeReport& message, TimePoint now);
+  void record_client_suspect(std::uint64_t peer_key);
+
+  // Call it at each tick. It takes time linear in the number of daemons that are reported or flagged.
+  void evaluate_daemons(TimePoint now);
+  // Those of the last evaluation, unless the map has changed since. The next one repeats what is still due.
+  [[nodiscard]] std::span<const FlagVerdict> get_verdicts() const {
+    return observed_epoch_ == map_.get_epoch() ? verdicts_ : std::span<const FlagVerdict>();
+  }
+  [[nodiscard]] proto::ProbeQueryBatch take_queries();
+
+ private:
+  // Each Duration that is named a time is a value of clock_.
+  static constexpr Duration kNever = -std::chrono::days(365);
+
+  // A host, a rack or a zone.
+  struct Domain {
+    std::set<DaemonIndex> daemons;  // Those that are up.
+  };
+  using Domains = std::map<std::string, Domain>;
+
+  struct Report {
+    std::uint64_t sequence = 0;
+    MapEpoch map_epoch;
+    bool is_isolated = false;
+    std::vector<DaemonIndex> unanswered_peers;  // Sorted.
+    Duration arrival_time = kNever;
+    TimePoint latest_query;  // The latest one that it has answered.
+    Duration answer_delay{};
+  };
+
+  struct Inquiry {
+    TimePoint first_query;
+    Duration start_time{};
+    Duration repeat_time{};
+    Duration repeat_interval{};
+    std::vector<DaemonIndex> asked_witnesses;
+    bool has_requested_probes = false;
+  };
+
+  struct Daemon {
+    const MapEntry* entry = nullptr;
+    Incarnation incarnation;
+    Domain* host = nullptr;  // Null unless it is up.
+    Domain* rack = nullptr;  // These two are also null without their label.
+    Domain* zone = nullptr;
+    Duration probe_timeout{};  // 0 if unknown.
+    Report report;
+    std::set<DaemonIndex> reporters;  // Those whose reports list it.
+    MapEpoch flag_epoch;
+    Duration flag_time = kNever;
+    Duration return_time = kNever;  // Of its first report after flag_epoch.
+    Duration min_flag_duration{};
+  };
+
+  // What the inquiries have found in one evaluation.
+  struct Findings {
+    std::map<DaemonIndex, std::string> evidence;  // Against each daemon that should be flagged.
+    std::set<const Domain*> domains;              // Of those daemons.
+    std::set<DaemonIndex> reported;               // By several hosts, whether or not they answer the leader.
+  };
+
+  void follow_map();
+  void follow_entry(DaemonIndex index);
+  void follow_flag(DaemonIndex index);
+  void set_unanswered_peers(DaemonIndex reporter_index, std::vector<DaemonIndex> peers);
+  [[nodiscard]] std::optional<DaemonIndex> find_process(std::string_view name, std::uint64_t incarnation,
+                                                        std::uint64_t boot_nonce);
+  void expire_reports();
+  void update_median_timeout();
+
+  [[nodiscard]] bool is_witness(DaemonIndex index) const { return is_available(*daemons_[index].entry); }
+  [[nodiscard]] bool has_witness(const Daemon& daemon) const;
+  [[nodiscard]] std::size_t count_required_witnesses(const Daemon& suspect) const;
+  // Appends `index` if it is a witness, and shares no host with `suspect_index` or with one of `witnesses`.
+  bool add_witness(std::vector<DaemonIndex>& witnesses, DaemonIndex index, DaemonIndex suspect_index) const;
+  [[nodiscard]] bool has_answered(DaemonIndex index, const Inquiry& inquiry) const {
+    return daemons_[index].report.latest_query >= inquiry.first_query;
+  }
+  [[nodiscard]] bool is_mostly_reported(const Domain& domain) const;
+
+  void open_inquiries();
+  // Returns false when the inquiry has ended.
+  [[nodiscard]] bool continue_inquiry(DaemonIndex index, Inquiry& inquiry);
+  void ask_witnesses(DaemonIndex index, Inquiry& inquiry);
+  void judge_daemon(DaemonIndex index, const Inquiry& inquiry, Findings& findings) const;
+  void judge_domain(const Domain& domain, Findings& findings) const;
+  [[nodiscard]] bool has_recovered(const Daemon& daemon) const;
+
+  const DaemonMap& map_;
+  const FailureDetector& detector_;
+  const std::uint64_t term_;
+  TimePoint last_evaluation_time_;
+  Duration clock_{};  // Does not advance while this monitor is paused.
+  Duration expiry_check_time_{};
+
+  MapEpoch observed_epoch_;
+  std::vector<Daemon> daemons_;
+  PeerKeyTable peer_keys_;
+  Domains hosts_;
+  Domains racks_;
+  Domains zones_;
+  std::size_t up_host_count_ = 0;
+  std::size_t max_flag_count_ = 0;
+  std::set<DaemonIndex> flagged_;
+
+  std::set<DaemonIndex> reporters_;  // Those with unanswered peers.
+  std::set<DaemonIndex> suspects_;   // Reported since the last evaluation.
+  Duration median_timeout_{};
+  Duration median_timeout_time_ = kNever;
+  std::map<DaemonIndex, Inquiry> inquiries_;
+  std::map<DaemonIndex, std::vector<DaemonIndex>> queries_;  // The peers that each daemon should probe.
+  std::vector<FlagVerdict> verdicts_;
+};
+
+}  // namespace seqlink::map

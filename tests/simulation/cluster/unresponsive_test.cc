@@ -1,0 +1,163 @@
+// The flag is_unresponsive. The model probes every 100 ms and each message takes a step of 20 ms, so the
+// bounds here are longer than those of real processes.
+#include <gmock/gmock.h>
+
+#include "simulation/cluster/scenario_fixture.h"
+
+namespace seqlink::cluster::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Duration kFlagBound = 900ms;
+
+class UnresponsiveTest : public ClusterScenarioTest {
+ protected:
+  std::vector<std::size_t> list_flagged_daemons() {
+    std::vector<std::size_t> indexes = make_indexes(world->get_daemon_count());
+    std::erase_if(indexes, [&](std::size_t index) { return !world->get_entry(index).is_unresponsive; });
+    return indexes;
+  }
+  bool wait_until_flag(std::size_t index, bool is_set, Duration timeout = kFlagBound) {
+    return world->run_until([&] { return world->get_entry(index).is_unresponsive == is_set; }, timeout);
+  }
+  // Whether the daemons from `failed_count` on know that those before are unavailable.
+  bool have_all_survivors_learned(std::size_t failed_count) {
+    for (std::size_t index = failed_count; index < world->get_daemon_count(); ++index) {
+      for (const std::size_t failed : make_indexes(failed_count)) {
+        if (is_available(*world->get_process(index).get_map().find_entry(world->get_slot(failed).name)))
+          return false;
+      }
+    }
+    return true;
+  }
+  void power_off_daemons(std::size_t count) {
+    for (const std::size_t index : make_indexes(count)) world->kill_daemon(index, /*is_power_loss=*/true);
+  }
+  Machine get_leader() { return world->get_monitors().get_leader().value(); }
+};
+
+TEST_P(UnresponsiveTest, ShortPauseSetsAndClearsTheFlagWithoutAMarkDown) {
+  start_cluster();
+  world->pause_daemon(0, 2s);
+  EXPECT_TRUE(world->run_until([&] { return have_all_survivors_learned(1); }, kFlagBound));
+  EXPECT_THAT(list_flagged_daemons(), ElementsAre(0));
+  world->run_until([&] { return world->get_process(0).is_running(); }, 2s);
+  EXPECT_TRUE(world->get_entry(0).is_unresponsive);
+  EXPECT_TRUE(wait_until_flag(0, false));
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
+TEST_P(UnresponsiveTest, PausedDaemonOfASmallClusterIsFlagged) {
+  for (const Topology& topology :
+       {Topology{.host_count = 1}, Topology{.host_count = 2, .daemons_per_host = 1},
+        Topology{.host_count = 3, .daemons_per_host = 1}}) {
+    start_cluster(topology);
+    world->pause_daemon(0, 2s);
+    EXPECT_TRUE(wait_until_flag(0, true)) << topology.host_count << " hosts";
+  }
+}
+
+TEST_P(UnresponsiveTest, HostIsFlaggedInOneEpochWithItsDaemonThatHasNoTraffic) {
+  create_world();
+  for (const std::size_t index : make_indexes(15)) world->get_slot(index).idle_peer_indexes.insert(2);
+  world->start_all_daemons();
+  world->run_for(10s);
+  power_off_daemons(3);
+  ASSERT_TRUE(wait_until_flag(0, true));
+  EXPECT_THAT(list_flagged_daemons(), ElementsAre(0, 1, 2));
+}
+
+TEST_P(UnresponsiveTest, OneReportMakesTheLeaderAskFurtherWitnesses) {
+  create_world();
+  for (const std::size_t index : make_indexes(14)) world->get_slot(index).idle_peer_indexes.insert(0);
+  world->start_all_daemons();
+  world->run_for(10s);
+  world->pause_daemon(0, 3s);
+  EXPECT_TRUE(wait_until_flag(0, true));
+}
+
+TEST_P(UnresponsiveTest, SubscribersOfAFailedFollowerLearnTheVerdict) {
+  start_cluster();
+  world->pause_monitor((get_leader() + 1) % 5, 20s);
+  power_off_daemons(3);
+  EXPECT_TRUE(world->run_until([&] { return have_all_survivors_learned(3); }, kFlagBound));
+}
+
+TEST_P(UnresponsiveTest, ZoneThatFailsWithTheLeaderIsFlaggedRightAfterTheElection) {
+  start_cluster({.host_count = 8, .daemons_per_host = 2, .hosts_per_zone = 3});
+  world->pause_monitor((get_leader() + 1) % 5, 20s);
+  world->pause_monitor(get_leader(), 20s);
+  power_off_daemons(6);
+  EXPECT_TRUE(world->run_until([&] { return have_all_survivors_learned(6); }, 1500ms));
+  EXPECT_EQ(list_flagged_daemons(), make_indexes(6));
+}
+
+TEST_P(UnresponsiveTest, DaemonThatAnswersTheLeaderIsLeftToTheSlowerRules) {
+  start_cluster();
+  world->run_for(10s);
+  world->cut_host(0, Scope::peers, 15s);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down));
+  EXPECT_EQ(world->get_flag_count(), 0);
+}
+
+TEST_P(UnresponsiveTest, OneHostFlagsNobodyEvenIfItsPeerReachesNoMonitor) {
+  start_cluster();
+  world->cut_host(0, Scope::monitors, 2500ms);
+  world->cut_hosts_apart(0, 1, 2500ms);
+  world->run_for(5s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+}
+
+TEST_P(UnresponsiveTest, NobodyIsFlaggedWhileHalfOfTheClusterIsLate) {
+  start_cluster({.host_count = 8, .daemons_per_host = 2});
+  for (const std::size_t index : make_indexes(8)) world->pause_daemon(index, 2s);
+  world->run_for(1900ms);
+  EXPECT_EQ(world->get_flag_count(), 0);
+}
+
+TEST_P(UnresponsiveTest, WitnessesWithShortTimeoutsWaitForTheMedianOfTheCluster) {
+  start_cluster({.host_count = 6});
+  for (const std::size_t index : make_indexes(12)) world->get_slot(index).probe_timeout = 1500ms;
+  world->run_for(2s);
+  world->pause_daemon(0, 1200ms);
+  world->run_for(5s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+  world->pause_daemon(0, 2800ms);
+  EXPECT_TRUE(wait_until_flag(0, true, 1500ms + kFlagBound));
+}
+
+TEST_P(UnresponsiveTest, FlappingDaemonStaysFlaggedForLongerEachTime) {
+  start_cluster();
+  for (int count = 0; count < 20; ++count) {
+    world->pause_daemon(0, 1s);
+    world->run_for(2s);
+  }
+  EXPECT_THAT(world->get_flag_count(), testing::AllOf(testing::Ge(4), testing::Le(8)));
+  EXPECT_TRUE(wait_until_flag(0, false, kLivenessBound));
+}
+
+TEST_P(UnresponsiveTest, FlagStaysForALimitedTimeWhileOneHostDoesNotReachTheDaemon) {
+  start_cluster();
+  world->pause_daemon(0, 1s);
+  world->cut_hosts_apart(0, 1, 20s);
+  world->run_for(map::kMaxReconnectTime);
+  EXPECT_THAT(list_flagged_daemons(), ElementsAre(0));
+  world->run_for(3s);
+  EXPECT_THAT(list_flagged_daemons(), IsEmpty());
+}
+
+TEST_P(UnresponsiveTest, FlagEndsIfOnlyThePeersHearTheDaemonAgain) {
+  start_cluster();
+  world->cut_host(0, Scope::monitors, 30s);
+  world->pause_daemon(0, 1500ms);
+  ASSERT_TRUE(wait_until_flag(0, true));
+  EXPECT_TRUE(wait_until_flag(0, false, kLivenessBound));
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnresponsiveTest, testing::Range<std::uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace seqlink::cluster::simulation
