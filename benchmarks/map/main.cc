@@ -1,15 +1,19 @@
-// Measures five real monitors under a cluster of light daemons: a cold start, an idle
-// interval, and storms in which 5% are marked down. Exits with 1 if a live daemon is marked down otherwise.
+// Measures five real monitors under light daemons and clients: a cold start, an idle interval, changes of the
+// map, and a restart of all monitors. The monitors get half of the CPUs, and the load the other half. Exits
+// with 1 if a live daemon is marked down.
 #include <fmt/core.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <deque>
 #include <fstream>
 #include <thread>
+#include <valarray>
 
 #include "cli/deploy/local_processes.h"
-#include "light_daemon.h"
+#include "load_processes.h"
+#include "seqlink/daemon_admin.h"
+#include "seqlink/log.h"
 #include "seqlink/monitor_client.h"
 #include "support/cluster/unwrap_result.h"
 
@@ -20,17 +24,15 @@ using namespace std::chrono_literals;
 using test::unwrap_result;
 
 constexpr std::size_t kMonitorCount = 5;
-constexpr std::size_t kDaemonsPerHost = 12;
 constexpr Duration kPhaseTimeout = 120s;
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-std::string get_daemon_name(std::size_t index) { return fmt::format("daemon.{}", index); }
 
 double get_cpu_seconds(pid_t pid) {
   clockid_t clock{};
   timespec time{};
   if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0)
-    throw std::runtime_error(fmt::format("the monitor with pid {} has exited", pid));
+    throw std::runtime_error(fmt::format("the process with pid {} has exited", pid));
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
 }
 
@@ -40,147 +42,210 @@ long get_resident_mib(pid_t pid) {
   return page_count * ::sysconf(_SC_PAGESIZE) >> 20;
 }
 
-// The daemons of one thread.
-struct Shard {
-  transport::Poller poller = unwrap_result(transport::Poller::create());
-  std::deque<LightDaemon> daemons;
-  std::jthread thread;
+// Restricts this thread, and the threads and processes that it starts, to `count` CPUs of `allowed`.
+void select_cpus(const cpu_set_t& allowed, int first_index, int count) {
+  cpu_set_t selected;
+  CPU_ZERO(&selected);
+  for (int cpu = 0, index = 0; cpu < CPU_SETSIZE && index < first_index + count; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed) && index++ >= first_index) CPU_SET(cpu, &selected);
+  }
+  if (CPU_COUNT(&selected) < count || ::sched_setaffinity(0, sizeof(selected), &selected) != 0)
+    throw std::runtime_error(fmt::format("--cpus exceeds the {} available CPUs", CPU_COUNT(&allowed)));
+}
 
-  void run_daemons(const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      for (const epoll_event& event : poller.wait_for_events(5ms))
-        static_cast<LightDaemon*>(event.data.ptr)->handle_wakeup(Clock::now());
-      const TimePoint now = Clock::now();
-      for (LightDaemon& daemon : daemons) {
-        if (now >= daemon.get_next_deadline()) daemon.handle_wakeup(Clock::now());
-      }
+using Peers = std::span<const PeerCounters>;
+
+// Returns once `condition` has held for each of `peers`.
+void wait_for_peers(Peers peers, const std::function<bool(const PeerCounters&)>& condition) {
+  const TimePoint deadline = Clock::now() + kPhaseTimeout;
+  for (const PeerCounters& peer : peers) {
+    for (; !condition(peer); std::this_thread::sleep_for(1ms)) {
+      if (Clock::now() < deadline) continue;
+      throw std::runtime_error(fmt::format("only {} of {} peers have finished the phase",
+                                           std::ranges::count_if(peers, condition), peers.size()));
     }
   }
+}
+
+void wait_until_ready(Peers peers) {
+  wait_for_peers(peers, [](const PeerCounters& peer) { return peer.is_ready.load(); });
+}
+
+void wait_for_epoch(Peers peers, MapEpoch epoch) {
+  wait_for_peers(peers, [epoch](const PeerCounters& peer) { return peer.map_epoch >= epoch.value; });
+}
+
+struct Options {
+  std::filesystem::path directory;
+  LoadConfig load;
+  int cpu_count = 6;
+  std::string monitor_program;
+  bool should_skip_restart = false;
 };
 
 class MapBenchmark {
  public:
-  MapBenchmark(const std::filesystem::path& directory, std::size_t daemon_count, std::size_t thread_count)
-      : daemon_count_(daemon_count), shards_(thread_count) {
-    const deploy::ClusterLayout layout = unwrap_result(deploy::create_cluster_layout(
-        directory, unwrap_result(deploy::make_local_cluster_spec(kMonitorCount, 0))));
+  explicit MapBenchmark(const Options& options)
+      : options_(options),
+        layout_(unwrap_result(deploy::create_cluster_layout(
+            options.directory, unwrap_result(deploy::make_local_cluster_spec(kMonitorCount, 0))))) {
     const ProcessConfig config =
-        unwrap_result(load_process_config(layout.get_config_path(deploy::kAdminName)));
-    monitor_addresses_ = config.messenger.peer_addresses;
-    for (const auto& [name, address] : monitor_addresses_) {
-      monitors_.push_back(unwrap_result(deploy::ChildProcess::start_program(
-          deploy::make_process_arguments(layout, name), layout.get_log_path(name))));
-    }
+        unwrap_result(load_process_config(layout_.get_config_path(deploy::kAdminName)));
+    cpu_set_t allowed;
+    ::sched_getaffinity(0, sizeof(allowed), &allowed);
+    select_cpus(allowed, options.cpu_count / 2, options.cpu_count / 2);
+    load_.emplace(options.load, unwrap_result(load_certificate_authority(layout_.get_authority_directory())),
+                  config.messenger.peer_addresses);
+    select_cpus(allowed, 0, options.cpu_count / 2);
+    start_monitors();
     client_ = unwrap_result(MonitorClient::create(config, {.request_timeout = kPhaseTimeout}));
     unwrap_result(client_->put_value("probe", ""));
-    const CertificateAuthority authority =
-        unwrap_result(load_certificate_authority(layout.get_authority_directory()));
-    for (std::size_t index = 0; index < daemon_count; ++index) {
-      Shard& shard = shards_[index % thread_count];
-      const std::string name = get_daemon_name(index);
-      shard.daemons.emplace_back(name, fmt::format("host.{}", index / kDaemonsPerHost),
-                                 unwrap_result(issue_credentials(authority, name)), monitor_addresses_,
-                                 shard.poller, counters_);
-    }
   }
 
-  int run_phases(Duration start_duration) {
+  int run_phases() {
     fmt::print(
-        "| Phase | Time, s | Busiest monitor, cores | All monitors, cores | Map bytes a daemon "
-        "| Write p50, ms | Write maximum, ms |\n| --- | --- | --- | --- | --- | --- | --- |\n");
-    const TimePoint start_time = Clock::now();
-    for (Shard& shard : shards_) {
-      for (std::ptrdiff_t index = 0; index < std::ssize(shard.daemons); ++index)
-        shard.daemons[index].set_start_time(start_time + start_duration * index / std::ssize(shard.daemons));
-      shard.thread =
-          std::jthread([&shard](const std::stop_token& stop_token) { shard.run_daemons(stop_token); });
-    }
-    measure_phase("Cold start", [&] { return counters_.up_count == daemon_count_; });
-    std::this_thread::sleep_for(5s);
-    measure_phase("Idle", [end_time = Clock::now() + 10s] { return Clock::now() >= end_time; });
-    for (std::size_t round = 0; round < 3; ++round) run_storm(round);
+        "| Phase | Time, s | Busiest monitor, cores | All monitors, cores | Load, cores | Map traffic, MB "
+        "| New connections | Write p50, ms | Write maximum, ms |\n"
+        "| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |\n");
+    measure_phase(fmt::format("{} daemons start", load_->get_daemons().size()), 3s, [&] {
+      load_->start_daemons();
+      wait_until_ready(load_->get_daemons());
+    });
+    measure_phase(fmt::format("{} clients start", load_->get_clients().size()), 3s, [&] {
+      load_->start_clients();
+      wait_until_ready(load_->get_clients());
+    });
+    measure_phase("Idle", {}, [] { std::this_thread::sleep_for(4s); });
+    measure_phase("A setting reaches every daemon and client", 1s, [&] {
+      const MapEpoch epoch = unwrap_result(client_->list_daemons({get_daemon_name(0)})).epoch;
+      unwrap_result(DaemonAdmin(*client_).start_maintenance());
+      wait_for_epoch(load_->get_peers(), epoch.get_next());
+    });
+    for (std::size_t round = 0; round < 3; ++round) measure_mark_down(round);
+    if (!options_.should_skip_restart) measure_restart();
 
     long resident_mib = 0;
     for (const deploy::ChildProcess& monitor : monitors_)
       resident_mib = std::max(resident_mib, get_resident_mib(monitor.get_pid()));
-    fmt::print("{} daemons, {} false mark-downs, largest monitor {} MiB resident\n", daemon_count_,
-               counters_.false_mark_down_count.load(), resident_mib);
-    return counters_.false_mark_down_count == 0 ? 0 : 1;
+    const std::uint64_t false_count = sum_counter(&PeerCounters::false_mark_down_count);
+    fmt::print("\n{} false mark-downs, largest monitor {} MiB resident\n", false_count, resident_mib);
+    return false_count == 0 ? 0 : 1;
   }
 
  private:
-  void run_storm(std::size_t round) {
-    std::vector<std::string> names;
-    for (std::size_t index = round; index < daemon_count_; index += 20)
-      names.push_back(get_daemon_name(index));
-    const std::size_t expected_count = counters_.mark_down_count + names.size();
-    const TimePoint start_time = Clock::now();
-    unwrap_result(client_->mark_daemons_down(names));
-    measure_phase(
-        fmt::format("Storm of {}, committed in {:.0f} ms", names.size(),
-                    1e3 * to_seconds(Clock::now() - start_time)),
-        [&] { return counters_.mark_down_count == expected_count && counters_.up_count == daemon_count_; });
-    std::this_thread::sleep_for(3s);
+  void start_monitors() {
+    for (const std::string& name : layout_.list_names("monitor")) {
+      std::vector<std::string> arguments = deploy::make_process_arguments(layout_, name);
+      if (!options_.monitor_program.empty()) arguments[0] = options_.monitor_program;
+      monitors_.push_back(unwrap_result(
+          deploy::ChildProcess::start_supervised_program(arguments, layout_.get_log_path(name))));
+    }
   }
 
-  // Writes a key every 10 ms until `is_finished`, and prints one row.
-  void measure_phase(std::string_view name, const std::function<bool()>& is_finished) {
-    std::vector<double> cpu_seconds;
-    cpu_seconds.reserve(monitors_.size());
-    for (const deploy::ChildProcess& monitor : monitors_)
-      cpu_seconds.push_back(get_cpu_seconds(monitor.get_pid()));
-    const std::uint64_t start_bytes = counters_.received_bytes;
+  void measure_mark_down(std::size_t first_index) {
+    std::vector<std::string> names;
+    for (std::size_t index = first_index; index < load_->get_daemons().size(); index += 20)
+      names.push_back(get_daemon_name(index));
+    measure_phase(fmt::format("A mark-down of {} reaches every client", names.size()), 3s, [&] {
+      wait_for_epoch(load_->get_clients(), unwrap_result(client_->mark_daemons_down(names)));
+    });
+    wait_until_ready(load_->get_daemons());
+  }
+
+  void measure_restart() {
+    monitors_.clear();
+    std::this_thread::sleep_for(1s);
     const TimePoint start_time = Clock::now();
-    std::vector<double> latencies_ms;
+    start_monitors();
+    const auto is_answered = [&](const PeerCounters& peer) { return peer.answer_time.load() > start_time; };
+    measure_phase("All monitors restart, and answer every daemon", {},
+                  [&] { wait_for_peers(load_->get_daemons(), is_answered); });
+    measure_phase("They then answer every client", 2s,
+                  [&] { wait_for_peers(load_->get_clients(), is_answered); });
+  }
+
+  [[nodiscard]] std::uint64_t sum_counter(std::atomic<std::uint64_t> PeerCounters::* counter) const {
+    std::uint64_t sum = 0;
+    for (const PeerCounters& peer : load_->get_peers()) sum += peer.*counter;
+    return sum;
+  }
+
+  // Of each monitor, and then of each load process.
+  [[nodiscard]] std::valarray<double> read_cpu_seconds() const {
+    std::vector<double> seconds;
+    seconds.reserve(monitors_.size() + load_->get_pids().size());
+    for (const deploy::ChildProcess& monitor : monitors_)
+      seconds.push_back(get_cpu_seconds(monitor.get_pid()));
+    for (const pid_t pid : load_->get_pids()) seconds.push_back(get_cpu_seconds(pid));
+    return {seconds.data(), seconds.size()};
+  }
+
+  // Writes a key every 10 ms. A failed write counts with its timeout.
+  void measure_writes(const std::stop_token& stop_token, std::vector<double>& latencies_ms) {
     do {
       const TimePoint write_time = Clock::now();
-      if (write_time > start_time + kPhaseTimeout)
-        throw std::runtime_error(fmt::format("{}: only {} daemons are up", name, counters_.up_count.load()));
-      unwrap_result(client_->put_value("probe", ""));
-      latencies_ms.push_back(1e3 * to_seconds(Clock::now() - write_time));
+      const bool is_written = client_->put_value("probe", "").has_value();
+      latencies_ms.push_back(1e3 * to_seconds(is_written ? Clock::now() - write_time : kPhaseTimeout));
       std::this_thread::sleep_until(write_time + 10ms);
-    } while (!is_finished());
+    } while (!stop_token.stop_requested());
+  }
 
-    const double seconds = to_seconds(Clock::now() - start_time);
-    double total_cores = 0;
-    double max_cores = 0;
-    for (std::size_t index = 0; index < monitors_.size(); ++index) {
-      const double cores = (get_cpu_seconds(monitors_[index].get_pid()) - cpu_seconds[index]) / seconds;
-      total_cores += cores;
-      max_cores = std::max(max_cores, cores);
-    }
+  // Prints one row. Its time is that of `run_phase`, and the other columns also cover `trailing_time`.
+  void measure_phase(std::string_view name, Duration trailing_time, const std::function<void()>& run_phase) {
+    const std::valarray<double> start_cpu_seconds = read_cpu_seconds();
+    const std::uint64_t start_bytes = sum_counter(&PeerCounters::received_bytes);
+    const std::uint64_t start_connection_count = sum_counter(&PeerCounters::connection_count);
+    std::vector<double> latencies_ms;
+    std::jthread writer([&](const std::stop_token& stop_token) { measure_writes(stop_token, latencies_ms); });
+    const TimePoint start_time = Clock::now();
+    run_phase();
+    const Duration duration = Clock::now() - start_time;
+    std::this_thread::sleep_for(trailing_time);
+    writer = {};
+
+    const std::valarray<double> cores =
+        (read_cpu_seconds() - start_cpu_seconds) / to_seconds(Clock::now() - start_time);
+    const std::valarray<double> monitor_cores = cores[std::slice(0, kMonitorCount, 1)];
     std::ranges::sort(latencies_ms);
-    fmt::print("| {} | {:.2f} | {:.2f} | {:.2f} | {} | {:.1f} | {:.1f} |\n", name, seconds, max_cores,
-               total_cores, (counters_.received_bytes - start_bytes) / daemon_count_,
+    fmt::print("| {} | {:.3f} | {:.2f} | {:.2f} | {:.2f} | {:.0f} | {} | {:.1f} | {:.1f} |\n", name,
+               to_seconds(duration), monitor_cores.max(), monitor_cores.sum(),
+               cores.sum() - monitor_cores.sum(),
+               static_cast<double>(sum_counter(&PeerCounters::received_bytes) - start_bytes) / 1e6,
+               sum_counter(&PeerCounters::connection_count) - start_connection_count,
                latencies_ms[latencies_ms.size() / 2], latencies_ms.back());
     std::fflush(stdout);
   }
 
-  const std::size_t daemon_count_;
-  std::map<std::string, Address> monitor_addresses_;
+  const Options options_;
+  const deploy::ClusterLayout layout_;
+  std::optional<LoadProcesses> load_;
   std::vector<deploy::ChildProcess> monitors_;
   std::unique_ptr<MonitorClient> client_;
-  DaemonCounters counters_;
-  std::vector<Shard> shards_;
 };
 
 }  // namespace
 }  // namespace seqlink::benchmark
 
 int main(int argc, char** argv) try {
-  CLI::App app("Measures the monitors under many daemons. Needs a descriptor limit above the daemon count.");
-  std::string directory;
-  std::size_t daemon_count = 10'000;
-  std::size_t thread_count = std::max(1U, std::thread::hardware_concurrency() * 3 / 4);
-  app.add_option("DIRECTORY", directory, "An empty directory for the monitors' files")->required();
-  app.add_option("--daemons", daemon_count)->check(CLI::Range(20, 100'000));
-  app.add_option("--threads", thread_count)->check(CLI::Range(1, 1024));
-  unsigned start_seconds = 0;
-  app.add_option("--start-seconds", start_seconds, "Spread the daemons' starts over this time")
+  CLI::App app(
+      "Measures the monitors under many daemons and clients. The defaults need a descriptor limit of "
+      "20,000.");
+  seqlink::benchmark::Options options;
+  app.add_option("DIRECTORY", options.directory, "An empty directory for the monitors' files")->required();
+  app.add_option("--daemons", options.load.daemon_count)->check(CLI::Range(20, 100'000));
+  app.add_option("--clients", options.load.client_count)->check(CLI::Range(0, 100'000));
+  app.add_option("--cpus", options.cpu_count, "For the monitors and the load together")
+      ->check(CLI::Range(2, 1024));
+  app.add_option("--monitor-program", options.monitor_program, "The seqlink-monitor of another build");
+  app.add_flag("--skip-restart", options.should_skip_restart);
+  unsigned start_seconds = 1;
+  app.add_option("--start-seconds", start_seconds, "Spread the starts over this time")
       ->check(CLI::Range(0, 100));
   CLI11_PARSE(app, argc, argv);
-  return seqlink::benchmark::MapBenchmark(directory, daemon_count, thread_count)
-      .run_phases(std::chrono::seconds(start_seconds));
+  options.load.process_count = static_cast<std::size_t>(options.cpu_count / 2);
+  options.load.start_duration = std::chrono::seconds(start_seconds);
+  seqlink::set_log_level(seqlink::LogLevel::error);
+  return seqlink::benchmark::MapBenchmark(options).run_phases();
 } catch (const std::exception& error) {
   fmt::print(stderr, "error: {}\n", error.what());
   return 2;
