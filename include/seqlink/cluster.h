@@ -82,8 +82,9 @@ struct RetirementNotice {
 // Each handler is optional. They run on the messenger's first dispatch thread, under the rules for its
 // handlers, and may run before ClusterMember::create returns. The member does not wait for them.
 struct ClusterHandlers {
-  // The latest entry of each daemon that changed since the previous call; the whole map in the first call.
-  // Changes that occur before the handler runs are merged. The messenger already knows the addresses.
+  // The latest entry of each daemon and value that changed since the previous call; the whole map in the
+  // first call. Changes that occur before the handler runs are merged. The messenger already knows the
+  // addresses.
   std::function<void(const DaemonList&)> on_map_change;
   // After one of the next three handlers, on_map_change repeats this daemon's entry if it has changed since.
 
@@ -118,8 +119,16 @@ class ClusterMember {
   [[nodiscard]] MemberState get_state() const;
   [[nodiscard]] MapEpoch get_map_epoch() const;
   [[nodiscard]] std::optional<DaemonInfo> find_daemon(std::string_view name) const;
-  // Copies the whole map.
+  // Copies the whole map, with its values.
   [[nodiscard]] DaemonList list_daemons() const;
+  [[nodiscard]] std::optional<MapValue> find_map_value(std::string_view key) const;
+
+  // These two block, also in a handler, and fail with timed_out or shutting_down.
+  // Waits until the map has at least `epoch`.
+  [[nodiscard]] Result<void> wait_for_map_epoch(MapEpoch epoch, Duration timeout) const;
+  // Asks a monitor for every epoch after `after_epoch`, at least through get_map_epoch(). Fails with
+  // not_found if `after_epoch` is over kMapHistoryEpochCount epochs old.
+  [[nodiscard]] Result<std::vector<MapChange>> list_map_changes(MapEpoch after_epoch, Duration timeout) const;
 
   // Starts the boot of a new incarnation if the state is `retired`. Does not wait. If another process runs
   // under this name, that process is retired in turn.

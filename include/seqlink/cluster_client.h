@@ -23,8 +23,8 @@ namespace cluster {
 class ClientRuntime;
 }  // namespace cluster
 
-// Gets the latest entry of each daemon that changed since the previous call, and the whole map in the first
-// call. It runs on the messenger's first dispatch thread, which already knows the addresses.
+// Gets the latest entry of each daemon and value that changed since the previous call, and the whole map in
+// the first call. It runs on the messenger's first dispatch thread, which already knows the addresses.
 using MapChangeHandler = std::function<void(const DaemonList&)>;
 
 class ClusterClient {
@@ -50,8 +50,16 @@ class ClusterClient {
 
   [[nodiscard]] MapEpoch get_map_epoch() const;
   [[nodiscard]] std::optional<DaemonInfo> find_daemon(std::string_view name) const;
-  // Copies the whole map.
+  // Copies the whole map, with its values.
   [[nodiscard]] DaemonList list_daemons() const;
+  [[nodiscard]] std::optional<MapValue> find_map_value(std::string_view key) const;
+
+  // These two block, also in a handler, and fail with timed_out or shutting_down.
+  // Waits until the map has at least `epoch`.
+  [[nodiscard]] Result<void> wait_for_map_epoch(MapEpoch epoch, Duration timeout) const;
+  // Asks a monitor for every epoch after `after_epoch`, at least through get_map_epoch(). Fails with
+  // not_found if `after_epoch` is over kMapHistoryEpochCount epochs old.
+  [[nodiscard]] Result<std::vector<MapChange>> list_map_changes(MapEpoch after_epoch, Duration timeout) const;
 
   // Uses `credentials` for later handshakes, with daemons and with monitors. No session is reset.
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);

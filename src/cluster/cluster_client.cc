@@ -2,7 +2,6 @@
 
 #include "cluster/map_runtime.h"
 #include "common/allocation.h"
-#include "common/deadline.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "map/timing.h"
@@ -22,29 +21,9 @@ class ClientRuntime final : public MapRuntime {
     return start_monitor_messenger();
   }
 
-  void shutdown() {
-    set_result(make_error(ErrorCode::shutting_down, "the client has shut down"));
-    stop_messengers();
-  }
-
-  Result<void> wait_for_map(Duration timeout) const {
-    std::unique_lock lock(mutex_);
-    if (state_changed_.wait_until(lock, make_deadline(timeout), [&] { return result_.has_value(); }))
-      return *result_;
-    lock.unlock();
-    return make_error(ErrorCode::timed_out,
-                      fmt::format("no monitor sent the map within {} ms{}",
-                                  timeout / std::chrono::milliseconds(1), describe_monitor_sessions()));
-  }
+  void shutdown() { stop_messengers(); }
 
  private:
-  // An error is final.
-  void set_result(Result<void> result) {
-    const std::lock_guard lock(mutex_);
-    if (!result_ || result_->has_value()) result_ = std::move(result);
-    state_changed_.notify_all();
-  }
-
   void start_protocol(const std::vector<std::string>& monitor_names, const std::string& cluster_id) override {
     subscriber_.emplace(messenger_->get_name(), cluster_id, monitor_names, 0, *this);
     probe_reporter_.emplace(*this, *subscriber_);
@@ -63,10 +42,11 @@ class ClientRuntime final : public MapRuntime {
       queue_map_changes(*event.changes);
     }
     // A cluster without daemons sends only heartbeats.
-    if (event.changes || (event.heartbeat && event.heartbeat->epoch() == 0)) set_result({});
+    if (event.heartbeat && event.heartbeat->epoch() == 0 && get_map().get_epoch() == MapEpoch{})
+      queue_map_changes({});
     if (event.history_error) {
       SEQLINK_LOG(error, "the map no longer changes: {}", *event.history_error);
-      set_result(make_error(ErrorCode::unavailable, *event.history_error));
+      fail_waits({ErrorCode::unavailable, *event.history_error});
     }
   }
 
@@ -86,8 +66,6 @@ class ClientRuntime final : public MapRuntime {
     return std::min(
         {next_renewal_time_, subscriber_->get_next_deadline(), probe_reporter_->get_next_deadline()});
   }
-
-  std::optional<Result<void>> result_;  // Of wait_for_map. Guarded by mutex_.
 
   // Owned by the protocol's thread.
   std::optional<MapSubscriber> subscriber_;
@@ -122,8 +100,7 @@ ClusterClient::~ClusterClient() {
 }
 
 Result<void> ClusterClient::wait_for_map(Duration timeout) const {
-  SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("wait_for_map"));
-  return runtime_->wait_for_map(timeout);
+  return runtime_->wait_for_map_epoch({}, timeout);
 }
 
 Messenger& ClusterClient::get_messenger() const { return runtime_->get_messenger(); }
@@ -132,6 +109,18 @@ std::optional<DaemonInfo> ClusterClient::find_daemon(std::string_view name) cons
   return runtime_->find_daemon(name);
 }
 DaemonList ClusterClient::list_daemons() const { return runtime_->list_daemons(); }
+
+std::optional<MapValue> ClusterClient::find_map_value(std::string_view key) const {
+  return runtime_->find_map_value(key);
+}
+
+Result<void> ClusterClient::wait_for_map_epoch(MapEpoch epoch, Duration timeout) const {
+  return runtime_->wait_for_map_epoch(epoch, timeout);
+}
+
+Result<std::vector<MapChange>> ClusterClient::list_map_changes(MapEpoch after_epoch, Duration timeout) const {
+  return runtime_->list_map_changes(after_epoch, timeout);
+}
 
 Result<void> ClusterClient::replace_credentials(const Credentials& credentials) {
   return runtime_->replace_credentials(credentials);

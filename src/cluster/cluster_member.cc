@@ -50,6 +50,18 @@ std::optional<DaemonInfo> ClusterMember::find_daemon(std::string_view name) cons
 
 DaemonList ClusterMember::list_daemons() const { return runtime_->list_daemons(); }
 
+std::optional<MapValue> ClusterMember::find_map_value(std::string_view key) const {
+  return runtime_->find_map_value(key);
+}
+
+Result<void> ClusterMember::wait_for_map_epoch(MapEpoch epoch, Duration timeout) const {
+  return runtime_->wait_for_map_epoch(epoch, timeout);
+}
+
+Result<std::vector<MapChange>> ClusterMember::list_map_changes(MapEpoch after_epoch, Duration timeout) const {
+  return runtime_->list_map_changes(after_epoch, timeout);
+}
+
 void ClusterMember::boot_again() {
   if (!runtime_->get_fork_detector().is_in_child()) runtime_->boot_again();
 }

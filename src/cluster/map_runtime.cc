@@ -4,15 +4,19 @@
 #include <random>
 
 #include "common/address.h"
+#include "common/deadline.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "config/config_loader.h"
+#include "map/map_history.h"
+#include "map/timing.h"
 #include "messenger/probe_access.h"
 
 namespace seqlink::cluster {
 namespace {
 
 constexpr Duration kFirstDialCheckDelay = std::chrono::milliseconds(50);
+constexpr Duration kLaggingMonitorRetryDelay = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -28,7 +32,9 @@ MapEpoch MapRuntime::get_map_epoch() const {
 std::optional<DaemonInfo> MapRuntime::find_daemon(std::string_view name) const {
   if (fork_detector_.is_in_child()) return std::nullopt;
   const std::lock_guard lock(mutex_);
-  return map_.copy_entry(name);
+  std::optional<map::MapEntry> entry = map_.copy_entry(name);
+  if (entry && entry->is_removed) entry.reset();
+  return entry;
 }
 
 DaemonList MapRuntime::list_daemons() const {
@@ -37,8 +43,85 @@ DaemonList MapRuntime::list_daemons() const {
   DaemonList list{.epoch = map_.get_epoch(), .settings = map_.get_settings()};
   std::vector<const map::DaemonRow*> rows;
   for (const map::DaemonRow& row : map_.get_table().get_rows()) rows.push_back(&row);
-  std::ranges::move(map::decode_rows(std::move(rows)), std::back_inserter(list.daemons));
+  std::vector<std::string> removed_daemons;
+  map::separate_removed_daemons(map::decode_rows(std::move(rows)), list.daemons, removed_daemons);
+  for (const auto& [key, value] : map_.get_values().get_values_by_key()) list.values.push_back(value);
   return list;
+}
+
+std::optional<MapValue> MapRuntime::find_map_value(std::string_view key) const {
+  if (fork_detector_.is_in_child()) return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  const MapValue* value = map_.get_values().find_value(key);
+  return value == nullptr ? std::nullopt : std::optional(*value);
+}
+
+Result<void> MapRuntime::wait_for_map_epoch(MapEpoch epoch, Duration timeout) {
+  SEQLINK_RETURN_IF_ERROR(fork_detector_.check_process("wait_for_map"));
+  std::unique_lock lock(mutex_);
+  const auto is_finished = [&] { return wait_error_ || reported_epoch_ >= epoch; };
+  if (!is_finished() && !process_config_.messenger.is_client) {
+    lock.unlock();
+    // Otherwise an epoch that is not urgent would reach a daemon only with the answer to its next status.
+    post_protocol_task([this, epoch] {
+      if (map_.get_epoch() >= epoch || std::exchange(requested_epoch_, epoch) == epoch) return;
+      map::proto::MapMessage body;
+      body.mutable_subscription()->set_map_epoch(map_.get_epoch().value);
+      get_subscriber().send_request(std::move(body));
+    });
+    lock.lock();
+  }
+  if (state_changed_.wait_until(lock, make_deadline(timeout), is_finished))
+    return wait_error_ ? Result<void>(tl::make_unexpected(*wait_error_)) : Result<void>();
+  lock.unlock();
+  return make_error(ErrorCode::timed_out,
+                    fmt::format("no monitor sent {} within {} ms{}",
+                                epoch == MapEpoch{} ? "the map" : fmt::format("map epoch {}", epoch.value),
+                                timeout / std::chrono::milliseconds(1),
+                                epoch == MapEpoch{} ? describe_monitor_sessions() : ""));
+}
+
+void MapRuntime::fail_waits(Error error) {
+  const std::lock_guard lock(mutex_);
+  if (!wait_error_) wait_error_ = std::move(error);
+  state_changed_.notify_all();
+}
+
+Result<std::vector<MapChange>> MapRuntime::list_map_changes(MapEpoch after_epoch, Duration timeout) {
+  SEQLINK_RETURN_IF_ERROR(fork_detector_.check_process("list_map_changes"));
+  return map::list_map_changes(after_epoch,
+                               [this, deadline = make_deadline(timeout)](std::optional<MapEpoch> epoch) {
+                                 return read_history_page(*epoch, deadline);
+                               });
+}
+
+Result<map::proto::HistoryPage> MapRuntime::read_history_page(MapEpoch after_epoch, TimePoint deadline) {
+  const MapEpoch min_epoch = std::max(after_epoch, get_map_epoch());
+  map::proto::MapMessage request;
+  request.mutable_history_request()->set_after_epoch(after_epoch.value);
+  do {
+    std::unique_lock lock(mutex_);
+    const auto slot = history_pages_.emplace(after_epoch, std::nullopt);
+    lock.unlock();
+    post_protocol_task([this, request] { get_subscriber().send_request(request); });
+    lock.lock();
+    state_changed_.wait_until(lock, std::min(deadline, Clock::now() + map::kStatusInterval),
+                              [&] { return wait_error_ || slot->second; });
+    std::optional<map::proto::HistoryPage> page = std::move(history_pages_.extract(slot).mapped());
+    if (wait_error_) return tl::make_unexpected(*wait_error_);
+    if (page && page->current_epoch() >= min_epoch.value) return std::move(*page);
+    if (page)
+      state_changed_.wait_for(lock, kLaggingMonitorRetryDelay, [&] { return wait_error_.has_value(); });
+  } while (Clock::now() < deadline);
+  return make_error(ErrorCode::timed_out, fmt::format("no monitor sent the map's history through epoch {}{}",
+                                                      min_epoch.value, describe_monitor_sessions()));
+}
+
+void MapRuntime::handle_history_page(const map::proto::HistoryPage& page) {
+  const std::lock_guard lock(mutex_);
+  for (auto [slot, end] = history_pages_.equal_range({page.after_epoch()}); slot != end; ++slot)
+    slot->second = page;
+  state_changed_.notify_all();
 }
 
 Result<void> MapRuntime::replace_credentials(const Credentials& credentials) {
@@ -137,6 +220,7 @@ void MapRuntime::check_monitor_refusal(const SessionStatus& status) {
 }
 
 void MapRuntime::stop_messengers() {
+  fail_waits({ErrorCode::shutting_down, process_config_.messenger.name + " has shut down"});
   if (monitor_messenger_) monitor_messenger_->shutdown();
   if (messenger_) messenger_->shutdown();
 }
@@ -237,12 +321,14 @@ Result<MapChanges> MapRuntime::apply_map_update(const map::proto::MapUpdate& upd
 }
 
 void MapRuntime::queue_map_changes(const MapChanges& changes) {
-  if (!on_map_change_) return;
-  const std::vector<map::MapEntry> entries = map::decode_rows(changes.rows);
+  const auto entries = on_map_change_ ? map::decode_rows(changes.rows) : std::vector<map::MapEntry>();
   std::unique_lock lock(mutex_);
+  reported_epoch_ = map_.get_epoch();
+  state_changed_.notify_all();
+  if (!on_map_change_ || map_.get_epoch() == MapEpoch{}) return;
   for (const map::MapEntry& entry : entries)
     unreported_changes_.insert_or_assign(unreported_changes_.end(), entry.name, entry);
-  reported_epoch_ = map_.get_epoch();
+  for (const MapValue& value : changes.values) unreported_values_.insert_or_assign(value.key, value);
   reported_settings_ = map_.get_settings();
   if (std::exchange(is_dispatch_posted_, true)) return;
   lock.unlock();
@@ -262,12 +348,15 @@ void MapRuntime::repeat_map_change(std::string_view name, MapEpoch epoch) {
 
 void MapRuntime::dispatch_map_changes() {
   std::unique_lock lock(mutex_);
-  DaemonList changes{.epoch = reported_epoch_, .settings = reported_settings_};
+  DaemonList changes{.epoch = *reported_epoch_, .settings = reported_settings_};
   auto entries = std::exchange(unreported_changes_, {});
+  for (auto& [key, value] : std::exchange(unreported_values_, {})) changes.values.push_back(std::move(value));
   is_dispatch_posted_ = false;
   lock.unlock();
-  changes.daemons.reserve(entries.size());
-  for (auto& [name, entry] : entries) changes.daemons.push_back(std::move(entry));
+  std::vector<map::MapEntry> sorted_entries;
+  sorted_entries.reserve(entries.size());
+  for (auto& [name, entry] : entries) sorted_entries.push_back(std::move(entry));
+  map::separate_removed_daemons(std::move(sorted_entries), changes.daemons, changes.removed_daemons);
   on_map_change_(changes);
 }
 

@@ -29,6 +29,9 @@ class MapRuntime : public virtual SubscriberHost {
   [[nodiscard]] MapEpoch get_map_epoch() const;
   [[nodiscard]] std::optional<DaemonInfo> find_daemon(std::string_view name) const;
   [[nodiscard]] DaemonList list_daemons() const;
+  [[nodiscard]] std::optional<MapValue> find_map_value(std::string_view key) const;
+  [[nodiscard]] Result<void> wait_for_map_epoch(MapEpoch epoch, Duration timeout);
+  [[nodiscard]] Result<std::vector<MapChange>> list_map_changes(MapEpoch after_epoch, Duration timeout);
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
 
@@ -59,7 +62,10 @@ class MapRuntime : public virtual SubscriberHost {
   [[nodiscard]] const std::set<std::string>& get_revoked_keys() const {
     return directory_.get_revoked_keys();
   }
-  // Passes the entries to on_map_change.
+  // Ends the current and all later waits for the map. The first error stays.
+  void fail_waits(Error error);
+  // Passes the entries to on_map_change, and ends the waits for the map's epoch. The messenger must know
+  // them.
   void queue_map_changes(const MapChanges& changes);
   // From any thread: passes the entry to on_map_change again if a state after `epoch` has been queued.
   void repeat_map_change(std::string_view name, MapEpoch epoch);
@@ -79,6 +85,7 @@ class MapRuntime : public virtual SubscriberHost {
   void enable_probes();
   void run_protocol();
   void dispatch_map_changes();
+  [[nodiscard]] Result<map::proto::HistoryPage> read_history_page(MapEpoch after_epoch, TimePoint deadline);
   [[nodiscard]] std::vector<std::string> shuffle_monitor_names() const;
 
   void send_to_monitor(const std::string& monitor_name, const Message& message) final;
@@ -87,6 +94,7 @@ class MapRuntime : public virtual SubscriberHost {
   [[nodiscard]] Duration get_probe_timeout() const final;
   void probe_peer(const std::string& peer_name) final;
   [[nodiscard]] Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) final;
+  void handle_history_page(const map::proto::HistoryPage& page) final;
 
   const ProcessConfig process_config_;
   const std::function<void(const DaemonList&)> on_map_change_;
@@ -96,14 +104,19 @@ class MapRuntime : public virtual SubscriberHost {
   // Guarded by mutex_.
   map::DaemonMap map_;
   // What on_map_change receives next. The entries are copies, because map_ may be at a later epoch by then.
-  std::map<std::string, DaemonInfo> unreported_changes_;
+  map::DaemonMap::Entries unreported_changes_;
+  map::ValuesByKey unreported_values_;
   ClusterSettings reported_settings_;
-  MapEpoch reported_epoch_;
+  std::optional<MapEpoch> reported_epoch_;  // Empty until the first map.
   bool is_dispatch_posted_ = false;
+  std::optional<Error> wait_error_;
+  // One for each waiting read_history_page, by its after_epoch.
+  std::multimap<MapEpoch, std::optional<map::proto::HistoryPage>> history_pages_;
 
   // Owned by the protocol's thread.
   client::ClusterDirectory directory_{process_config_};
   std::map<std::string, Session> monitor_sessions_;
+  MapEpoch requested_epoch_;  // The last that a wait has asked a monitor for.
   TaskHandle timer_;
   TimePoint timer_time_ = TimePoint::max();
 };

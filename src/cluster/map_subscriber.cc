@@ -47,6 +47,7 @@ Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monit
   record_answer(monitor_name);
   if (body.has_probe_message()) return Event{.probe_message = std::move(*body.mutable_probe_message())};
   if (body.has_refusal()) return Event{.history_error = body.refusal().reason()};
+  if (body.has_history_page()) host_.handle_history_page(body.history_page());
   if (body.has_crash_queries()) return Event{.crash_queries = std::move(*body.mutable_crash_queries())};
   // Another monitor may have been faster, or this one's send queue may have refused the previous update.
   const std::uint64_t epoch = host_.get_map().get_epoch().value;
@@ -133,10 +134,20 @@ bool MapSubscriber::poll_monitor_change(TimePoint now) {
   return true;
 }
 
-void MapSubscriber::send_message(map::proto::MapMessage body, TimePoint now) {
+void MapSubscriber::set_common_fields(map::proto::MapMessage& body) const {
   body.set_cluster_id(cluster_id_);
   body.set_map_digest(map_digest_);
   body.set_accepts_compact_records(true);
+}
+
+void MapSubscriber::send_request(map::proto::MapMessage body) {
+  if (!contacted_monitors_.contains(selector_.get_target())) return;
+  set_common_fields(body);
+  host_.send_to_monitor(selector_.get_target(), map::encode_map_message(std::move(body)));
+}
+
+void MapSubscriber::send_message(map::proto::MapMessage body, TimePoint now) {
+  set_common_fields(body);
   selector_.handle_request_sent(now);
   // A monitor whose answers are late may still pass statuses on, and under overload the handshakes with the
   // others can take longer than the leader waits.

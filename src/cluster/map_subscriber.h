@@ -36,6 +36,8 @@ class SubscriberHost {
   // The host owns the map, because the application's threads read it.
   [[nodiscard]] virtual const map::DaemonMap& get_map() const = 0;
   [[nodiscard]] virtual Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) = 0;
+  // The answer to MapSubscriber::send_request.
+  virtual void handle_history_page(const map::proto::HistoryPage& /*page*/) {}
 };
 
 class MapSubscriber {
@@ -71,6 +73,8 @@ class MapSubscriber {
 
   // `body` holds a status or a subscription.
   void send_message(map::proto::MapMessage body, TimePoint now);
+  // Sends `body` to the current monitor. A missing answer causes no change of monitor.
+  void send_request(map::proto::MapMessage body);
   void send_probe_message(std::string probe_message);
   // Changes the monitor unless it sends anything within `timeout`. Each further one that does not accept a
   // connection gets twice as long as the previous.
@@ -85,6 +89,7 @@ class MapSubscriber {
   [[nodiscard]] Result<Event> handle_body(const std::string& monitor_name, map::proto::MapMessage body,
                                           TimePoint now);
   void record_answer(const std::string& monitor_name);
+  void set_common_fields(map::proto::MapMessage& body) const;
   void handle_heartbeat(const std::string& monitor_name, const map::proto::Heartbeat& heartbeat,
                         TimePoint now);
 

@@ -31,6 +31,12 @@ MapEntry apply_daemon_operation(MapEntry entry, AdminRequest::Operation operatio
                ? change_state(entry, DaemonState::down, StateCause::administrator, epoch)
                : entry;
   }
+  if (operation == AdminRequest::REMOVE) {
+    entry.is_removed = true;
+    entry.is_held = false;
+    entry.changed_epoch = epoch;
+    return entry;
+  }
   const bool is_held = operation == AdminRequest::HOLD;
   if (entry.is_held == is_held) return entry;
   entry.is_held = is_held;
@@ -64,9 +70,76 @@ Result<void> apply_settings_operation(const DaemonMap& map, const AdminRequest& 
   return {};
 }
 
+Result<bool> add_value_change(const DaemonMap& map, const AdminRequest& request, EpochChanges& changes) {
+  if (!request.has_value() && map.get_values().find_value(request.key()) == nullptr) return false;
+  std::map<std::string_view, std::size_t> sizes;
+  for (const ValuesByKey* values : {&map.get_values().get_values_by_key(), &std::as_const(changes.values)}) {
+    for (const auto& [key, value] : *values) {
+      sizes.erase(key);
+      if (value.value) sizes[key] = value.value->size();
+    }
+  }
+  sizes[request.key()] = request.value().size();
+  std::size_t byte_count = 0;
+  for (const auto& [key, size] : sizes) byte_count += size;
+  if (sizes.size() > kMaxMapValueCount || byte_count > kMaxMapValueBytes) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("with {}, the map would have {} values of {} bytes, expected at most {} of {} bytes",
+                    request.key(), sizes.size(), byte_count, kMaxMapValueCount, kMaxMapValueBytes));
+  }
+  changes.values[request.key()] = {request.key(),
+                                   request.has_value() ? std::optional(request.value()) : std::nullopt,
+                                   map.get_epoch().get_next()};
+  return true;
+}
+
+// Precondition: `map` has the daemon.
+const MapEntry& get_latest_entry(const DaemonMap& map, const EpochChanges& changes, std::string_view name) {
+  const auto changed = changes.daemons.find(name);
+  return changed == changes.daemons.end() ? *map.find_entry(name) : changed->second.entry;
+}
+
+Result<void> check_daemon(const DaemonMap& map, const EpochChanges& changes,
+                          AdminRequest::Operation operation, std::string_view name) {
+  if (map.find_entry(name) == nullptr || get_latest_entry(map, changes, name).is_removed) {
+    return make_error(ErrorCode::not_found, fmt::format("daemon \"{:.80}\" is not in the map at epoch {}",
+                                                        name, map.get_epoch().value));
+  }
+  if (operation != AdminRequest::REMOVE || is_retired_by_administrator(get_latest_entry(map, changes, name)))
+    return {};
+  return make_error(ErrorCode::invalid_argument,
+                    fmt::format("{0} is still expected to run; first use `seqlink daemon retire {0}`", name));
+}
+
 }  // namespace
 
+bool is_read_request(const AdminRequest& request) {
+  return request.operation() == AdminRequest::LIST || request.operation() == AdminRequest::READ_EPOCH ||
+         request.operation() == AdminRequest::READ_VALUE || request.operation() == AdminRequest::READ_HISTORY;
+}
+
+bool needs_map_features(const AdminRequest& request) {
+  return request.operation() == AdminRequest::CHANGE_VALUE || request.operation() == AdminRequest::REMOVE;
+}
+
+bool are_conditions_met(const DaemonMap& map, const EpochChanges& changes, const AdminRequest& request) {
+  if (request.has_expected_map_epoch() &&
+      (request.expected_map_epoch() != map.get_epoch().value || changes.has_records()))
+    return false;
+  const MapValue* value = map.get_values().find_value(request.key());
+  return !request.has_expected_value_epoch() ||
+         request.expected_value_epoch() == (value == nullptr ? 0 : value->epoch.value);
+}
+
 Result<void> validate_admin_change(std::string_view peer_name, const AdminRequest& request) {
+  if (request.abandoned_request_ids_size() > kMaxAbandonedRequestCount) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("the request has {} abandoned_request_ids, expected at most {}",
+                                  request.abandoned_request_ids_size(), kMaxAbandonedRequestCount));
+  }
+  if (request.operation() == AdminRequest::CHANGE_VALUE)
+    return validate_value(request.key(), request.value().size());
   if (!peer_name.starts_with(kAdminPrefix)) {
     return make_error(ErrorCode::permission_denied,
                       fmt::format("{} may not change the map: the name must start with \"{}\"",
@@ -76,11 +149,6 @@ Result<void> validate_admin_change(std::string_view peer_name, const AdminReques
     return make_error(ErrorCode::invalid_argument, fmt::format("the request has {} names, expected 1 to {}",
                                                                request.names_size(), kMaxAdminNames));
   }
-  if (request.abandoned_request_ids_size() > kMaxAbandonedRequestCount) {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("the request has {} abandoned_request_ids, expected at most {}",
-                                  request.abandoned_request_ids_size(), kMaxAbandonedRequestCount));
-  }
   ClusterSettings settings;
   for (const proto::Timer& timer : request.timers()) SEQLINK_RETURN_IF_ERROR(apply_timer(timer, settings));
   return {};
@@ -89,6 +157,7 @@ Result<void> validate_admin_change(std::string_view peer_name, const AdminReques
 Result<bool> add_admin_changes(const DaemonMap& map, std::string_view peer_name, const AdminRequest& request,
                                EpochChanges& changes) {
   const MapEpoch epoch = map.get_epoch().get_next();
+  if (request.operation() == AdminRequest::CHANGE_VALUE) return add_value_change(map, request, changes);
   if (is_settings_change(request)) {
     const ClusterRecord current = changes.cluster_record.value_or(map.get_cluster_record());
     ClusterSettings settings = current.settings;
@@ -97,12 +166,11 @@ Result<bool> add_admin_changes(const DaemonMap& map, std::string_view peer_name,
     changes.cluster_record = {std::move(settings), current.incarnation_floor, epoch};
     return true;
   }
-  SEQLINK_RETURN_IF_ERROR(list_records(map, request));
+  for (const std::string& name : request.names())
+    SEQLINK_RETURN_IF_ERROR(check_daemon(map, changes, request.operation(), name));
   bool has_change = false;
   for (const std::string& name : request.names()) {
-    const auto changed = changes.daemons.find(name);
-    const MapEntry& current =
-        changed == changes.daemons.end() ? *map.find_entry(name) : changed->second.entry;
+    const MapEntry& current = get_latest_entry(map, changes, name);
     MapEntry entry = apply_daemon_operation(current, request.operation(), epoch);
     if (entry == current) continue;
     changes.daemons[name] = {std::move(entry), fmt::format("requested by {}", peer_name)};
@@ -115,18 +183,22 @@ Result<proto::AdminReply> list_records(const DaemonMap& map, const AdminRequest&
   proto::AdminReply reply;
   reply.set_epoch(map.get_epoch().value);
   reply.set_cluster_record(encode_cluster_record(map.get_cluster_record()));
-  if (is_settings_change(request)) return reply;
-  if (request.names().empty()) {
-    for (const auto& [name, entry] : map.get_entries()) reply.add_records(encode_record(entry));
+  const bool is_whole_map = request.operation() == AdminRequest::LIST && request.names().empty();
+  for (const auto& [key, value] : map.get_values().get_values_by_key()) {
+    if (is_whole_map || (request.operation() == AdminRequest::READ_VALUE && key == request.key()))
+      reply.add_value_records(encode_value_record(value));
+  }
+  if (is_settings_change(request) || needs_map_features(request)) return reply;
+  if (is_whole_map) {
+    for (const auto& [name, entry] : map.get_entries()) {
+      if (!entry.is_removed) reply.add_records(encode_record(entry));
+    }
   }
   for (const std::string_view name :
        std::set<std::string_view>(request.names().begin(), request.names().end())) {
-    const MapEntry* entry = map.find_entry(name);
-    if (entry == nullptr) {
-      return make_error(ErrorCode::not_found,
-                        fmt::format("daemon \"{:.80}\" is not in the map at epoch {}", name, reply.epoch()));
-    }
-    reply.add_records(encode_record(*entry));
+    // A change has been checked, and a later request of its epoch may have removed the daemon.
+    if (is_read_request(request)) SEQLINK_RETURN_IF_ERROR(check_daemon(map, {}, request.operation(), name));
+    reply.add_records(encode_record(*map.find_entry(name)));
   }
   return reply;
 }

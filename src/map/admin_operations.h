@@ -22,19 +22,31 @@ struct EpochChanges {
 
   std::map<std::string, DaemonChange, std::less<>> daemons;
   std::optional<ClusterRecord> cluster_record;
+  ValuesByKey values;
   std::set<std::uint64_t> request_ids;  // See MapMessage.
+
+  [[nodiscard]] bool has_records() const { return !daemons.empty() || cluster_record || !values.empty(); }
 };
 
-// The checks of a change that need no map. Errors: permission_denied, invalid_argument.
+[[nodiscard]] bool is_read_request(const proto::AdminRequest& request);
+// Whether a monitor of release 0.4.0 would ignore a part of the request's command.
+[[nodiscard]] bool needs_map_features(const proto::AdminRequest& request);
+// Whether the conditions of a CHANGE_VALUE hold after `changes`. Precondition: those do not change its key.
+[[nodiscard]] bool are_conditions_met(const DaemonMap& map, const EpochChanges& changes,
+                                      const proto::AdminRequest& request);
+
+// The checks of a change that need neither the map nor the grants. Errors: permission_denied,
+// invalid_argument.
 [[nodiscard]] Result<void> validate_admin_change(std::string_view peer_name,
                                                  const proto::AdminRequest& request);
 
 // Adds all that `request` changes to `changes`, or nothing, and returns whether it changes anything.
-// Precondition: `request` has been validated. Errors: not_found.
+// Precondition: `request` has been validated. Errors: not_found, invalid_argument.
 [[nodiscard]] Result<bool> add_admin_changes(const DaemonMap& map, std::string_view peer_name,
                                              const proto::AdminRequest& request, EpochChanges& changes);
 
-// The cluster record, and the records of the daemons that `request` names. A LIST without names gets all.
+// The cluster record, and the records of the daemons that `request` names. A LIST without names gets all, and
+// the values.
 // Errors: not_found.
 [[nodiscard]] Result<proto::AdminReply> list_records(const DaemonMap& map,
                                                      const proto::AdminRequest& request);

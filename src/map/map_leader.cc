@@ -26,8 +26,8 @@ void log_change(const MapEntry& entry, std::string_view evidence) {
   const auto describe_change = [&] {
     return fmt::format("map epoch {}: {} (host {}, {}, incarnation {}) is {}, cause {}{}{}",
                        entry.changed_epoch.value, entry.name, entry.host, to_string(entry.address),
-                       entry.incarnation.value, get_display_state(entry), get_display_cause(entry),
-                       evidence.empty() ? "" : ": ", evidence);
+                       entry.incarnation.value, entry.is_removed ? "removed" : get_display_state(entry),
+                       get_display_cause(entry), evidence.empty() ? "" : ": ", evidence);
   };
   // Separate call sites have separate rate limits, so a storm of one kind does not hide the others.
   if (entry.state == DaemonState::retired) {
@@ -79,6 +79,12 @@ void MapLeader::handle_status(const proto::DaemonStatus& status, TimePoint now) 
 
 void MapLeader::enqueue_admin_request(std::string_view peer_name, proto::AdminRequest request,
                                       AdminCallback callback) {
+  // Unlike the other requests, these can come from any client with a grant.
+  constexpr std::size_t kMaxWaitingValueCallCount = 64;
+  if (request.operation() == proto::AdminRequest::CHANGE_VALUE &&
+      admin_calls_.size() >= kMaxWaitingValueCallCount)
+    return callback(
+        make_error(ErrorCode::would_block, fmt::format("{} map changes are waiting", admin_calls_.size())));
   admin_calls_.push_back({std::string(peer_name), std::move(request), std::move(callback)});
 }
 
@@ -149,16 +155,13 @@ void MapLeader::add_flag_verdicts(const std::set<std::string_view>& admin_names,
 }
 
 void MapLeader::start_proposal(TimePoint now) {
-  Proposal proposal{.base_epoch = map_.get_epoch(),
-                    .retry_time = now + kProposalRetryInterval,
-                    .admin_calls = std::exchange(admin_calls_, {})};
+  Proposal proposal{.base_epoch = map_.get_epoch(), .retry_time = now + kProposalRetryInterval};
   const MapEpoch epoch = proposal.base_epoch.get_next();
   auto& changes = proposal.changes.daemons;
   std::set<std::string_view> admin_names;
-  for (AdminCall& call : proposal.admin_calls) {
-    call.outcome = add_admin_call(call, proposal.changes);
+  add_admin_calls(proposal);
+  for (const AdminCall& call : proposal.admin_calls)
     admin_names.insert(call.request.names().begin(), call.request.names().end());
-  }
   // The epoch that answers an administrator must show the requested state, even if the daemon already had it.
   // So that daemon's own request waits for the next epoch.
   std::erase_if(requests_, [&](const auto& request) {
@@ -184,7 +187,7 @@ void MapLeader::start_proposal(TimePoint now) {
   // and shows that the answer was computed from the current map.
   if (changes.empty() && proposal.admin_calls.empty()) return;
   // Only the command of an epoch is retained, and an epoch needs a record.
-  if (changes.empty() && !proposal.changes.cluster_record && !proposal.changes.request_ids.empty())
+  if (!proposal.changes.has_records() && !proposal.changes.request_ids.empty())
     proposal.changes.cluster_record.emplace(map_.get_cluster_record()).changed_epoch = epoch;
 
   proto::MapMessage body;
@@ -193,25 +196,39 @@ void MapLeader::start_proposal(TimePoint now) {
   update.set_base_epoch(proposal.base_epoch.value);
   update.set_epoch(epoch.value);
   for (const auto& [name, change] : changes) update.add_records(encode_record(change.entry));
+  for (const auto& [key, value] : proposal.changes.values)
+    update.add_value_records(encode_value_record(value));
   if (proposal.changes.cluster_record)
     update.set_cluster_record(encode_cluster_record(*proposal.changes.cluster_record));
   // Only an entry that was appended after an administrator's call shows that the map was current during it.
   // An earlier proposal can have the same update if that creates no epoch, or was withdrawn. Earlier terms'
   // commands are applied before this leader starts.
-  if ((changes.empty() && !proposal.changes.cluster_record) ||
-      (withdrawn_proposal_ && !proposal.admin_calls.empty()))
+  if (!proposal.changes.has_records() || (withdrawn_proposal_ && !proposal.admin_calls.empty()))
     body.set_proposal_number(++last_proposal_number_);
   proposal.command = encode_map_message(std::move(body)).payload.get_text();
 
-  schedule_next_proposal(map_.get_entries().size() + changes.size(), now);
+  if (proposal.changes.has_records()) schedule_next_proposal(map_.get_entries().size() + changes.size(), now);
   proposal_ = std::move(proposal);
   host_.propose_map_command(proposal_->command);
+}
+
+void MapLeader::add_admin_calls(Proposal& proposal) {
+  for (AdminCall& call : std::exchange(admin_calls_, {})) {
+    // An epoch identifies one version of a value, so its next change waits for the next proposal.
+    if (proposal.changes.values.contains(call.request.key())) {
+      admin_calls_.push_back(std::move(call));
+      continue;
+    }
+    call.outcome = add_admin_call(call, proposal.changes);
+    proposal.admin_calls.push_back(std::move(call));
+  }
 }
 
 Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChanges& changes) const {
   const proto::AdminRequest& request = call.request;
   const std::uint64_t id = request.request_id();
   if (id != 0 && !request.has_prepared_epoch()) {
+    if (!are_conditions_met(map_, changes, request)) return AdminOutcome{.has_failed_condition = true};
     EpochChanges trial_changes = changes;
     return add_admin_changes(map_, call.peer_name, request, trial_changes).map([&](bool has_change) {
       return AdminOutcome{.is_prepared = has_change || !request.abandoned_request_ids().empty()};
@@ -223,6 +240,12 @@ Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChang
     if (*earlier_epoch || changes.request_ids.contains(id))
       return AdminOutcome{.earlier_epoch = *earlier_epoch};
   }
+  // A failure needs no record, because a condition that has held at prepared_epoch fails permanently: epochs
+  // only grow, and a value that has existed since then does not count as absent.
+  if (!are_conditions_met(map_, changes, request) ||
+      (request.has_expected_value_epoch() && request.has_prepared_epoch() &&
+       store_.is_value_deleted_after(request.key(), {request.prepared_epoch()})))
+    return AdminOutcome{.has_failed_condition = true};
   SEQLINK_RETURN_IF_ERROR(add_admin_changes(map_, call.peer_name, request, changes));
   if (id != 0) changes.request_ids.insert(id);
   changes.request_ids.insert(request.abandoned_request_ids().begin(), request.abandoned_request_ids().end());
@@ -234,6 +257,7 @@ Result<proto::AdminReply> MapLeader::make_admin_reply(const AdminCall& call) con
   Result<proto::AdminReply> reply = list_records(map_, call.request);
   SEQLINK_RETURN_IF_ERROR(reply);
   reply->set_is_prepared(call.outcome->is_prepared);
+  reply->set_has_failed_condition(call.outcome->has_failed_condition);
   if (call.outcome->earlier_epoch) reply->set_epoch(call.outcome->earlier_epoch->value);
   return reply;
 }
@@ -266,6 +290,9 @@ void MapLeader::handle_applied_command(std::string_view command) {
 
 void MapLeader::log_changes(const EpochChanges& changes) const {
   for (const auto& [name, change] : changes.daemons) log_change(change.entry, change.evidence);
+  for (const auto& [key, value] : changes.values)
+    SEQLINK_LOG(info, "map epoch {}: the value {} is {}", value.epoch.value, key,
+                value.value ? "set" : "deleted");
   if (changes.cluster_record) {
     SEQLINK_LOG(warning, "map epoch {}: the cluster settings are {}", map_.get_epoch().value,
                 describe_settings(map_.get_settings()));

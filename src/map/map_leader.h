@@ -26,6 +26,7 @@ namespace seqlink::map {
 // How an administrator's call is answered once its proposal has shown that the map was current.
 struct AdminOutcome {
   bool is_prepared = false;
+  bool has_failed_condition = false;
   std::optional<MapEpoch> earlier_epoch;  // Where another copy of the request has applied.
 };
 
@@ -78,6 +79,7 @@ class MapLeader {
   void advance_proposal(TimePoint now);
   void start_proposal(TimePoint now);
   void add_flag_verdicts(const std::set<std::string_view>& admin_names, Proposal& proposal) const;
+  void add_admin_calls(Proposal& proposal);
   [[nodiscard]] Result<AdminOutcome> add_admin_call(const AdminCall& call, EpochChanges& changes) const;
   [[nodiscard]] Result<proto::AdminReply> make_admin_reply(const AdminCall& call) const;
 

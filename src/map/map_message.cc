@@ -8,6 +8,7 @@
 
 #include "common/result.h"
 #include "map/cluster_record.h"
+#include "map/map_values.h"
 
 namespace seqlink::map {
 namespace {
@@ -208,11 +209,14 @@ Result<MapEntry> decode_record(std::string_view encoded) {
 Result<DaemonList> decode_admin_reply(const proto::AdminReply& reply) {
   auto cluster = decode_cluster_record(reply.cluster_record());
   SEQLINK_RETURN_IF_ERROR(cluster);
+  auto values = decode_value_records(reply.value_records());
+  SEQLINK_RETURN_IF_ERROR(values);
   DaemonList list{
       .epoch = {reply.epoch()},
       .settings = std::move(cluster->settings),
       .unheard_daemons = {reply.unheard_daemons().begin(), reply.unheard_daemons().end()},
-      .unverified_daemons = {reply.unverified_daemons().begin(), reply.unverified_daemons().end()}};
+      .unverified_daemons = {reply.unverified_daemons().begin(), reply.unverified_daemons().end()},
+      .values = std::move(*values)};
   for (const std::string& encoded : reply.records()) {
     auto entry = decode_record(encoded);
     SEQLINK_RETURN_IF_ERROR(entry);

@@ -166,6 +166,15 @@ class MapService::State {
     return {};
   }
 
+  // A subscription shows that the peer's map is of this monitor's history.
+  void send_history_page(const std::string& peer_name, MapEpoch after_epoch, TimePoint now) {
+    if (!is_serving(now) || !subscriptions_.has_subscription(peer_name)) return;
+    proto::MapMessage body;
+    body.set_cluster_id(cluster_id_);
+    *body.mutable_history_page() = store_.read_history(after_epoch);
+    host_.send_map_message(peer_name, encode_map_message(std::move(body)));
+  }
+
   // The subscribers of a failed leader arrive during the election, and need the next leader's first epoch.
   void subscribe_during_election(const std::string& peer_name, MapEpoch epoch, std::uint64_t digest,
                                  Interest interest, TimePoint now) {
@@ -193,6 +202,10 @@ class MapService::State {
       body->mutable_status()->mutable_key_fingerprints()->Assign(key_fingerprints.begin(),
                                                                  key_fingerprints.end());
       return handle_status(peer_name, *body->mutable_status(), body->map_digest(), format, now);
+    }
+    if (body->has_history_request()) {
+      send_history_page(peer_name, {body->history_request().after_epoch()}, now);
+      return {};
     }
     if (!body->has_subscription())
       return make_error(ErrorCode::permission_denied,
@@ -412,6 +425,14 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
     callback(std::move(reply));
   } else if (request.operation() == proto::AdminRequest::READ_EPOCH) {
     callback(state_->store_.read_epoch({request.epoch()}));
+  } else if (request.operation() == proto::AdminRequest::READ_VALUE) {
+    callback(list_records(state_->store_.get_map(), request));
+  } else if (request.operation() == proto::AdminRequest::READ_HISTORY) {
+    proto::AdminReply reply;
+    reply.set_epoch(get_epoch().value);
+    *reply.mutable_history_page() = state_->store_.read_history(
+        request.has_after_epoch() ? std::optional(MapEpoch{request.after_epoch()}) : std::nullopt);
+    callback(std::move(reply));
   } else if (const auto validation = validate_admin_change(peer_name, request); !validation) {
     callback(tl::make_unexpected(validation.error()));
   } else if (!state_->leader_) {
@@ -466,6 +487,7 @@ MapSummary MapService::get_summary() const {
   MapSummary summary{.epoch = map.get_epoch(),
                      .subscriber_count = state_->subscriptions_.get_subscriber_count()};
   for (const auto& [name, entry] : map.get_entries()) {
+    if (entry.is_removed) continue;
     summary.up_count += entry.state == DaemonState::up ? 1 : 0;
     summary.stalled_count += entry.is_stalled ? 1 : 0;
     summary.down_count += entry.state == DaemonState::down ? 1 : 0;

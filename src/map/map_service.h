@@ -49,10 +49,10 @@ class MapService {
   // causes another attempt, and it ignores the updates that were queued in between.
   void handle_refused_update(const std::string& peer_name, MapEpoch known_epoch);
 
-  // Calls `callback` exactly once, possibly before it returns. LIST and READ_EPOCH are served from this
-  // monitor's applied map. The others need the leader and a peer_name "admin.*", and make all
-  // their changes in one epoch, or none.
-  // Errors: permission_denied, invalid_argument, not_found, unavailable (not the leader), outcome_unknown.
+  // Calls `callback` exactly once, possibly before it returns. Reads are served from this monitor's applied
+  // map. The others need the leader, and make all their changes in one epoch, or none. They also need a
+  // peer_name "admin.*", except for CHANGE_VALUE, whose grant the caller checks. Errors: permission_denied,
+  // invalid_argument, not_found, unavailable (not the leader), outcome_unknown.
   void handle_admin_request(std::string_view peer_name, const proto::AdminRequest& request, TimePoint now,
                             AdminCallback callback);
 

@@ -10,7 +10,10 @@ namespace seqlink::map {
 namespace {
 
 constexpr std::string_view kDaemonKeyPrefix = "daemon/";
+constexpr std::string_view kValueKeyPrefix = "value/";
 constexpr std::string_view kClusterKey = "cluster";
+// A page ends with the command that reaches this size. It shares a channel with urgent updates.
+constexpr std::size_t kHistoryPageBytes = std::size_t{256} << 10;
 // Incarnations follow the wall clock in microseconds, so this covers clocks that are up to 8 years ahead.
 constexpr std::uint64_t kIncarnationMargin = std::uint64_t{1} << 48;
 // Releases before 0.4.0 added one margin for each history, so this covers 8 of theirs that a backup lacks.
@@ -28,11 +31,6 @@ std::uint64_t compute_digest(std::string_view command) {
 }
 
 std::string make_skip_key(MapEpoch epoch) { return fmt::format("skip/{:020}", epoch.value); }
-
-void index_request_ids(const proto::MapMessage& command, std::map<std::uint64_t, MapEpoch>& epochs_by_id) {
-  for (const std::uint64_t id : command.request_ids())
-    epochs_by_id[id] = std::max(epochs_by_id[id], MapEpoch{command.update().epoch()});
-}
 
 // The record with which a history starts at `epoch`.
 ClusterRecord make_first_cluster_record(const DaemonMap& map, MapEpoch epoch, Incarnation min_incarnation) {
@@ -59,17 +57,17 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   std::map<MapEpoch, std::string> commands;
   std::map<MapEpoch, MapEpoch> skips;
   std::map<MapEpoch, std::uint64_t> base_digests;
-  std::map<std::uint64_t, MapEpoch> epochs_by_request_id;
   std::optional<std::string> invalid_key;
   SEQLINK_RETURN_IF_ERROR(scan_store([&](std::string_view key, std::string_view value) {
     if (key.starts_with(kDaemonKeyPrefix)) {
       whole_map.add_records(std::string(value));
+    } else if (key.starts_with(kValueKeyPrefix)) {
+      whole_map.add_value_records(std::string(value));
     } else if (key == kClusterKey) {
       whole_map.set_cluster_record(std::string(value));
     } else if (const auto body = decode_map_message(value);
                body && key == make_epoch_key({body->update().epoch()})) {
       commands[{body->update().epoch()}] = value;
-      index_request_ids(*body, epochs_by_request_id);
     } else if (body && key == make_skip_key({body->update().epoch()})) {
       skips[{body->update().epoch()}] = {body->update().base_epoch()};
       base_digests[{body->update().base_epoch()}] = body->base_digest();
@@ -83,6 +81,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   }
 
   DaemonMap map;
+  whole_map.mutable_remaining_values();  // Any earlier epoch may have deleted a value that a subscriber has.
   if (!commands.empty()) whole_map.set_epoch(commands.rbegin()->first.value);
   if (!commands.empty() || !whole_map.records().empty()) {
     if (const auto changed = map.apply_update(whole_map); !changed) {
@@ -93,10 +92,23 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   commands_ = std::move(commands);
   skips_ = std::move(skips);
   base_digests_ = std::move(base_digests);
-  epochs_by_request_id_ = std::move(epochs_by_request_id);
+  epochs_by_request_id_.clear();
+  deletion_epochs_.clear();
   digests_.clear();
-  for (const auto& [epoch, command] : commands_) digests_[epoch] = compute_digest(command);
+  for (const auto& [epoch, command] : commands_) {
+    digests_[epoch] = compute_digest(command);
+    index_command(*decode_map_message(command));
+  }
   return {};
+}
+
+void MapStore::index_command(const proto::MapMessage& command) {
+  const MapEpoch epoch{command.update().epoch()};
+  for (const std::uint64_t id : command.request_ids()) epochs_by_request_id_[id] = epoch;
+  for (const MapValue& value :
+       decode_value_records(command.update().value_records()).value_or(std::vector<MapValue>())) {
+    if (!value.value) deletion_epochs_[value.key] = epoch;
+  }
 }
 
 std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
@@ -109,8 +121,7 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
   const MapEpoch epoch{update.epoch()};
   const bool starts_history = epoch > map_.get_epoch().get_next() && !update.cluster_record().empty();
   if (update.base_epoch() != map_.get_epoch().value ||
-      (epoch != map_.get_epoch().get_next() && !starts_history) ||
-      (update.records().empty() && update.cluster_record().empty())) {
+      (epoch != map_.get_epoch().get_next() && !starts_history) || !has_changes(update)) {
     return {};
   }
   const auto changed = map_.apply_update(update);
@@ -123,6 +134,12 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
   std::vector<StoreWrite> writes;
   for (const std::string& record : update.records())
     writes.push_back({std::string(kDaemonKeyPrefix) + decode_record(record)->name, record});
+  // In an update of one epoch every record is a change, so changed->values is in the order of the records.
+  for (int index = 0; index < update.value_records_size(); ++index) {
+    const MapValue& value = changed->values[static_cast<std::size_t>(index)];
+    writes.push_back({std::string(kValueKeyPrefix) + value.key,
+                      value.value ? std::optional(update.value_records(index)) : std::nullopt});
+  }
   if (!update.cluster_record().empty()) writes.push_back({std::string(kClusterKey), update.cluster_record()});
   if (starts_history) {
     skips_[epoch] = {update.base_epoch()};
@@ -131,10 +148,13 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
   }
   digests_[epoch] = compute_digest(command);
   writes.push_back({make_epoch_key(epoch), commands_[epoch] = command});
-  index_request_ids(*body, epochs_by_request_id_);
+  index_command(*body);
   if (commands_.size() > kRetainedEpochCount) {
-    std::erase_if(epochs_by_request_id_,
-                  [this](const auto& item) { return item.second == commands_.begin()->first; });
+    const auto is_of_oldest_epoch = [this](const auto& item) {
+      return item.second == commands_.begin()->first;
+    };
+    std::erase_if(epochs_by_request_id_, is_of_oldest_epoch);
+    std::erase_if(deletion_epochs_, is_of_oldest_epoch);
     writes.push_back({make_epoch_key(commands_.begin()->first), std::nullopt});
     commands_.erase(commands_.begin());
     digests_.erase(digests_.begin());
@@ -156,6 +176,26 @@ Result<proto::AdminReply> MapStore::read_epoch(MapEpoch epoch) const {
     reply.set_cluster_record(body.update().cluster_record());
     return reply;
   });
+}
+
+proto::HistoryPage MapStore::read_history(std::optional<MapEpoch> after_epoch) const {
+  proto::HistoryPage page;
+  page.set_current_epoch(map_.get_epoch().value);
+  page.set_oldest_after_epoch(commands_.empty() ? 0 : commands_.begin()->first.value - 1);
+  page.set_after_epoch(after_epoch ? after_epoch->value : page.oldest_after_epoch());
+  if (page.after_epoch() < page.oldest_after_epoch()) return page;
+  std::size_t byte_count = 0;
+  for (auto next = commands_.upper_bound({page.after_epoch()});
+       next != commands_.end() && byte_count < kHistoryPageBytes; ++next) {
+    page.add_commands(next->second);
+    byte_count += next->second.size();
+  }
+  return page;
+}
+
+bool MapStore::is_value_deleted_after(const std::string& key, MapEpoch epoch) const {
+  const auto found = deletion_epochs_.find(key);
+  return found != deletion_epochs_.end() && found->second > epoch;
 }
 
 std::uint64_t MapStore::get_digest(MapEpoch epoch) const {
@@ -202,6 +242,11 @@ std::string MapStore::make_history_command(MapEpoch first_epoch, bool is_epoch_s
     entry.changed_epoch = first_epoch;
     update.add_records(encode_record(entry));
   }
+  for (auto [key, value] : map_.get_values().get_values_by_key()) {
+    if (is_epoch_settled || value.epoch != map_.get_epoch()) continue;
+    value.epoch = first_epoch;
+    update.add_value_records(encode_value_record(value));
+  }
   return std::string(encode_map_message(std::move(body)).payload.get_text());
 }
 
@@ -222,9 +267,15 @@ Result<std::vector<StoreWrite>> make_restored_map(const StoreScanner& scan_store
     if (!is_retired_by_administrator(entry)) entry.cause = StateCause::restore;
     entry.state = DaemonState::retired;
     entry.is_stalled = false;
+    set_unresponsive(entry, std::nullopt);
     entry.incarnation = cluster.incarnation_floor;  // Peers then refuse every process of the old cluster.
     entry.state_epoch = entry.changed_epoch = epoch;
     writes.push_back({std::string(kDaemonKeyPrefix) + name, *update.add_records() = encode_record(entry)});
+  }
+  for (auto [key, value] : map.get_values().get_values_by_key()) {
+    value.epoch = epoch;
+    writes.push_back(
+        {std::string(kValueKeyPrefix) + key, *update.add_value_records() = encode_value_record(value)});
   }
   writes.push_back(
       {make_epoch_key(epoch), std::string(encode_map_message(std::move(body)).payload.get_text())});

@@ -4,6 +4,7 @@
 //   daemon/NAME   a proto::DaemonRecord
 //   epoch/NUMBER  the command that created the epoch, for the last kRetainedEpochCount; NUMBER has 20 digits
 //   skip/NUMBER   the same, permanently, if the command started a history and so skipped epochs
+//   value/KEY     a proto::ValueRecord
 //
 // Stored values are bytes of the committed command and are never re-encoded, so the stores of monitors with
 // different protobuf versions have equal digests. Sans-I/O, and owned by the map service's thread.
@@ -20,11 +21,16 @@
 
 namespace seqlink::map {
 
-inline constexpr std::uint64_t kRetainedEpochCount = 500;
+inline constexpr std::uint64_t kRetainedEpochCount = kMapHistoryEpochCount;
 inline constexpr std::string_view kEpochKeyPrefix = "epoch/";
 
 // The last stored key with kEpochKeyPrefix is that of the current epoch.
 [[nodiscard]] std::string make_epoch_key(MapEpoch epoch);
+
+// A command without a change creates no epoch.
+[[nodiscard]] inline bool has_changes(const proto::MapUpdate& update) {
+  return !update.records().empty() || !update.cluster_record().empty() || !update.value_records().empty();
+}
 
 class MapStore {
  public:
@@ -34,6 +40,10 @@ class MapStore {
   [[nodiscard]] std::vector<StoreWrite> apply_command(std::string_view command);
   // The records that changed in `epoch`. Errors: not_found.
   [[nodiscard]] Result<proto::AdminReply> read_epoch(MapEpoch epoch) const;
+  // The next commands after `after_epoch`, or the oldest retained ones.
+  [[nodiscard]] proto::HistoryPage read_history(std::optional<MapEpoch> after_epoch) const;
+  // Whether a retained epoch after `epoch` has deleted the value.
+  [[nodiscard]] bool is_value_deleted_after(const std::string& key, MapEpoch epoch) const;
   // Identifies the command that created `epoch`. 0 unless the epoch is retained.
   [[nodiscard]] std::uint64_t get_digest(MapEpoch epoch) const;
 
@@ -52,12 +62,15 @@ class MapStore {
   [[nodiscard]] const DaemonMap& get_map() const { return map_; }
 
  private:
+  void index_command(const proto::MapMessage& command);
+
   DaemonMap map_;
   std::map<MapEpoch, std::string> commands_;
   std::map<MapEpoch, std::uint64_t> digests_;  // Has the keys of commands_.
   std::map<MapEpoch, MapEpoch> skips_;         // From the first epoch of a history to the epoch before it.
   std::map<MapEpoch, std::uint64_t> base_digests_;          // Of the values of skips_. 0 if unknown.
   std::map<std::uint64_t, MapEpoch> epochs_by_request_id_;  // The latest of commands_ that records each ID.
+  std::map<std::string, MapEpoch> deletion_epochs_;         // Likewise, for the deletion of each value.
 };
 
 // Returns the whole key family of a cluster that is restored from the store of `scan_store`. Its epoch is

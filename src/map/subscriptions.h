@@ -46,6 +46,9 @@ class Subscriptions {
   // Call when the map has been replaced. Each subscriber's next message then has its history compared again.
   void cancel_subscriptions();
 
+  [[nodiscard]] bool has_subscription(const std::string& peer_name) const {
+    return subscribers_.contains(peer_name);
+  }
   [[nodiscard]] std::size_t get_subscriber_count() const { return subscribers_.size(); }
 
  private:

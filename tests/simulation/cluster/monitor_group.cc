@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "map/map_store.h"
+
 namespace seqlink::cluster::simulation {
 namespace {
 
@@ -124,9 +126,7 @@ void MonitorGroup::commit_proposals() {
     log_.push_back(std::move(proposals_.front().command));
     proposals_.pop_front();
     const auto update = map::decode_map_message(log_.back()).value().update();
-    if (update.base_epoch() + 1 != history_.size() ||
-        (update.records().empty() && update.cluster_record().empty()))
-      continue;
+    if (update.base_epoch() + 1 != history_.size() || !map::has_changes(update)) continue;
     proposal_times_.push_back(proposal_time);
     history_.push_back(history_.back());
     environment_.require_invariant(history_.back().apply_update(update).has_value(), "epoch {} is invalid",
