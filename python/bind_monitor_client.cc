@@ -4,6 +4,7 @@
 
 #include "bind_transaction.h"
 #include "call_site.h"
+#include "closable_client.h"
 #include "common/fork.h"
 #include "common/result.h"
 #include "seqlink/monitor_client.h"
@@ -14,65 +15,19 @@ namespace {
 
 using py::literals::operator""_a;
 
-// A MonitorClient that one thread may close while others wait in its calls. Guarded by the GIL.
-class ClosableClient {
- public:
-  ClosableClient(const std::filesystem::path& config_path, double request_timeout) {
-    const MonitorClientOptions options{.request_timeout =
-                                           convert_seconds("request_timeout", request_timeout)};
-    client_ = get_value_or_raise(call_without_gil([&] {
-      return load_process_config(config_path).and_then([&](const ProcessConfig& config) {
-        return MonitorClient::create(config, options);
-      });
-    }));
-  }
-
-  // Returns the value of operation(client), which runs without the GIL.
-  auto call_client(const auto& operation) const {
-    std::shared_ptr<MonitorClient> client = get_client();
-    return get_value_or_raise(call_without_gil([&] { return operation(*std::exchange(client, nullptr)); }));
-  }
-
-  // The handlers of signals and `on_progress` run on this thread. An exception in either cancels the backup.
-  [[nodiscard]] BackupStatus write_backup(const std::filesystem::path& path,
-                                          const std::optional<py::function>& on_progress) const {
-    std::shared_ptr<MonitorClient> client = get_client();
-    std::exception_ptr exception;
-    std::optional<GilRelease> release(std::in_place);
-    Result<BackupStatus> result =
-        std::exchange(client, nullptr)->write_backup(path, [&](BackupStatus status) {
-          release.reset();
-          try {
-            run_signal_handlers();
-            if (on_progress) (*on_progress)(std::move(status));
-          } catch (const std::exception&) {
-            exception = std::current_exception();
-          }
-          release.emplace();
-          return !exception;
-        });
-    release.reset();
-    if (exception) std::rethrow_exception(exception);
-    return get_value_or_raise(std::move(result));
-  }
-
-  // Calls in progress run to their end, and the last one destroys the client.
-  void close() {
-    std::shared_ptr<MonitorClient> client = std::move(client_);
-    const GilRelease release;
-    client.reset();
-  }
-
- private:
-  [[nodiscard]] std::shared_ptr<MonitorClient> get_client() const {
-    if (!client_) raise_error({ErrorCode::shutting_down, "the monitor client is closed"});
-    return client_;
-  }
-
-  std::shared_ptr<MonitorClient> client_;
-};
-
 using Self = const ClosableClient&;
+
+// The handlers of signals and `on_progress` run on this thread. An exception in either cancels the backup.
+BackupStatus write_backup(Self self, const std::filesystem::path& path,
+                          const std::optional<py::function>& on_progress) {
+  return self.call_interruptibly([&](MonitorClient& client, const ClosableClient::GilRunner& run_with_gil) {
+    return client.write_backup(path, [&](BackupStatus status) {
+      return run_with_gil([&] {
+        if (on_progress) (*on_progress)(std::move(status));
+      });
+    });
+  });
+}
 
 WriteResult compare_and_set(Self self, std::string key, std::optional<std::string> value,
                             std::optional<std::uint64_t> expected_version,
@@ -308,8 +263,7 @@ void bind_administration_calls(py::class_<ClosableClient>& python_class) {
            [](Self self) {
              return self.call_client([](MonitorClient& client) { return client.get_monitor_statuses(); });
            })
-      .def("write_backup", &ClosableClient::write_backup, "path"_a, py::kw_only(),
-           "on_progress"_a = py::none())
+      .def("write_backup", &write_backup, "path"_a, py::kw_only(), "on_progress"_a = py::none())
       .def("get_map_epoch",
            [](Self self) {
              return self.call_client([](MonitorClient& client) { return client.list_daemons(); }).epoch.value;
@@ -350,6 +304,7 @@ void bind_monitor_client(py::module_& module) {
       .def("__enter__", [](py::object self) { return self; })
       .def("__exit__", [](ClosableClient& self, const py::args&) { self.close(); });
   bind_key_value_calls(client);
+  bind_lease_calls(module, client);
   bind_administration_calls(client);
 }
 

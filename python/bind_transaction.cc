@@ -15,7 +15,11 @@ void bind_transaction_types(py::module_& module) {
       .def(py::init([](std::uint64_t epoch) { return MapEpochEquals{{epoch}}; }), "epoch"_a);
 
   py::class_<GetValue>(module, "GetValue").def(py::init<std::string>(), "key"_a);
-  py::class_<PutValue>(module, "PutValue").def(py::init<std::string, std::string>(), "key"_a, "value"_a);
+  py::class_<PutValue>(module, "PutValue")
+      .def(py::init([](std::string key, std::string value, std::uint64_t lease_id) {
+             return PutValue{std::move(key), std::move(value), {lease_id}};
+           }),
+           "key"_a, "value"_a, py::kw_only(), "lease_id"_a = 0);
   py::class_<DeleteKey>(module, "DeleteKey").def(py::init<std::string>(), "key"_a);
   py::class_<DeletePrefix>(module, "DeletePrefix").def(py::init<std::string>(), "prefix"_a);
 

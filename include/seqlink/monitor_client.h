@@ -24,6 +24,7 @@
 #include <vector>
 
 #include "seqlink/cluster_map.h"
+#include "seqlink/lease.h"
 #include "seqlink/process_config.h"
 
 namespace seqlink {
@@ -86,6 +87,7 @@ struct GetValue {
 struct PutValue {
   std::string key;
   std::string value;
+  LeaseId lease_id{};  // If set, the key is deleted when that lease ends, unless it is written again before.
 };
 struct DeleteKey {
   std::string key;  // It need not exist.
@@ -290,6 +292,30 @@ class MonitorClient {
   // client has kMaxWatchesPerClient.
   [[nodiscard]] Result<Watch> watch_prefix(std::string prefix,
                                            std::optional<std::uint64_t> after_version = std::nullopt);
+
+  // A lease ends when it is revoked, or has not been renewed for `ttl`. Only its own certificate name and
+  // admin.* can use it; for any other it does not exist. These fail as commit_transaction does during an
+  // upgrade. Further errors: not_found (the lease has ended), resource_exhausted (a limit in lease.h).
+  [[nodiscard]] Result<Lease> grant_lease(Duration ttl);
+  [[nodiscard]] Result<LeaseInfo> renew_lease(LeaseId id);
+  [[nodiscard]] Result<void> revoke_lease(LeaseId id);
+  [[nodiscard]] Result<std::vector<LeaseInfo>> list_leases();
+
+  // Waits until `key` does not exist, behind all earlier callers, and sets it to `value` with a new lease. It
+  // needs write access to the prefix `key`. Once it waits, it continues through outages. Errors: timed_out,
+  // cancelled, and those of grant_lease.
+  [[nodiscard]] Result<Lock> acquire_lock(std::string key, std::string value = "",
+                                          const LockOptions& options = {});
+  // An election is a lock whose value names the leader. Releasing the lock resigns.
+  [[nodiscard]] Result<Lock> acquire_leadership(std::string key, std::string candidate_name,
+                                                const LockOptions& options = {}) {
+    return acquire_lock(std::move(key), std::move(candidate_name), options);
+  }
+  // Returns the current leader, once its fencing token exceeds `after_token`. `should_continue` and the
+  // errors are those of acquire_lock.
+  [[nodiscard]] Result<ElectedLeader> wait_for_leader(const std::string& key, std::uint64_t after_token = 0,
+                                                      Duration timeout = Duration::max(),
+                                                      const std::function<bool()>& should_continue = {});
 
   // These need an admin.* certificate. add_grant replaces a grant with the same name and prefix, and
   // remove_grant fails with not_found if there is none. A revocation is permanent.

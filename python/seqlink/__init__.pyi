@@ -342,7 +342,8 @@ class GetValue:
     def __init__(self, key: _Text) -> None: ...
 
 class PutValue:
-    def __init__(self, key: _Text, value: _Text) -> None: ...
+    def __init__(self, key: _Text, value: _Text, *, lease_id: int = 0) -> None:
+        """With `lease_id`, the key is deleted when that lease ends, unless it is written again before."""
 
 class DeleteKey:
     def __init__(self, key: _Text) -> None: ...
@@ -382,6 +383,43 @@ class Watch:
         """If it is cancelled, the change stays queued."""
     def __iter__(self) -> Self: ...
     def __next__(self) -> KeyChange: ...
+
+class LeaseInfo:
+    id: int
+    owner_name: str  # The certificate name that it was granted to.
+    ttl: float
+    remaining_ttl: float
+    key_count: int
+
+class Lease:
+    """Is renewed in the background. The end of its `with` block or its last reference revokes it."""
+
+    id: int
+    is_valid: bool  # A hint: the monitors have confirmed a renewal that was sent within the last TTL.
+    has_ended: bool  # It is known to have expired or been revoked, which is permanent.
+    def wait_until_invalid(self, timeout: float | None = None) -> bool:
+        """Returns False after `timeout`."""
+    def revoke(self) -> None: ...
+    def detach(self) -> None:
+        """Stops the renewals, so that the lease expires unless renew_lease continues them."""
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *exception_info: object) -> None: ...
+
+class Lock:
+    """A held lock. The end of its `with` block or its last reference releases it."""
+
+    key: bytes
+    fencing_token: int  # KeyVersionEquals(key, fencing_token) holds only while this lock is held.
+    is_held: bool  # A hint, as Lease.is_valid is.
+    def wait_until_lost(self, timeout: float | None = None) -> bool:
+        """Returns False after `timeout`."""
+    def release(self) -> None: ...
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *exception_info: object) -> None: ...
+
+class ElectedLeader:
+    name: bytes
+    fencing_token: int
 
 class MonitorStatus:
     name: str
@@ -437,6 +475,23 @@ class MonitorClient:
         self, prefix: _Text = "", *, start_after: _Text = "", limit: int = 1000, keys_only: bool = False
     ) -> ListPage: ...
     def watch_prefix(self, prefix: _Text = "", *, after_version: int | None = None) -> Watch: ...
+    def grant_lease(self, ttl: float) -> Lease: ...
+    def renew_lease(self, lease_id: int) -> LeaseInfo:
+        """Raises Error (not_found) if the lease has ended, as revoke_lease does."""
+    def revoke_lease(self, lease_id: int) -> None: ...
+    def list_leases(self) -> list[LeaseInfo]: ...
+    def acquire_lock(
+        self, key: _Text, value: _Text = "", *, ttl: float = 10.0, timeout: float | None = None
+    ) -> Lock:
+        """Waits behind all earlier callers until `key` does not exist, and sets it. Raises TimedOutError."""
+    def acquire_leadership(
+        self, key: _Text, candidate_name: _Text, *, ttl: float = 10.0, timeout: float | None = None
+    ) -> Lock:
+        """Like acquire_lock. Releasing the lock resigns."""
+    def wait_for_leader(
+        self, key: _Text, *, after_token: int = 0, timeout: float | None = None
+    ) -> ElectedLeader:
+        """Returns the current leader, once its fencing token exceeds `after_token`."""
     def get_monitor_statuses(self) -> list[MonitorStatus]: ...
     def write_backup(
         self, path: StrPath, *, on_progress: Callable[[BackupStatus], object] | None = None

@@ -21,6 +21,9 @@ namespace seqlink::client {
   return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.version()};
 }
 
+[[nodiscard]] proto::Request encode_transaction(Transaction transaction);
+[[nodiscard]] Result<TransactionResult> decode_transaction_result(proto::Response&& response);
+
 [[nodiscard]] inline Result<void> check_may_block() {
   if (!RequestRouter::is_in_completion()) return {};
   return make_error(ErrorCode::called_in_handler, "a blocking MonitorClient call was made in a callback");

@@ -26,7 +26,9 @@ class TransactionEncoder {
   }
   void operator()(GetValue& operation) { add_operation(Operation::GET, std::move(operation.key)); }
   void operator()(PutValue& operation) {
-    add_operation(Operation::PUT, std::move(operation.key)).set_value(std::move(operation.value));
+    Operation& put = add_operation(Operation::PUT, std::move(operation.key));
+    put.set_value(std::move(operation.value));
+    put.set_lease_id(operation.lease_id.value);
   }
   void operator()(DeleteKey& operation) { add_operation(Operation::DELETE, std::move(operation.key)); }
   void operator()(DeletePrefix& operation) {
@@ -65,12 +67,34 @@ std::string describe_limit(proto::TransactionResult::Limit limit) {
   }
 }
 
-Result<TransactionResult> to_transaction_result(proto::Response&& response) {
-  proto::TransactionResult& details = *response.mutable_transaction_result();
-  if (details.exceeded_limit() != proto::TransactionResult::NONE) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the transaction had no effect: " + describe_limit(details.exceeded_limit()));
+tl::unexpected<Error> make_limit_error(const proto::TransactionResult& details) {
+  const LeaseId lease_id{details.lease_id()};
+  switch (details.exceeded_limit()) {
+    case proto::TransactionResult::UNKNOWN_LEASE:
+      return client::make_unknown_lease_error(lease_id);
+    case proto::TransactionResult::DUPLICATE_LEASE:
+      return make_error(ErrorCode::already_exists, fmt::format("lease {} exists", to_string(lease_id)));
+    case proto::TransactionResult::LEASE_COUNT:
+      return make_error(
+          ErrorCode::resource_exhausted,
+          fmt::format("no lease was granted: a certificate name may have {}, or {} once the "
+                      "cluster has {}, and the cluster may have {}",
+                      kMaxLeasesPerName, kReservedLeasesPerName, kMaxLeaseCount / 2, kMaxLeaseCount));
+    case proto::TransactionResult::LEASE_KEY_COUNT:
+      return make_error(ErrorCode::resource_exhausted,
+                        fmt::format("the transaction had no effect: lease {} would have more than {} keys",
+                                    to_string(lease_id), kMaxKeysPerLease));
+    default:
+      return make_error(ErrorCode::invalid_argument,
+                        "the transaction had no effect: " + describe_limit(details.exceeded_limit()));
   }
+}
+
+}  // namespace
+
+Result<TransactionResult> client::decode_transaction_result(proto::Response&& response) {
+  proto::TransactionResult& details = *response.mutable_transaction_result();
+  if (details.exceeded_limit() != proto::TransactionResult::NONE) return make_limit_error(details);
   TransactionResult result{.index = response.index(),
                            .is_applied = response.is_applied(),
                            .deleted_key_count = details.deleted_key_count()};
@@ -82,16 +106,18 @@ Result<TransactionResult> to_transaction_result(proto::Response&& response) {
   return result;
 }
 
-}  // namespace
-
-void MonitorClient::commit_transaction_async(Transaction transaction, Callback<TransactionResult> callback) {
+proto::Request client::encode_transaction(Transaction transaction) {
   proto::Request request;
   TransactionEncoder encoder(*request.mutable_transaction());
   for (Transaction::Condition& condition : transaction.conditions) std::visit(encoder, condition);
   for (Transaction::Operation& operation : transaction.operations) std::visit(encoder, operation);
-  state_->router->send_to_leader(std::move(request),
+  return request;
+}
+
+void MonitorClient::commit_transaction_async(Transaction transaction, Callback<TransactionResult> callback) {
+  state_->router->send_to_leader(client::encode_transaction(std::move(transaction)),
                                  [callback = std::move(callback)](Result<proto::Response>&& response) {
-                                   callback(std::move(response).and_then(to_transaction_result));
+                                   callback(std::move(response).and_then(client::decode_transaction_result));
                                  });
 }
 

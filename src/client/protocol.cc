@@ -88,7 +88,7 @@ bool has_only_known_fields(std::string_view encoded_transaction) {
   const auto is_known_item = [](std::uint32_t list_number, std::string_view item) {
     const bool is_condition = list_number == Transaction::kConditionsFieldNumber;
     const int last_number = is_condition ? int{Transaction::Condition::kNumberFieldNumber}
-                                         : int{Transaction::Operation::kValueFieldNumber};
+                                         : int{Transaction::Operation::kTtlMsFieldNumber};
     return (is_condition || list_number == Transaction::kOperationsFieldNumber) &&
            check_fields(item, last_number, [&](std::uint32_t field_number, std::string_view) {
              return std::cmp_less_equal(field_number, last_number);
@@ -154,6 +154,28 @@ Result<std::size_t> validate_items(const google::protobuf::RepeatedPtrField<Item
   return value_bytes;
 }
 
+Result<void> validate_lease_fields(const proto::Transaction& transaction, int index) {
+  using Operation = proto::Transaction::Operation;
+  const Operation& operation = transaction.operations(index);
+  const bool is_grant = operation.kind() == Operation::GRANT_LEASE;
+  if (!has_key(operation) && operation.lease_id() == 0)
+    return make_error(ErrorCode::invalid_argument, "lease_id is 0, which names no lease");
+  const bool is_misplaced =
+      is_grant ? index > 0 : operation.kind() == Operation::REVOKE_LEASE && transaction.operations_size() > 1;
+  const bool has_unused_field =
+      (!is_grant && operation.ttl_ms() != 0) ||
+      (has_key(operation) && operation.kind() != Operation::PUT && operation.lease_id() != 0);
+  if (is_misplaced || has_unused_field) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("operation {}: a grant must be first, a revocation alone, and lease_id and "
+                                  "ttl_ms unset where they have no meaning",
+                                  index));
+  }
+  if (is_grant) return validate_lease_ttl(std::chrono::milliseconds(operation.ttl_ms()));
+  if (operation.lease_id() == 0) return {};
+  return validate_size("a leased value", operation.value().size(), kMaxLeasedValueBytes);
+}
+
 Result<void> validate_transaction(const proto::Transaction& transaction) {
   const auto expected_bytes =
       validate_items(transaction.conditions(), "condition", kMaxTransactionConditionCount);
@@ -161,6 +183,8 @@ Result<void> validate_transaction(const proto::Transaction& transaction) {
   const auto value_bytes =
       validate_items(transaction.operations(), "operation", kMaxTransactionOperationCount);
   SEQLINK_RETURN_IF_ERROR(value_bytes);
+  for (int index = 0; index < transaction.operations_size(); ++index)
+    SEQLINK_RETURN_IF_ERROR(validate_lease_fields(transaction, index));
   return validate_size("the transaction's total value size", *expected_bytes + *value_bytes, kMaxValueBytes);
 }
 
@@ -293,6 +317,8 @@ bool has_side_effect(const proto::Request& request) {
     case proto::Request::kGetStatus:
     case proto::Request::kGetAccess:
     case proto::Request::kBackup:
+    case proto::Request::kRenewLease:
+    case proto::Request::kListLeases:
       return false;
     case proto::Request::kAdmin:
       return request.admin().operation() != map::proto::AdminRequest::LIST &&
@@ -325,9 +351,31 @@ Result<void> check_response_size(const proto::Request& request, std::size_t size
 
 std::string describe_disabled_transactions(const std::vector<std::string>& monitor_names) {
   return fmt::format(
-      "transactions are disabled until every monitor has run release 0.5.0 or later; upgrade, start or "
+      "leases and transactions are disabled until every monitor has run release 0.5.0 or later; upgrade, "
+      "start or "
       "remove {}",
       fmt::join(monitor_names, ", "));
+}
+
+Result<void> validate_lease_ttl(Duration ttl) {
+  if (ttl >= kMinLeaseTtl && ttl <= kMaxLeaseTtl) return {};
+  return make_error(ErrorCode::invalid_argument, fmt::format("ttl {} s must be from {} to {} s",
+                                                             std::chrono::duration<double>(ttl).count(),
+                                                             kMinLeaseTtl.count(), kMaxLeaseTtl.count()));
+}
+
+proto::Transaction make_lease_revocation(LeaseId id) {
+  proto::Transaction transaction;
+  proto::Transaction::Operation& operation = *transaction.add_operations();
+  operation.set_kind(proto::Transaction::Operation::REVOKE_LEASE);
+  operation.set_lease_id(id.value);
+  return transaction;
+}
+
+tl::unexpected<Error> make_unknown_lease_error(LeaseId id) {
+  return make_error(
+      ErrorCode::not_found,
+      fmt::format("lease {} has ended, or was not granted to this certificate name", to_string(id)));
 }
 
 proto::Response make_response(const proto::Request& request) {

@@ -80,7 +80,14 @@ enum class MessageType : std::uint8_t {
 [[nodiscard]] inline bool has_key(const proto::Transaction::Condition& condition) {
   return condition.kind() != proto::Transaction::Condition::MAP_EPOCH;
 }
-[[nodiscard]] inline bool has_key(const proto::Transaction::Operation& /*operation*/) { return true; }
+[[nodiscard]] inline bool has_key(const proto::Transaction::Operation& operation) {
+  return operation.kind() != proto::Transaction::Operation::GRANT_LEASE &&
+         operation.kind() != proto::Transaction::Operation::REVOKE_LEASE;
+}
+// Whether the request fails while a monitor runs release 0.4.0.
+[[nodiscard]] inline bool needs_transactions(const proto::Request& request) {
+  return request.has_transaction() || request.has_renew_lease() || request.has_list_leases();
+}
 // Whether the request changes the store or the map.
 [[nodiscard]] bool has_side_effect(const proto::Request& request);
 // Checks the role: all but key-value operations, statuses and reads of the map need an admin.* name.
@@ -91,6 +98,10 @@ enum class MessageType : std::uint8_t {
                                                std::string_view subject);
 
 [[nodiscard]] std::string describe_disabled_transactions(const std::vector<std::string>& monitor_names);
+
+[[nodiscard]] Result<void> validate_lease_ttl(Duration ttl);
+[[nodiscard]] proto::Transaction make_lease_revocation(LeaseId id);
+[[nodiscard]] tl::unexpected<Error> make_unknown_lease_error(LeaseId id);
 
 // An OK response with the request's number and attempt.
 [[nodiscard]] proto::Response make_response(const proto::Request& request);

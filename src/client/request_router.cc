@@ -183,8 +183,8 @@ void RequestRouter::add_request(PendingRequest&& pending) {
                                        pending.size_bytes, max_bytes));
   }
   if (admission && is_closed_) admission = make_error(ErrorCode::shutting_down, "the client was destroyed");
-  // A watch has one small request at a time, and no caller that could retry it.
-  const bool is_refusable = admission && !pending.request.has_watch();
+  // A watch or a lease has few small requests at a time, and no caller that could retry them.
+  const bool is_refusable = admission && !pending.request.has_watch() && !pending.request.has_renew_lease();
   if (is_refusable && pending_bytes_ > 0 &&
       pending_bytes_ + pending.size_bytes > options_.pending_limit_bytes) {
     admission = make_error(ErrorCode::would_block,
@@ -226,8 +226,9 @@ void RequestRouter::add_request(PendingRequest&& pending) {
     next_probe_time_ = std::min(next_probe_time_, now + kProbeInterval);
   }
   deadlines_.emplace_hint(deadlines_.end(), pending.deadline, number);
+  std::set<std::uint64_t>& unsent_numbers = get_unsent_numbers(pending);
+  unsent_numbers.insert(unsent_numbers.end(), number);
   leader_requests_.emplace_hint(leader_requests_.end(), number, std::move(pending));
-  unsent_numbers_.insert(unsent_numbers_.end(), number);
 }
 
 void RequestRouter::handle_message(const Delivery& delivery) {
@@ -353,12 +354,13 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   selector_.select_target(name);
   if (std::exchange(is_target_leader_, true)) return;
   unsent_numbers_.clear();
+  unsent_renewal_numbers_.clear();
   held_numbers_.clear();
   refused_watch_numbers_.clear();
   for (auto& [number, pending] : leader_requests_) {
     if (pending.is_outstanding_on(link.session)) continue;
     release_window_slot(pending);
-    unsent_numbers_.insert(unsent_numbers_.end(), number);
+    get_unsent_numbers(pending).insert(number);
   }
 }
 
@@ -518,7 +520,9 @@ void RequestRouter::advance_requests() {
 
 void RequestRouter::send_unsent_requests(TimePoint now) {
   const MonitorLink& link = monitors_.at(selector_.get_target());
-  const std::string_view unreachable_leader = get_unreachable_leader(monitors_, link, now);
+  while (is_target_leader_ && !unsent_renewal_numbers_.empty() &&
+         send_to_target(leader_requests_.at(*unsent_renewal_numbers_.begin()), now))
+    unsent_renewal_numbers_.erase(unsent_renewal_numbers_.begin());
   if (link.expired_read_numbers.empty()) unsent_numbers_.merge(held_numbers_);
   if (now >= watch_retry_time_) unsent_numbers_.merge(refused_watch_numbers_);
   while (is_target_leader_ && !unsent_numbers_.empty() && window_.can_send_request(now)) {
@@ -533,34 +537,7 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
       deferred_failures_[number] = "the monitors are overloaded, and request_timeout is about to expire";
       continue;
     }
-    // Release 0.4.0 refuses a transaction above 16 KiB before it parses the request_number, so that attempt
-    // would stay unanswered.
-    if (pending.request.has_transaction() && (link.lacks_transactions || link.leader_lacks_transactions)) {
-      unsent_numbers_.erase(unsent_numbers_.begin());
-      const bool is_target_old = link.lacks_transactions || unreachable_leader.empty();
-      deferred_failures_[number] = describe_disabled_transactions(
-          {is_target_old ? selector_.get_target() : std::string(unreachable_leader)});
-      continue;
-    }
-    if (is_store_write(pending.request)) {
-      pending.request.set_first_pending_number(*write_numbers_.begin());
-      if (pending.unrefused_attempt_count == 0) pending.request.set_first_seen_index(seen_index_);
-    }
-    if (pending.is_timed_read()) {
-      pending.request.set_timeout_ms(
-          std::chrono::ceil<milliseconds>(std::max(pending.deadline, now) - now).count());
-    }
-    if (pending.progress) {
-      proto::Watch& watch = *pending.request.mutable_watch();
-      watch.set_after_version(*pending.progress);
-      // The wait of a repeated or delayed attempt must also end before the deadline, which reports an outage.
-      const auto limit = std::chrono::floor<milliseconds>(std::max(pending.deadline, now) - now) / 2;
-      if (limit.count() < watch.max_wait_ms())
-        watch.set_max_wait_ms(static_cast<std::uint32_t>(limit.count()));
-    }
-    if (pending.request.unreachable_leader() != unreachable_leader)
-      pending.request.set_unreachable_leader(std::string(unreachable_leader));
-    if (!send_attempt(pending, link.session)) break;
+    if (!send_to_target(pending, now)) break;
     unsent_numbers_.erase(unsent_numbers_.begin());
     held_numbers_.erase(number);
     refused_watch_numbers_.erase(number);
@@ -568,6 +545,41 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
       window_.add_request(pending.size_bytes);
   }
   window_.set_has_backlog(!unsent_numbers_.empty(), now);
+}
+
+std::set<std::uint64_t>& RequestRouter::get_unsent_numbers(const PendingRequest& pending) {
+  return pending.request.has_renew_lease() ? unsent_renewal_numbers_ : unsent_numbers_;
+}
+
+bool RequestRouter::send_to_target(PendingRequest& pending, TimePoint now) {
+  const MonitorLink& link = monitors_.at(selector_.get_target());
+  const std::string_view unreachable_leader = get_unreachable_leader(monitors_, link, now);
+  // Release 0.4.0 refuses a transaction above 16 KiB before it parses the request_number, so that attempt
+  // would stay unanswered.
+  if (needs_transactions(pending.request) && (link.lacks_transactions || link.leader_lacks_transactions)) {
+    const bool is_target_old = link.lacks_transactions || unreachable_leader.empty();
+    deferred_failures_[pending.request.request_number()] = describe_disabled_transactions(
+        {is_target_old ? selector_.get_target() : std::string(unreachable_leader)});
+    return true;
+  }
+  if (is_store_write(pending.request)) {
+    pending.request.set_first_pending_number(*write_numbers_.begin());
+    if (pending.unrefused_attempt_count == 0) pending.request.set_first_seen_index(seen_index_);
+  }
+  if (pending.is_timed_read()) {
+    pending.request.set_timeout_ms(
+        std::chrono::ceil<milliseconds>(std::max(pending.deadline, now) - now).count());
+  }
+  if (pending.progress) {
+    proto::Watch& watch = *pending.request.mutable_watch();
+    watch.set_after_version(*pending.progress);
+    // The wait of a repeated or delayed attempt must also end before the deadline, which reports an outage.
+    const auto limit = std::chrono::floor<milliseconds>(std::max(pending.deadline, now) - now) / 2;
+    if (limit.count() < watch.max_wait_ms()) watch.set_max_wait_ms(static_cast<std::uint32_t>(limit.count()));
+  }
+  if (pending.request.unreachable_leader() != unreachable_leader)
+    pending.request.set_unreachable_leader(std::string(unreachable_leader));
+  return send_attempt(pending, link.session);
 }
 
 void RequestRouter::send_probe(const std::string& name, TimePoint now) {
@@ -592,7 +604,8 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
 
 bool RequestRouter::send_attempt(PendingRequest& pending, const Session& session) {
   pending.request.set_attempt(pending.request.attempt() + 1);
-  const Channel channel = pending.monitor_name.empty() ? kRequestChannel : kControlChannel;
+  const Channel channel =
+      pending.monitor_name.empty() && !pending.request.has_renew_lease() ? kRequestChannel : kControlChannel;
   if (!session.send(encode_message(MessageType::request, pending.request, channel))) return false;
   std::erase_if(pending.unanswered_attempts, [](const auto& attempt) { return attempt.second.is_reset(); });
   pending.unanswered_attempts.emplace_back(pending.request.attempt(), session);
@@ -609,6 +622,7 @@ void RequestRouter::complete_request(std::uint64_t number, Result<proto::Respons
   auto node = (direct_requests_.contains(number) ? direct_requests_ : leader_requests_).extract(number);
   PendingRequest& pending = node.mapped();
   unsent_numbers_.erase(number);
+  unsent_renewal_numbers_.erase(number);
   held_numbers_.erase(number);
   refused_watch_numbers_.erase(number);
   write_numbers_.erase(number);

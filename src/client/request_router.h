@@ -53,6 +53,11 @@ class RequestRouter {
   void send_to_monitor(const std::string& name, proto::Request request, Duration timeout,
                        Completion completion);
 
+  // Runs `task` on the client's thread, unless the router closes first. It must not block.
+  TaskHandle schedule_task(TimePoint time, std::function<void()> task) {
+    return messenger_->schedule_task(time, std::move(task));
+  }
+
   // Saves a confirmed revocation beside the configuration file, so that this client can report it. Blocks.
   void add_revoked_key(const std::string& key_fingerprint);
 
@@ -112,7 +117,10 @@ class RequestRouter {
   void add_request(PendingRequest&& pending);
   void advance_requests();
   void send_probe(const std::string& name, TimePoint now);
+  [[nodiscard]] std::set<std::uint64_t>& get_unsent_numbers(const PendingRequest& pending);
   void send_unsent_requests(TimePoint now);
+  // Returns false if the target's send queue is full.
+  [[nodiscard]] bool send_to_target(PendingRequest& pending, TimePoint now);
   void release_window_slot(PendingRequest& pending);
   [[nodiscard]] bool send_attempt(PendingRequest& pending, const Session& session);
   void complete_request(std::uint64_t number, Result<proto::Response>&& result);
@@ -152,7 +160,9 @@ class RequestRouter {
   RequestMap direct_requests_;
   std::set<std::uint64_t> unsent_numbers_;  // The leader requests that are not outstanding on the target.
   std::set<std::uint64_t> held_numbers_;    // Unsent reads that wait for the target's expired_read_numbers.
-  std::set<std::uint64_t> write_numbers_;   // The leader requests that have retry records.
+  // Renewals bypass window_ and the request channel, so that a client's own backlog cannot end its leases.
+  std::set<std::uint64_t> unsent_renewal_numbers_;
+  std::set<std::uint64_t> write_numbers_;  // The leader requests that have retry records.
   // Watches have their own limit at the leader, so they back off here, and leave window_ to the other
   // requests.
   std::set<std::uint64_t> refused_watch_numbers_;

@@ -38,6 +38,7 @@ seqlink_add_library(monitor_core
     service/client_service.cc
     service/forwarding.cc
     service/get_response.cc
+    service/lease_table.cc
     service/read_queue.cc
     service/recent_changes.cc
     service/watch_table.cc
@@ -45,6 +46,7 @@ seqlink_add_library(monitor_core
     state/command.cc
     state/feature_version.cc
     state/key_values.cc
+    state/leases.cc
     state/log_replay.cc
     state/retry_records.cc
     state/state_machine.cc

@@ -123,6 +123,9 @@ class Environment {
   virtual void start_disk_verification(VerificationPriority /*priority*/, const VerificationWork& /*work*/,
                                        const std::function<void(Result<void>)>& /*done*/) {}
 
+  // Lets a checker follow the expiries, which no client is told of. Also called when an entry is replayed.
+  virtual void report_lease_end(std::uint64_t /*lease_id*/, std::uint64_t /*version*/) {}
+
   virtual void write_log(LogLevel level, std::string_view text) = 0;
 
   // Like run_in_background, and passes the result of `work` to `done`.

@@ -19,6 +19,7 @@ struct KeyValueArguments {
   std::filesystem::path value_file;
   std::uint64_t expected_version = 0;
   std::string expected_value;
+  LeaseId lease_id;
   ListOptions list;
   std::optional<std::uint64_t> after_version;
   std::uint64_t max_entries = std::numeric_limits<std::uint64_t>::max();
@@ -159,7 +160,14 @@ Result<Report> run_put(MonitorClient& client, const CLI::App& command, const Key
   SEQLINK_RETURN_IF_ERROR(require_one_option(command, {"VALUE", "--file"}));
   auto value = read_value(arguments);
   SEQLINK_RETURN_IF_ERROR(value);
-  return client.put_value(arguments.key, std::move(*value)).map(make_write_report);
+  if (arguments.lease_id == LeaseId{})
+    return client.put_value(arguments.key, std::move(*value)).map(make_write_report);
+  const auto result = client.commit_transaction(
+      {.operations = {PutValue{arguments.key, std::move(*value), arguments.lease_id}}});
+  SEQLINK_RETURN_IF_ERROR(result);
+  Report report = make_write_report({.index = result->index, .is_applied = true});
+  report.json.erase("previous_version");  // A transaction does not return it.
+  return report;
 }
 
 Result<Report> run_compare_and_set(MonitorClient& client, const CLI::App& command,
@@ -186,6 +194,7 @@ void add_key_value_commands(CLI::App& app, int& exit_status) {
 
   CLI::App* put = &add_key_command(parent, "put", "Set a key", arguments->key);
   add_value_options(*put, *arguments);
+  add_lease_option(*put, "--lease", arguments->lease_id, "Delete the key when this lease ends");
   set_client_action(*put, exit_status,
                     [=](const ClientContext& context) { return run_put(context.client, *put, *arguments); });
 

@@ -78,7 +78,8 @@ void add_transaction_command(CLI::App& parent, int& exit_status) {
   CLI::App* command =
       parent.add_subcommand("transaction", "Change several keys atomically, if conditions hold");
   command->footer(
-      "Each option may repeat. The operations run in their order. If a condition fails, only --get runs.");
+      "Conditions and operations may repeat. The operations run in their order. If a condition fails, only "
+      "--get runs.");
   std::set<const CLI::Option*> item_options;
   const auto add_option = [&](const char* name, const std::string& value_names, const char* description) {
     const auto value_count = static_cast<int>(1 + std::ranges::count(value_names, ' '));
@@ -97,9 +98,14 @@ void add_transaction_command(CLI::App& parent, int& exit_status) {
   add_option("--put-file", "KEY PATH", "Set a key to the contents of a file");
   add_option("--delete", "KEY", "Delete a key, if it exists");
   add_option("--delete-prefix", "PREFIX", "Delete the keys that start with this");
+  const auto lease_id = std::make_shared<LeaseId>();
+  add_lease_option(*command, "--lease", *lease_id, "Delete the keys of all puts when this lease ends");
   set_client_action(*command, exit_status, [=](const ClientContext& context) {
     return parse_transaction(*command, item_options)
         .and_then([&](Transaction&& transaction) {
+          for (Transaction::Operation& operation : transaction.operations) {
+            if (auto* put = std::get_if<PutValue>(&operation)) put->lease_id = *lease_id;
+          }
           return context.client.commit_transaction(std::move(transaction));
         })
         .map(make_transaction_report);

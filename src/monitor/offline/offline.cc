@@ -31,6 +31,8 @@ std::string_view get_family_name(Family family) {
       return "kv";
     case Family::large_value:
       return "large";
+    case Family::lease:
+      return "lease";
     case Family::map:
       return "map";
     case Family::membership:

@@ -65,6 +65,10 @@ std::vector<metrics::Metric> collect_metrics(const Node& node, std::uint64_t ref
               node.get_cross_check().get_comparison_count());
   add_counter("seqlink_monitor_refused_sessions_total",
               "Sessions refused or evicted at the limit for their role.", refused_session_count);
+  const LeaseTable& leases = node.get_client_service().get_lease_table();
+  add_gauge("seqlink_monitor_leases", "Leases in the store.", leases.get_lease_count());
+  add_counter("seqlink_monitor_expired_leases_total", "Leases that have expired while this monitor led.",
+              leases.get_expiry_count());
   const ClientCounters& requests = node.get_client_service().get_counters();
   add_counter("seqlink_monitor_overloaded_requests_total", "Requests refused at a limit on pending work.",
               requests.overloaded_count);

@@ -17,6 +17,11 @@ using client::proto::AccessPolicy;
 using client::proto::Request;
 using client::proto::Response;
 
+// No session has this name, so the host discards the responses.
+constexpr const char* kExpiryClientName = "admin.leases#internal";
+// Bounds the delay of the clients' writes when many leases expire together.
+constexpr std::size_t kMaxPendingExpiryCount = 256;
+
 // Whether a client has ever written to the store, as far as its records show.
 Result<bool> has_client_records(const Snapshot& snapshot) {
   bool has_record = false;
@@ -74,6 +79,7 @@ Result<void> ClientService::load_state() {
     SEQLINK_RETURN_IF_ERROR(has_records);
     *policy = make_initial_policy(*has_records || volume_.get_superblock().is_upgraded());
   }
+  SEQLINK_RETURN_IF_ERROR(leases_.load_leases(*snapshot, environment_.get_time()));
   reads_.set_store_state(*state);
   store_state_ = *state;
   last_write_position_ = *position;
@@ -140,6 +146,10 @@ void ClientService::handle_message(const std::string& client_name, const ClientK
                       {ErrorCode::permission_denied, fmt::format("{} is not a member of the cluster", name)});
   }
   if (request.has_find_leader()) return answer_probe(client_name, client_keys, std::move(request));
+  if (request.has_renew_lease()) {
+    leases_.extend_lease({request.renew_lease().lease_id()}, get_certificate_name(client_name),
+                         environment_.get_time());
+  }
   if (!client::has_side_effect(request)) return reads_.add_read(client_name, client_keys, std::move(request));
   submit_change({client_name, client_keys, std::move(request), message.payload.size()});
 }
@@ -193,10 +203,45 @@ Response ClientService::make_applied_response(const Request& request) const {
 void ClientService::handle_tick() {
   start_queued_changes();
   reads_.expire_watches();
+  revoke_expired_leases();
   const TimePoint now = environment_.get_time();
   if (now < next_forwarder_expiry_time_) return;
   next_forwarder_expiry_time_ = now + RequestForwarder::kResponseTimeout / 10;
   forwarder_.expire_requests(now);
+}
+
+// An expiry is an administrator's revocation, so it is ordered, logged and watched like any other write.
+void ClientService::revoke_expired_leases() {
+  if (leases_.get_lease_count() == 0 || !host_.is_leader() || !has_applied_policy()) return;
+  // Clients leave an isolated leader, so it receives no renewals.
+  if (replica_.get_status().is_isolated) return;
+  const std::size_t max_count = kMaxPendingExpiryCount - write_quota_.get_request_count(kExpiryClientName);
+  for (const LeaseId id : leases_.take_expired_leases(environment_.get_time(), max_count)) {
+    while (expiry_client_id_.size() < client::kClientIdBytes)
+      append_integer(expiry_client_id_, environment_.draw_random());
+    Request request;
+    request.set_client_id(expiry_client_id_);
+    request.set_request_number(++expiry_request_count_);
+    request.set_first_pending_number(expiry_request_count_);
+    request.set_first_seen_index(store_state_.get_version());
+    *request.mutable_transaction() = client::make_lease_revocation(id);
+    const std::size_t size_bytes = request.ByteSizeLong();
+    propose_write({kExpiryClientName, {}, std::move(request), size_bytes});
+  }
+}
+
+void ClientService::answer_lease_request(const PendingRead& read) {
+  const Request& request = read.request;
+  const std::string_view certificate_name = get_certificate_name(read.client_name);
+  Response response = make_applied_response(request);
+  if (request.has_list_leases()) {
+    leases_.list_leases({request.list_leases().after_lease_id()}, certificate_name, response);
+    return send_read_response(read.client_name, request, response);
+  }
+  const Result<void> confirmed =
+      leases_.confirm_renewal({request.renew_lease().lease_id()}, certificate_name, response);
+  if (!confirmed) return send_error(read.client_name, request, confirmed.error());
+  send_response(read.client_name, response);
 }
 
 void ClientService::submit_change(Change change) {
@@ -284,6 +329,8 @@ void ClientService::propose_write(Change write) {
   client::proto::Proposal& proposal = *request.mutable_proposal();
   proposal.set_leadership_id(*leadership_id_);
   proposal.set_needs_upgrade_grant(last_write_position_.index.value == 0 && !policy_->grants().empty());
+  if (request.has_transaction())
+    proposal.set_certificate_name(std::string(get_certificate_name(client_name)));
   Payload command = encode_client_command(request);
   // Only a damaged disk is worth blocking reads on the node's thread.
   if (host_.is_disk_damaged()) {
@@ -308,6 +355,10 @@ void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entr
     store_state_ = entry.state;
     if (entry.leadership_id) last_write_position_ = {*entry.leadership_id, {store_state_.get_version()}};
     if (entry.access_policy) set_access_policy(entry.access_policy);
+    if (!entry.lease_changes.empty()) leases_.apply_changes(entry.lease_changes, environment_.get_time());
+    for (const auto& [id, record] : entry.lease_changes) {
+      if (!record) environment_.report_lease_end(id.value, store_state_.get_version());
+    }
     reads_.handle_applied_entry(entry);
     if (writes_.empty() || writes_.front().position != store_state_.applied) continue;
     confirm_write(writes_.front(), entry.result);
@@ -352,6 +403,8 @@ bool ClientService::answer_from_memory(const PendingRead& read) {
                        : checked.error());
   } else if (request.has_admin()) {
     serve_admin_request(read.client_name, request);
+  } else if (request.has_renew_lease() || request.has_list_leases()) {
+    answer_lease_request(read);
   } else if (request.has_get_access()) {
     Response response = make_applied_response(request);
     *response.mutable_access_policy() = *policy_;
@@ -416,6 +469,7 @@ void ClientService::serve_admin_request(const std::string& client_name, const Re
 
 void ClientService::fail_pending_requests() {
   leadership_id_.reset();
+  if (host_.is_leader()) leases_.restart_timers(environment_.get_time());
   for (const PendingWrite& write : std::exchange(writes_, {})) {
     confirm_write(write, make_error(ErrorCode::outcome_unknown,
                                     "the monitor stopped leading before the write was applied"));

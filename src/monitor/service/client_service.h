@@ -15,6 +15,7 @@
 
 #include "map/map_service.h"
 #include "monitor/feature_gate.h"
+#include "monitor/service/lease_table.h"
 #include "monitor/service/read_queue.h"
 #include "monitor/state/access_policy.h"
 #include "monitor/state/write_history.h"
@@ -95,6 +96,7 @@ class ClientService final : ReadQueueHost {
   // Also true if this leader has proposed the revocation.
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const;
   [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
+  [[nodiscard]] const LeaseTable& get_lease_table() const { return leases_; }
 
  private:
   // A write, a change of the policy or of the map, or a membership request.
@@ -131,6 +133,8 @@ class ClientService final : ReadQueueHost {
   // Errors: unavailable.
   [[nodiscard]] Result<void> check_map_history() const;
   void start_transaction(Change change);
+  void revoke_expired_leases();
+  void answer_lease_request(const PendingRead& read);
   void propose_write(Change write);
   void confirm_write(const PendingWrite& write, const Result<WriteResult>& result);
   void serve_membership_request(const std::string& client_name, const ClientKeys& client_keys,
@@ -172,6 +176,10 @@ class ClientService final : ReadQueueHost {
   // The requests that the map and membership services have not answered, except for member list queries.
   std::size_t service_call_count_ = 0;
   ReadQueue reads_;
+  LeaseTable leases_;
+  // The identity under which this process revokes expired leases. The ID is drawn at the first one.
+  std::string expiry_client_id_;
+  std::uint64_t expiry_request_count_ = 0;
   ClientCounters counters_;
 };
 

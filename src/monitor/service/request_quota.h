@@ -43,6 +43,10 @@ class RequestQuota {
   }
 
   [[nodiscard]] std::size_t get_request_count() const { return request_count_; }
+  [[nodiscard]] std::size_t get_request_count(const std::string& client_name) const {
+    const auto client = counts_by_client_.find(client_name);
+    return client == counts_by_client_.end() ? 0 : client->second;
+  }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:

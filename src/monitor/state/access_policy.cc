@@ -144,6 +144,7 @@ Result<void> GrantTable::check_access(std::string_view certificate_name, const R
       SEQLINK_RETURN_IF_ERROR(check_prefix(certificate_name, condition.key(), /*is_write=*/false));
   }
   for (const auto& operation : request.transaction().operations()) {
+    if (!client::has_key(operation)) continue;  // The state machine checks the owner of a lease.
     const bool is_write = operation.kind() != client::proto::Transaction::Operation::GET;
     SEQLINK_RETURN_IF_ERROR(check_prefix(certificate_name, operation.key(), is_write));
   }

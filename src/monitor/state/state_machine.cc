@@ -26,11 +26,10 @@ Result<WriteResult> write_keys(StoreTransaction& store, const ClientCommand& com
     SEQLINK_RETURN_IF_ERROR(previous);
     result.previous_version = previous->version;
   }
-  Result<TransactionOutcome> outcome =
-      execute_transaction(store, transaction, index.value,
-                          request.has_max_response_bytes() ? request.max_response_bytes() : UINT64_MAX);
+  Result<TransactionOutcome> outcome = execute_transaction(store, command, index.value);
   SEQLINK_RETURN_IF_ERROR(outcome);
   applied.changed_keys = std::move(outcome->changed_keys);
+  applied.lease_changes = std::move(outcome->lease_changes);
   result.is_applied = request.has_write() ? !applied.changed_keys.empty() : outcome->is_applied;
   result.has_details = !request.has_write() && outcome->result.ByteSizeLong() > 0;
   if (result.has_details) SEQLINK_RETURN_IF_ERROR(write_result_details(store, identity, outcome->result));

@@ -6,6 +6,7 @@
 #include "map/map_host.h"
 #include "monitor/state/command.h"
 #include "monitor/state/key_values.h"
+#include "monitor/state/leases.h"
 #include "monitor/state/retry_records.h"
 
 namespace seqlink::monitor {
@@ -21,6 +22,7 @@ struct AppliedEntry {
       result;  // Of a write. The errors are the refusals of apply_once and apply_access_change.
   std::size_t log_bytes = 0;
   std::vector<std::string> changed_keys;
+  LeaseChanges lease_changes;
   std::optional<std::uint64_t> leadership_id;                        // Of a request with a Proposal.
   std::shared_ptr<const client::proto::AccessPolicy> access_policy;  // Null if the entry left it unchanged.
 };

@@ -17,20 +17,26 @@ using client::proto::TransactionResult;
 using Condition = Transaction::Condition;
 using Operation = Transaction::Operation;
 
-// The new value of each key, or null for its deletion.
-using Changes = std::map<std::string_view, const std::string*>;
+// A revocation does no more work than the largest DELETE_PREFIX.
+static_assert(kMaxKeysPerLease <= kMaxPrefixDeleteKeyCount);
+static_assert(kMaxKeysPerLease * kMaxKeyBytes <= kMaxPrefixDeleteKeyBytes);
+static_assert(kMaxKeysPerLease * kMaxLeasedValueBytes <= kMaxPrefixDeleteValueBytes);
+
+// The last PUT of each key, or null for its deletion.
+using Changes = std::map<std::string_view, const Operation*>;
 
 bool is_deletion(const Changes::value_type& change) { return change.second == nullptr; }
 
-// What the log entry alone shows: it assumes that each DELETE has found its key, and each DELETE_PREFIX none
-// that existed before the transaction. Where that is wrong, the store records the deleted keys.
+// What the log entry alone shows: it assumes that each DELETE has found its key, and each DELETE_PREFIX or
+// REVOKE_LEASE none that existed before the transaction. Where that is wrong, the store records the deleted
+// keys.
 Changes list_logged_changes(const Transaction& transaction) {
   Changes changes;
   for (const Operation& operation : transaction.operations()) {
     if (operation.kind() == Operation::DELETE_PREFIX) {
       std::erase_if(changes, [&](const auto& change) { return change.first.starts_with(operation.key()); });
-    } else if (operation.kind() != Operation::GET) {
-      changes[operation.key()] = operation.kind() == Operation::PUT ? &operation.value() : nullptr;
+    } else if (operation.kind() == Operation::PUT || operation.kind() == Operation::DELETE) {
+      changes[operation.key()] = operation.kind() == Operation::PUT ? &operation : nullptr;
     }
   }
   return changes;
@@ -39,7 +45,7 @@ Changes list_logged_changes(const Transaction& transaction) {
 // Whether list_logged_changes is right for every execution that changes a key.
 bool has_certain_changes(const Transaction& transaction) {
   return std::ranges::none_of(transaction.operations(), [&](const Operation& operation) {
-    return operation.kind() == Operation::DELETE_PREFIX ||
+    return operation.kind() == Operation::DELETE_PREFIX || operation.kind() == Operation::REVOKE_LEASE ||
            (operation.kind() == Operation::DELETE && transaction.operations_size() > 1);
   });
 }
@@ -55,8 +61,13 @@ std::vector<std::string_view> list_deleted_keys(const Changes& changes) {
 // Collects the changes in memory, so that a limit can still reject all of them.
 class Execution {
  public:
-  Execution(StoreTransaction& store, std::uint64_t version, TransactionResult& result)
-      : store_(store), version_(version), result_(result) {}
+  Execution(StoreTransaction& store, std::uint64_t version, const std::string& certificate_name,
+            TransactionOutcome& outcome)
+      : store_(store),
+        leases_(store, outcome.lease_changes),
+        version_(version),
+        certificate_name_(certificate_name),
+        result_(outcome.result) {}
 
   Result<bool> check_condition(const Condition& condition) {
     if (condition.kind() == Condition::MAP_EPOCH) return is_current_epoch({condition.number()});
@@ -72,8 +83,39 @@ class Execution {
   Result<void> run_operation(const Operation& operation) {
     if (operation.kind() == Operation::GET) return get_key(operation.key());
     if (operation.kind() == Operation::DELETE_PREFIX) return delete_prefix(operation.key());
-    changes_[operation.key()] = operation.kind() == Operation::PUT ? &operation.value() : nullptr;
+    if (operation.kind() == Operation::GRANT_LEASE) return grant_lease(operation);
+    if (operation.kind() == Operation::REVOKE_LEASE) return revoke_lease({operation.lease_id()});
+    changes_[operation.key()] = operation.kind() == Operation::PUT ? &operation : nullptr;
+    return operation.lease_id() != 0 ? load_lease({operation.lease_id()}) : Result<void>();
+  }
+
+  // Call after the last operation.
+  Result<void> check_lease_key_counts() {
+    if (used_leases_.empty() || revoked_id_ != LeaseId{}) return {};
+    std::map<LeaseId, std::int64_t> added_counts;
+    for (const auto& [key, put] : changes_) {
+      const Result<LeaseId> old_id = leases_.read_key_lease(key);
+      SEQLINK_RETURN_IF_ERROR(old_id);
+      --added_counts[*old_id];
+      if (put != nullptr) ++added_counts[{put->lease_id()}];
+    }
+    for (const auto& [id, record] : used_leases_) {
+      if (std::cmp_greater(record.key_count + added_counts[id], kMaxKeysPerLease))
+        refuse_lease(id, TransactionResult::LEASE_KEY_COUNT);
+    }
     return {};
+  }
+
+  Result<void> write_changes() {
+    if (granted_id_ != LeaseId{})
+      SEQLINK_RETURN_IF_ERROR(leases_.create_lease(granted_id_, used_leases_.at(granted_id_)));
+    for (const auto& [key, put] : changes_) {
+      const Result<LeaseId> old_id = leases_.read_key_lease(key);
+      SEQLINK_RETURN_IF_ERROR(old_id);
+      SEQLINK_RETURN_IF_ERROR(leases_.move_key(key, *old_id, {put != nullptr ? put->lease_id() : 0}));
+      SEQLINK_RETURN_IF_ERROR(write_key(store_, key, put != nullptr ? &put->value() : nullptr, version_));
+    }
+    return revoked_id_ != LeaseId{} ? leases_.delete_lease(revoked_id_) : Result<void>();
   }
 
   // Also drops the deletions of keys that the store lacks.
@@ -90,6 +132,40 @@ class Execution {
   [[nodiscard]] const Changes& get_changes() const { return changes_; }
 
  private:
+  void refuse_lease(LeaseId id, TransactionResult::Limit limit) {
+    result_.set_exceeded_limit(limit);
+    result_.set_lease_id(id.value);
+  }
+
+  Result<void> load_lease(LeaseId id) {
+    if (used_leases_.contains(id)) return {};
+    return leases_.read_lease(id).map([&](std::optional<LeaseRecord>&& record) {
+      if (!record || !record->is_accessible_to(certificate_name_))
+        return refuse_lease(id, TransactionResult::UNKNOWN_LEASE);
+      used_leases_[id] = std::move(*record);
+    });
+  }
+
+  Result<void> grant_lease(const Operation& operation) {
+    granted_id_ = {operation.lease_id()};
+    used_leases_[granted_id_] = {.owner_name = certificate_name_, .ttl_ms = operation.ttl_ms()};
+    const Result<bool> can_create = leases_.can_create_lease(certificate_name_);
+    SEQLINK_RETURN_IF_ERROR(can_create);
+    if (!*can_create) refuse_lease(granted_id_, TransactionResult::LEASE_COUNT);
+    return leases_.read_lease(granted_id_).map([this](const std::optional<LeaseRecord>& existing) {
+      if (existing) refuse_lease(granted_id_, TransactionResult::DUPLICATE_LEASE);
+    });
+  }
+
+  Result<void> revoke_lease(LeaseId id) {
+    SEQLINK_RETURN_IF_ERROR(load_lease(id));
+    if (!used_leases_.contains(id)) return {};
+    revoked_id_ = id;
+    return leases_.list_attached_keys(id).map([this](std::vector<std::string>&& keys) {
+      for (std::string& key : keys) changes_[scanned_keys_.emplace_back(std::move(key))] = nullptr;
+    });
+  }
+
   // The map in memory runs ahead of the store, so only the stored epochs are in log order.
   Result<bool> is_current_epoch(MapEpoch epoch) {
     const std::string epoch_key = map::make_epoch_key(epoch);
@@ -106,9 +182,10 @@ class Execution {
   Result<void> get_key(const std::string& key) {
     const auto change = changes_.find(key);
     const bool is_changed = change != changes_.end();
-    const Result<KeySummary> summary = !is_changed            ? read_key_summary(store_, key)
-                                       : is_deletion(*change) ? KeySummary{}
-                                                              : KeySummary{version_, change->second->size()};
+    const Result<KeySummary> summary = !is_changed ? read_key_summary(store_, key)
+                                       : is_deletion(*change)
+                                           ? KeySummary{}
+                                           : KeySummary{version_, change->second->value().size()};
     SEQLINK_RETURN_IF_ERROR(summary);
     client::proto::Entry& entry = *result_.add_entries();
     if (summary->version == 0) return {};
@@ -118,7 +195,7 @@ class Execution {
       return {};
     }
     const Result<std::string_view> value =
-        is_changed ? std::string_view(*change->second) : read_key_value(store_, key);
+        is_changed ? std::string_view(change->second->value()) : read_key_value(store_, key);
     SEQLINK_RETURN_IF_ERROR(value);
     entry.set_key(key);
     entry.set_version(summary->version);
@@ -145,28 +222,35 @@ class Execution {
   }
 
   StoreTransaction& store_;
+  LeaseStore leases_;
   const std::uint64_t version_;
+  const std::string& certificate_name_;
   TransactionResult& result_;
   Changes changes_;  // Points into the transaction and into scanned_keys_.
   std::list<std::string> scanned_keys_;
   std::size_t scanned_key_bytes_ = 0;
   std::size_t scanned_value_bytes_ = 0;
   std::size_t read_bytes_ = 0;
+  std::map<LeaseId, LeaseRecord> used_leases_;  // As they were before the transaction.
+  LeaseId granted_id_;
+  LeaseId revoked_id_;
 };
 
-TransactionOutcome make_limit_outcome(TransactionResult::Limit limit) {
+TransactionOutcome make_limit_outcome(TransactionResult::Limit limit, std::uint64_t lease_id = 0) {
   TransactionOutcome outcome;
   outcome.result.set_exceeded_limit(limit);
+  outcome.result.set_lease_id(lease_id);
   return outcome;
 }
 
 }  // namespace
 
-Result<TransactionOutcome> execute_transaction(StoreTransaction& store, const Transaction& transaction,
-                                               std::uint64_t version, std::uint64_t max_response_bytes) {
+Result<TransactionOutcome> execute_transaction(StoreTransaction& store, const ClientCommand& command,
+                                               std::uint64_t version) {
+  const auto& [request, transaction] = command;
   TransactionOutcome outcome{.is_applied = true};
   TransactionResult& result = outcome.result;
-  Execution execution(store, version, result);
+  Execution execution(store, version, request.proposal().certificate_name(), outcome);
   for (int index = 0; index < transaction.conditions_size() && outcome.is_applied; ++index) {
     const Result<bool> is_met = execution.check_condition(transaction.conditions(index));
     SEQLINK_RETURN_IF_ERROR(is_met);
@@ -176,19 +260,20 @@ Result<TransactionOutcome> execute_transaction(StoreTransaction& store, const Tr
   for (const Operation& operation : transaction.operations()) {
     if (!outcome.is_applied && operation.kind() != Operation::GET) continue;
     SEQLINK_RETURN_IF_ERROR(execution.run_operation(operation));
-    if (result.exceeded_limit() != TransactionResult::NONE)
-      return make_limit_outcome(result.exceeded_limit());
+    if (result.exceeded_limit() != TransactionResult::NONE) break;
   }
+  if (result.exceeded_limit() == TransactionResult::NONE)
+    SEQLINK_RETURN_IF_ERROR(execution.check_lease_key_counts());
+  if (result.exceeded_limit() != TransactionResult::NONE)
+    return make_limit_outcome(result.exceeded_limit(), result.lease_id());
   SEQLINK_RETURN_IF_ERROR(execution.count_deleted_keys());
-  if (!result.entries().empty() &&
-      result.ByteSizeLong() + client::kMaxResponseOverheadBytes > max_response_bytes)
+  if (!result.entries().empty() && request.has_max_response_bytes() &&
+      result.ByteSizeLong() + client::kMaxResponseOverheadBytes > request.max_response_bytes())
     return make_limit_outcome(TransactionResult::RESPONSE_BYTES);
 
   const Changes& changes = execution.get_changes();
-  for (const auto& [key, value] : changes) {
-    SEQLINK_RETURN_IF_ERROR(write_key(store, key, value, version));
-    outcome.changed_keys.emplace_back(key);
-  }
+  SEQLINK_RETURN_IF_ERROR(execution.write_changes());
+  for (const auto& [key, put] : changes) outcome.changed_keys.emplace_back(key);
   if (changes.empty() || has_certain_changes(transaction)) return outcome;
   if (const std::vector<std::string_view> deleted_keys = list_deleted_keys(changes);
       deleted_keys != list_deleted_keys(list_logged_changes(transaction)))
@@ -209,12 +294,12 @@ Result<std::vector<client::proto::Entry>> read_transaction_changes(const Snapsho
   }
   std::vector<client::proto::Entry> entries;
   entries.reserve(changes.size());
-  for (const auto& [key, value] : changes) {
+  for (const auto& [key, put] : changes) {
     client::proto::Entry& entry = entries.emplace_back();
     entry.set_version(version);
-    entry.set_is_deleted(value == nullptr);
+    entry.set_is_deleted(put == nullptr);
     entry.mutable_key()->assign(key);
-    if (value != nullptr) entry.set_value(*value);
+    if (put != nullptr) entry.set_value(put->value());
   }
   return entries;
 }

@@ -2,8 +2,8 @@
 // the functions block on storage.
 #pragma once
 
-#include "client/protocol.pb.h"
-#include "monitor/storage/store.h"
+#include "monitor/state/command.h"
+#include "monitor/state/leases.h"
 
 namespace seqlink::monitor {
 
@@ -12,13 +12,13 @@ struct TransactionOutcome {
       false;  // Otherwise a condition has failed or a limit is exceeded, and no key has changed.
   client::proto::TransactionResult result;
   std::vector<std::string> changed_keys;
+  LeaseChanges lease_changes;
 };
 
 // The keys that it sets get `version`. Errors: those of storage.
 [[nodiscard]] Result<TransactionOutcome> execute_transaction(StoreTransaction& store,
-                                                             const client::proto::Transaction& transaction,
-                                                             std::uint64_t version,
-                                                             std::uint64_t max_response_bytes);
+                                                             const ClientCommand& command,
+                                                             std::uint64_t version);
 
 // One entry for each changed key, in key order. Precondition: `snapshot` has applied `transaction` at
 // `version`, and that has changed a key. Errors: those of read_deleted_keys.

@@ -19,6 +19,7 @@ enum class Family : char {
   history = 'h',
   key_value = 'k',
   large_value = 'l',
+  lease = 'e',
   map = 'm',
   membership = 'c',
   retry = 'r'

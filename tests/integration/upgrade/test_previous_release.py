@@ -153,14 +153,15 @@ def test_online_backup_needs_one_upgraded_monitor(process_group, tmp_path):
 
 
 @pytest.mark.parametrize("value_bytes", [1, 100_000])
-def test_transaction_is_refused_until_the_last_monitor_is_upgraded(process_group, tmp_path, value_bytes):
+def test_transactions_and_leases_wait_for_the_last_upgraded_monitor(process_group, tmp_path, value_bytes):
     cluster = Cluster(process_group, tmp_path / "cluster", 3)
     arguments = ["kv", "transaction", "--if-absent", "key", "--put", "key", "v" * value_bytes]
-    command = [BINARY_DIRECTORY / "seqlink", *arguments, "-d", cluster.directory]
     for index in range(3):
-        errors = subprocess.run(command, capture_output=True, text=True).stderr
-        assert "transactions are disabled until" in errors
-        assert "may or may not" not in errors
+        for refused in (arguments, ["lease", "grant", "10"], ["lease", "renew", "1"], ["lock", "key"]):
+            command = [BINARY_DIRECTORY / "seqlink", *refused, "-d", cluster.directory]
+            errors = subprocess.run(command, capture_output=True, text=True).stderr
+            assert "transactions are disabled until" in errors
+            assert "may or may not" not in errors
         cluster.start_monitor(index, BINARY_DIRECTORY)
         cluster.wait_for_health()
     assert cluster.run_json(BINARY_DIRECTORY, *arguments)["is_applied"]

@@ -2,7 +2,7 @@ seqlink_add_library(monitor_simulation
   SOURCES checker.cc cluster.cc core_workload.cc damage_run.cc disk_damage.cc
           fault_injector.cc history.cc network.cc node_process.cc
           node_workload.cc operator_faults.cc random_run.cc recovery_faults.cc second_init_faults.cc slow_disk_faults.cc
-          version_model.cc
+          lease_workload.cc version_model.cc
           rolling_upgrade.cc
   PUBLIC seqlink::memory_disk)
 target_include_directories(seqlink_monitor_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -13,7 +13,7 @@ seqlink_add_test(monitor_simulation_test LABEL simulation
   SOURCES checker_test.cc forced_recovery_scenario_test.cc
           history_scenario_test.cc operator_scenario_test.cc random_run_test.cc restart_scenario_test.cc
           slow_disk_scenario_test.cc slow_leader_scenario_test.cc stale_disk_scenario_test.cc sync_scenario_test.cc watch_scenario_test.cc
-          upgrade_scenario_test.cc
+          lease_scenario_test.cc upgrade_scenario_test.cc
   LIBRARIES seqlink::monitor_simulation)
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)

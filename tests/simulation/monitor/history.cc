@@ -9,6 +9,42 @@ namespace {
 
 using client::proto::Transaction;
 
+// The keys of each lease. A key stays attached while it keeps the version that is listed here.
+using Leases = std::map<std::uint64_t, std::map<std::string, std::uint64_t>>;
+
+bool is_attached(const Leases::mapped_type& lease, const KeyValues::value_type& item) {
+  return lease.contains(item.first) && lease.at(item.first) == item.second.version;
+}
+
+// Returns the first lease that the operations use and that does not exist, or 0.
+std::uint64_t find_unknown_lease(const Leases& leases, const Transaction& transaction) {
+  std::uint64_t granted_id = 0;
+  for (const Transaction::Operation& operation : transaction.operations()) {
+    const std::uint64_t id = operation.lease_id();
+    if (operation.kind() == Transaction::Operation::GRANT_LEASE) granted_id = id;
+    if (id != 0 && id != granted_id && !leases.contains(id)) return id;
+  }
+  return 0;
+}
+
+void replay_lease_operation(KeyValues& model, Leases& leases, const Transaction::Operation& operation,
+                            std::uint64_t version) {
+  if (operation.kind() == Transaction::Operation::GRANT_LEASE) leases[operation.lease_id()];
+  if (operation.kind() == Transaction::Operation::REVOKE_LEASE) {
+    std::erase_if(model, std::bind_front(is_attached, leases.at(operation.lease_id())));
+    leases.erase(operation.lease_id());
+  }
+  if (operation.kind() != Transaction::Operation::PUT) return;
+  for (auto& [id, keys] : leases) keys[operation.key()] = id == operation.lease_id() ? version : 0;
+}
+
+bool replay_renewal(const KeyValues& model, const Leases& leases, const Operation& operation) {
+  const auto lease = leases.find(operation.request.renew_lease().lease_id());
+  return lease != leases.end() &&
+         operation.response->leases(0).key_count() ==
+             std::ranges::count_if(model, std::bind_front(is_attached, std::cref(lease->second)));
+}
+
 bool replay_write(KeyValues& model, const client::proto::Write& write,
                   const client::proto::Response& response) {
   const auto found = model.find(write.key());
@@ -27,7 +63,7 @@ bool is_condition_met(const KeyValues& model, const Transaction::Condition& cond
   return condition.number() == (found == model.end() ? 0 : found->second.version);
 }
 
-bool replay_transaction(KeyValues& model, const Transaction& transaction,
+bool replay_transaction(KeyValues& model, Leases& leases, const Transaction& transaction,
                         const client::proto::Response& response) {
   const auto& conditions = transaction.conditions();
   const auto failed_condition = std::find_if_not(conditions.begin(), conditions.end(),
@@ -35,6 +71,12 @@ bool replay_transaction(KeyValues& model, const Transaction& transaction,
   const bool is_applied = failed_condition == conditions.end();
   client::proto::TransactionResult expected;
   if (!is_applied) expected.set_failed_condition_index(failed_condition - conditions.begin());
+  if (const std::uint64_t lease_id = find_unknown_lease(leases, transaction); is_applied && lease_id != 0) {
+    expected.set_exceeded_limit(client::proto::TransactionResult::UNKNOWN_LEASE);
+    expected.set_lease_id(lease_id);
+    return !response.is_applied() &&
+           response.transaction_result().SerializeAsString() == expected.SerializeAsString();
+  }
   const KeyValues previous = model;
   for (const Transaction::Operation& operation : transaction.operations()) {
     const std::string& key = operation.key();
@@ -46,6 +88,7 @@ bool replay_transaction(KeyValues& model, const Transaction& transaction,
       entry.set_version(model[key].version);
     }
     if (!is_applied) continue;
+    replay_lease_operation(model, leases, operation, response.index());
     if (operation.kind() == Transaction::Operation::PUT) model[key] = {response.index(), operation.value()};
     if (operation.kind() == Transaction::Operation::DELETE) model.erase(key);
     if (operation.kind() == Transaction::Operation::DELETE_PREFIX)
@@ -100,7 +143,13 @@ bool is_watch_complete(const Operation& watch, const Changes& changes) {
   return entry == entries.end();
 }
 
-std::string replay_operation(KeyValues& model, const Operation& operation, Changes& changes) {
+bool replay_expiry(KeyValues& model, Leases& leases, const Transaction& revocation) {
+  if (find_unknown_lease(leases, revocation) != 0) return false;
+  replay_lease_operation(model, leases, revocation.operations(0), /*version=*/0);
+  return true;
+}
+
+std::string replay_operation(KeyValues& model, Leases& leases, const Operation& operation, Changes& changes) {
   const client::proto::Request& request = operation.request;
   const bool is_write = client::is_key_write(request);
   const std::uint64_t index = operation.response->index();
@@ -110,9 +159,11 @@ std::string replay_operation(KeyValues& model, const Operation& operation, Chang
                        operation.commit_index_at_end);
   }
   const KeyValues previous = model;
-  if (request.has_write() ? replay_write(model, request.write(), *operation.response)
-      : is_write          ? replay_transaction(model, request.transaction(), *operation.response)
-                          : replay_read(model, operation)) {
+  if (request.has_write()         ? replay_write(model, request.write(), *operation.response)
+      : operation.is_lease_end    ? replay_expiry(model, leases, request.transaction())
+      : request.has_renew_lease() ? replay_renewal(model, leases, operation)
+      : is_write ? replay_transaction(model, leases, request.transaction(), *operation.response)
+                 : replay_read(model, operation)) {
     if (is_write) record_changes(changes, previous, model, index);
     return {};
   }
@@ -122,7 +173,15 @@ std::string replay_operation(KeyValues& model, const Operation& operation, Chang
 
 }  // namespace
 
-std::string find_violation(const History& history) {
+std::string find_violation(History history) {
+  std::set<std::uint64_t> write_indexes;
+  for (const Operation& operation : history.operations) {
+    if (client::is_key_write(operation.request) && !operation.is_lease_end)
+      write_indexes.insert(operation.response->index());
+  }
+  std::erase_if(history.operations, [&](const Operation& operation) {
+    return operation.is_lease_end && write_indexes.contains(operation.response->index());
+  });
   std::vector<const Operation*> ordered;
   ordered.reserve(history.operations.size());
   for (const Operation& operation : history.operations) ordered.push_back(&operation);
@@ -131,12 +190,13 @@ std::string find_violation(const History& history) {
   });
   std::erase_if(ordered, [](const Operation* operation) { return operation->request.has_watch(); });
   KeyValues model;
+  Leases leases;
   Changes changes;
   auto sample = history.store_samples.begin();
   for (auto next = ordered.begin(); next != ordered.end() || sample != history.store_samples.end();) {
     if (next != ordered.end() &&
         (sample == history.store_samples.end() || (*next)->response->index() <= sample->first)) {
-      if (std::string violation = replay_operation(model, **next++, changes); !violation.empty())
+      if (std::string violation = replay_operation(model, leases, **next++, changes); !violation.empty())
         return violation;
     } else if (sample->second == model) {
       ++sample;
@@ -150,7 +210,7 @@ std::string find_violation(const History& history) {
     return fmt::format("wrong_changes: the watch from version {} to {} differs from the applied writes",
                        operation.request.watch().after_version(), operation.response->index());
   }
-  return {};
+  return find_early_expiry(history);
 }
 
 }  // namespace seqlink::monitor_simulation

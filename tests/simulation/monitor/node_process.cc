@@ -276,6 +276,15 @@ void NodeProcess::sample_store() {
   SEQLINK_ASSERT(monitor::scan_prefix(*snapshot, monitor::Family::map, "epoch/", "", add_epoch).has_value());
 }
 
+void NodeProcess::report_lease_end(std::uint64_t lease_id, std::uint64_t version) {
+  if (cluster_.is_foreign(id_) || !history_.lease_end_versions.insert(version).second) return;
+  Operation operation{.commit_index_at_end = version, .start_time = get_time(), .is_lease_end = true};
+  *operation.request.mutable_transaction() = client::make_lease_revocation({lease_id});
+  operation.response.emplace().set_index(version);
+  history_.operations.push_back(std::move(operation));
+  ++cluster_.checker.coverage.ended_lease_count;
+}
+
 void NodeProcess::write_log(LogLevel /*level*/, std::string_view text) {
   if (cluster_.scheduler.trace) cluster_.scheduler.trace(fmt::format("monitor {} logs: {}", id_, text));
 }

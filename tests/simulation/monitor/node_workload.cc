@@ -126,7 +126,9 @@ void NodeWorkload::handle_watch_progress(const Message& message) {
 
 void NodeWorkload::submit_request(Cluster& cluster, Request request) {
   request.set_first_seen_index(get_commit_version(cluster));
-  history_.operations.push_back({std::move(request), get_commit_version(cluster)});
+  history_.operations.push_back({.request = std::move(request),
+                                 .commit_index_at_start = get_commit_version(cluster),
+                                 .start_time = cluster.scheduler.get_time()});
   send_request(cluster, history_.operations.size() - 1);
 }
 
@@ -157,7 +159,7 @@ void NodeWorkload::handle_outdated_request(Cluster& cluster, const Response& res
   const std::size_t index = response.request_number() - 1;
   Operation& operation = history_.operations.at(index);
   const std::uint64_t commit_index = get_commit_version(cluster);
-  if (operation.response) {
+  if (operation.response || operation.request.has_renew_lease()) {
     send_times_.erase(index);
   } else if (operation.request.has_watch()) {
     operation.request.mutable_watch()->set_after_version(commit_index);
@@ -316,6 +318,7 @@ Transaction NodeWorkload::draw_transaction(Scheduler& random) {
     if (operation.kind() == Transaction::Operation::PUT && random.draw_chance(700))
       operation.set_value(fmt::format("{}.{}", history_.operations.size(), count));
   }
+  add_lease_operations(random, transaction);
   return transaction;
 }
 
@@ -333,6 +336,8 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
 
   const std::uint32_t choice = random.draw_below(100);
   if (choice < 10) return submit_boot(cluster);
+  if (choice >= 33 && choice < 40 && lease_count_ > 0)
+    return submit_renewal(cluster, draw_recent_lease_id(random));
   const std::string key = draw_key(random);
   Request request;
   if (choice < 15) {
@@ -389,6 +394,8 @@ void NodeWorkload::verify_history(Cluster& cluster) {
   };
   if (!scheduler.run_until(has_new_epoch, 10s))
     return scheduler.report_violation("reused_epoch: the map continues the old history");
+  if (!wait_until_leases_end(cluster))
+    return scheduler.report_violation("no_progress: a lease does not expire");
   // The map in memory runs ahead of the store, so compare the monitors when none has anything to apply.
   if (!scheduler.run_until([&] { return cluster.has_converged(cluster.checker.get_commit_index()); }, 10s)) {
     return scheduler.report_violation("no_progress: the stores did not converge");

@@ -21,6 +21,9 @@ class NodeWorkload final : public Workload {
   // For scripted runs.
   void submit_put(Cluster& cluster, const std::string& key, const std::string& value);
   void submit_boot(Cluster& cluster);
+  void submit_renewal(Cluster& cluster, std::uint64_t lease_id);
+  // An operation's index in the history, plus 1, is its request number, and determines its client.
+  void submit_request(Cluster& cluster, client::proto::Request request);
   // Retries until every operation is answered. Returns false after `timeout`.
   bool wait_for_responses(Cluster& cluster, Duration timeout = std::chrono::seconds(10));
   [[nodiscard]] NodeProcess& get_process(MonitorId id) { return *processes_[id]; }
@@ -36,9 +39,10 @@ class NodeWorkload final : public Workload {
  private:
   static constexpr std::size_t kClientCount = 3;
 
-  // An operation's index in the history, plus 1, is its request number, and determines its client.
-  void submit_request(Cluster& cluster, client::proto::Request request);
   [[nodiscard]] client::proto::Transaction draw_transaction(Scheduler& random);
+  [[nodiscard]] std::uint64_t draw_recent_lease_id(Scheduler& random) const;
+  void add_lease_operations(Scheduler& random, client::proto::Transaction& transaction);
+  [[nodiscard]] bool wait_until_leases_end(Cluster& cluster);
   void send_request(Cluster& cluster, std::size_t index);
   [[nodiscard]] bool has_all_responses(const Cluster& cluster) const;
   void retry_requests(Cluster& cluster);
@@ -61,6 +65,7 @@ class NodeWorkload final : public Workload {
   std::map<std::string, std::uint64_t> known_versions_;
   std::map<std::uint64_t, std::size_t> version_owners_;  // The operation of each confirmed write.
   std::uint64_t boot_count_ = 0;
+  std::uint64_t lease_count_ = 0;  // Also the last ID.
   std::uint64_t session_count_ = 0;
 };
 

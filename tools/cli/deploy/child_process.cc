@@ -119,6 +119,23 @@ Result<ChildProcess> ChildProcess::start_supervised_program(const std::vector<st
   return process;
 }
 
+Result<ChildProcess> ChildProcess::start_foreground_program(std::vector<std::string> arguments,
+                                                            const std::string& variable) {
+  arguments.insert(arguments.begin(), {"/usr/bin/env", variable});
+  const std::vector<char*> pointers = make_argument_pointers(arguments);
+  const pid_t parent_pid = ::getpid();
+  ChildProcess process;
+  process.pid_ = ::fork();
+  if (process.pid_ < 0) return make_system_error(fmt::format("start {}", arguments[2]));
+  if (process.pid_ > 0) return process;
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent_pid)
+    ::execv(pointers[0], pointers.data());
+  ::_exit(kExecFailureStatus);
+}
+
 ChildProcess& ChildProcess::operator=(ChildProcess&& other) noexcept {
   if (this == &other) return *this;
   kill_process();

@@ -1,0 +1,107 @@
+// Leases, and the locks that are built on them. MonitorClient creates both. See docs/guides/leases.md.
+//
+// The const functions are safe from any thread. An object may outlive its client, which ends its renewals.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "seqlink/types.h"
+
+namespace seqlink {
+
+inline constexpr std::chrono::seconds kMinLeaseTtl{1};
+inline constexpr std::chrono::seconds kMaxLeaseTtl{86400};
+inline constexpr std::size_t kMaxKeysPerLease = 1000;
+inline constexpr std::size_t kMaxLeasedValueBytes = std::size_t{64} << 10;
+inline constexpr std::size_t kMaxLeasesPerName = 16384;  // Of one certificate name.
+// Of the cluster. Its second half is for the names that have fewer than kReservedLeasesPerName.
+inline constexpr std::size_t kMaxLeaseCount = 262144;
+inline constexpr std::size_t kReservedLeasesPerName = 32;
+
+using LeaseId = Counter<struct LeaseIdTag>;  // Random. 0 means no lease.
+
+// 16 hexadecimal digits.
+[[nodiscard]] std::string to_string(LeaseId id);
+
+struct LeaseInfo {
+  LeaseId id;
+  std::string owner_name;  // The certificate name that it was granted to.
+  Duration ttl{};
+  Duration remaining_ttl{};
+  std::size_t key_count = 0;
+};
+
+// Renews a lease in the background, three times in each TTL.
+class Lease {
+ public:
+  Lease(Lease&&) noexcept = default;
+  Lease& operator=(Lease&& other) noexcept;
+  // Starts a revocation, and does not wait for it.
+  ~Lease();
+
+  [[nodiscard]] LeaseId get_id() const;
+  // Whether the monitors have confirmed a renewal that was sent within the last TTL. It can become true again
+  // after an outage. It is only a hint, because the process can pause right after the call.
+  [[nodiscard]] bool is_valid() const;
+  // Whether the lease is known to have expired or been revoked, which is permanent.
+  [[nodiscard]] bool has_ended() const;
+  // Returns true once is_valid is false, or false after `timeout`. Errors: called_in_handler,
+  // used_after_fork.
+  [[nodiscard]] Result<bool> wait_until_invalid(Duration timeout) const;
+
+  // Stops the renewals, and waits until the lease and its keys are deleted. Succeeds if it has already ended.
+  // After an error, the lease expires.
+  [[nodiscard]] Result<void> revoke() const;
+  // Stops the renewals, and keeps the destructor from revoking. MonitorClient::renew_lease can continue them.
+  void detach() const;
+
+ private:
+  friend class MonitorClient;
+  class State;
+  explicit Lease(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+struct LockOptions {
+  Duration ttl = std::chrono::seconds(10);  // How long the lock outlives a holder that has stopped.
+  Duration timeout = Duration::max();       // How long to wait for other holders. May be 0.
+  // Runs on the calling thread for every 100 ms of that wait. Returning false cancels it.
+  std::function<bool()> should_continue;
+};
+
+// A held lock: a key with a lease of its own. Destroying it starts the release.
+class Lock {
+ public:
+  [[nodiscard]] const std::string& get_key() const { return key_; }
+  // The version of the key, which exceeds the token of every earlier holder. A transaction with the condition
+  // KeyVersionEquals{get_key(), get_fencing_token()} applies only while this lock is held.
+  [[nodiscard]] std::uint64_t get_fencing_token() const { return fencing_token_; }
+  // A hint, as Lease::is_valid is. Also false once a renewal has found the key deleted or overwritten.
+  [[nodiscard]] bool is_held() const { return lease_.is_valid(); }
+  [[nodiscard]] Result<bool> wait_until_lost(Duration timeout) const {
+    return lease_.wait_until_invalid(timeout);
+  }
+  // Never affects a later holder.
+  [[nodiscard]] Result<void> release() const { return lease_.revoke(); }
+
+ private:
+  friend class MonitorClient;
+  Lock(Lease lease, std::string key, std::uint64_t fencing_token)
+      : lease_(std::move(lease)), key_(std::move(key)), fencing_token_(fencing_token) {}
+
+  Lease lease_;
+  std::string key_;
+  std::uint64_t fencing_token_;
+};
+
+struct ElectedLeader {
+  std::string name;
+  std::uint64_t fencing_token = 0;
+};
+
+}  // namespace seqlink

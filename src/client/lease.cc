@@ -1,0 +1,233 @@
+// Lease, and the lease functions of MonitorClient.
+#include <fmt/core.h>
+
+#include <random>
+
+#include "client/lease_state.h"
+#include "common/deadline.h"
+
+namespace seqlink {
+namespace {
+
+using client::proto::Request;
+using client::proto::Response;
+using std::chrono::milliseconds;
+using Operation = client::proto::Transaction::Operation;
+
+constexpr int kRenewalsPerTtl = 3;
+
+// The client chooses the ID, so that it can revoke a lease whose grant has an unknown outcome.
+LeaseId draw_lease_id() {
+  std::random_device device;
+  return {std::uniform_int_distribution<std::uint64_t>(1)(device)};
+}
+
+Request make_renewal(LeaseId id) {
+  Request request;
+  request.mutable_renew_lease()->set_lease_id(id.value);
+  return request;
+}
+
+Request make_revocation(LeaseId id) {
+  Request request;
+  *request.mutable_transaction() = client::make_lease_revocation(id);
+  return request;
+}
+
+LeaseInfo decode_lease_info(const client::proto::LeaseInfo& info) {
+  return {.id = {info.lease_id()},
+          .owner_name = info.owner_name(),
+          .ttl = milliseconds(info.ttl_ms()),
+          .remaining_ttl = milliseconds(info.remaining_ms()),
+          .key_count = info.key_count()};
+}
+
+Result<LeaseInfo> decode_renewal(const Response& response) {
+  if (response.leases_size() == 1) return decode_lease_info(response.leases(0));
+  return make_error(
+      ErrorCode::protocol_error,
+      fmt::format("the response to a renewal has {} leases, expected 1", response.leases_size()));
+}
+
+}  // namespace
+
+std::string to_string(LeaseId id) { return fmt::format("{:016x}", id.value); }
+
+Result<std::shared_ptr<Lease::State>> Lease::State::create(std::shared_ptr<client::RequestRouter> router,
+                                                           Duration ttl, Purpose purpose) {
+  SEQLINK_RETURN_IF_ERROR(router->get_fork_detector().check_process("MonitorClient"));
+  SEQLINK_RETURN_IF_ERROR(client::validate_lease_ttl(ttl));
+  return std::make_shared<State>(std::move(router), ttl, purpose);
+}
+
+Lease::State::State(std::shared_ptr<client::RequestRouter> router, Duration ttl, Purpose purpose)
+    : router_(std::move(router)), id_(draw_lease_id()), ttl_(ttl), purpose_(purpose) {}
+
+Result<TransactionResult> Lease::State::commit_grant(Transaction transaction) {
+  Request request = client::encode_transaction(std::move(transaction));
+  auto& operations = *request.mutable_transaction()->mutable_operations();
+  Operation& grant = *operations.Add();
+  grant.set_kind(Operation::GRANT_LEASE);
+  grant.set_lease_id(id_.value);
+  grant.set_ttl_ms(static_cast<std::uint32_t>(std::chrono::ceil<milliseconds>(ttl_).count()));
+  std::rotate(operations.pointer_begin(), operations.pointer_end() - 1, operations.pointer_end());
+
+  const TimePoint send_time = Clock::now();
+  Result<TransactionResult> result =
+      client::call_leader(*router_, std::move(request)).and_then(client::decode_transaction_result);
+  const bool is_granted = result && result->is_applied;
+  {
+    const std::lock_guard lock(mutex_);
+    is_active_ = is_granted || (!result && result.error().code == ErrorCode::outcome_unknown);
+    expiry_time_ = send_time + ttl_;
+  }
+  if (!is_granted) return result;
+  schedule_renewal(send_time);
+  // After a slow commit, the caller would get a lease that counts as invalid.
+  if (const TimePoint now = Clock::now(); now - send_time > ttl_ / kRenewalsPerTtl)
+    handle_renewal(now, client::call_leader(*router_, make_renewal(id_)));
+  return result;
+}
+
+bool Lease::State::schedule_renewal(TimePoint last_send_time) {
+  const std::lock_guard lock(mutex_);
+  if (!is_active_) return false;
+  renewal_task_ =
+      router_->schedule_task(last_send_time + ttl_ / kRenewalsPerTtl, [weak_state = weak_from_this()] {
+        if (const auto state = weak_state.lock()) state->send_renewal();
+      });
+  return true;
+}
+
+// It does not wait for the previous response, because a leader whose reads are slow still counts each
+// arrival.
+void Lease::State::send_renewal() {
+  const TimePoint now = Clock::now();
+  if (!schedule_renewal(now)) return;
+  router_->send_to_leader(make_renewal(id_), now + ttl_,
+                          [weak_state = weak_from_this(), now](const Result<Response>& response) {
+                            if (const auto state = weak_state.lock()) state->handle_renewal(now, response);
+                          });
+}
+
+void Lease::State::handle_renewal(TimePoint send_time, const Result<Response>& response) {
+  const Result<LeaseInfo> info = response.and_then(decode_renewal);
+  if (!info) {
+    if (info.error().code == ErrorCode::not_found) mark_ended();
+    return;
+  }
+  if (purpose_ == Purpose::lock && info->key_count == 0) {
+    start_revocation();
+    return mark_ended();
+  }
+  const std::lock_guard lock(mutex_);
+  if (is_active_) expiry_time_ = std::max(expiry_time_, send_time + ttl_);
+}
+
+bool Lease::State::stop_renewals() {
+  if (is_in_child()) return false;
+  const std::lock_guard lock(mutex_);
+  renewal_task_.cancel();
+  return std::exchange(is_active_, false);
+}
+
+void Lease::State::mark_ended() {
+  stop_renewals();
+  const std::lock_guard lock(mutex_);
+  has_ended_ = true;
+  has_changed_.notify_all();
+}
+
+void Lease::State::start_revocation() {
+  if (stop_renewals()) router_->send_to_leader(make_revocation(id_), [](const Result<Response>&) {});
+}
+
+Result<void> Lease::State::revoke_lease() {
+  SEQLINK_RETURN_IF_ERROR(router_->get_fork_detector().check_process("revoke"));
+  SEQLINK_RETURN_IF_ERROR(client::check_may_block());
+  mark_ended();
+  const Result<TransactionResult> result =
+      client::call_leader(*router_, make_revocation(id_)).and_then(client::decode_transaction_result);
+  if (!result && result.error().code != ErrorCode::not_found) SEQLINK_RETURN_IF_ERROR(result);
+  return {};
+}
+
+bool Lease::State::is_valid() {
+  if (is_in_child()) return false;
+  const std::lock_guard lock(mutex_);
+  return !has_ended_ && Clock::now() < expiry_time_;
+}
+
+bool Lease::State::has_ended() {
+  if (is_in_child()) return false;
+  const std::lock_guard lock(mutex_);
+  return has_ended_;
+}
+
+Result<bool> Lease::State::wait_until_invalid(Duration timeout) {
+  SEQLINK_RETURN_IF_ERROR(router_->get_fork_detector().check_process("wait_until_invalid"));
+  SEQLINK_RETURN_IF_ERROR(client::check_may_block());
+  const TimePoint deadline = make_deadline(timeout);
+  std::unique_lock lock(mutex_);
+  for (TimePoint now = Clock::now(); !has_ended_ && now < expiry_time_; now = Clock::now()) {
+    if (now >= deadline) return false;
+    const TimePoint wake_time = std::min(deadline, expiry_time_);
+    has_changed_.wait_until(lock, wake_time);
+  }
+  return true;
+}
+
+Lease& Lease::operator=(Lease&& other) noexcept {
+  Lease previous(std::move(other));
+  state_.swap(previous.state_);
+  return *this;
+}
+
+Lease::~Lease() {
+  if (state_) state_->start_revocation();
+}
+
+LeaseId Lease::get_id() const { return state_->get_id(); }
+
+bool Lease::is_valid() const { return state_->is_valid(); }
+
+bool Lease::has_ended() const { return state_->has_ended(); }
+
+Result<bool> Lease::wait_until_invalid(Duration timeout) const { return state_->wait_until_invalid(timeout); }
+
+Result<void> Lease::revoke() const { return state_->revoke_lease(); }
+
+void Lease::detach() const { state_->stop_renewals(); }
+
+Result<Lease> MonitorClient::grant_lease(Duration ttl) {
+  auto state = Lease::State::create(state_->router, ttl, Lease::State::Purpose::general);
+  SEQLINK_RETURN_IF_ERROR(state);
+  Lease lease(std::move(*state));
+  SEQLINK_RETURN_IF_ERROR(lease.state_->commit_grant({}));
+  return lease;
+}
+
+Result<LeaseInfo> MonitorClient::renew_lease(LeaseId id) {
+  return client::call_leader(*state_->router, make_renewal(id)).and_then(decode_renewal);
+}
+
+Result<void> MonitorClient::revoke_lease(LeaseId id) {
+  SEQLINK_RETURN_IF_ERROR(
+      client::call_leader(*state_->router, make_revocation(id)).and_then(client::decode_transaction_result));
+  return {};
+}
+
+Result<std::vector<LeaseInfo>> MonitorClient::list_leases() {
+  std::vector<LeaseInfo> leases;
+  Request request;
+  request.mutable_list_leases();
+  while (true) {
+    const Result<Response> page = client::call_leader(*state_->router, request);
+    SEQLINK_RETURN_IF_ERROR(page);
+    for (const client::proto::LeaseInfo& info : page->leases()) leases.push_back(decode_lease_info(info));
+    if (!page->has_more()) return leases;
+    request.mutable_list_leases()->set_after_lease_id(page->last_scanned_lease_id());
+  }
+}
+
+}  // namespace seqlink

@@ -1,0 +1,125 @@
+// seqlink lock, and seqlink election join|leader
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/deploy/child_process.h"
+#include "cli/kv_command.h"
+#include "cli/stop_signal.h"
+#include "common/result.h"
+
+namespace seqlink::cli {
+namespace {
+
+constexpr auto kPollInterval = std::chrono::milliseconds(10);
+constexpr auto kTerminationTimeout = std::chrono::seconds(5);
+
+struct LockArguments {
+  std::string key;
+  std::string value;
+  double ttl_s = std::chrono::duration<double>(LockOptions{}.ttl).count();
+  std::optional<double> wait_s;
+  std::vector<std::string> program;
+  std::uint64_t after_token = 0;
+
+  [[nodiscard]] Duration get_timeout() const { return wait_s ? to_duration(*wait_s) : Duration::max(); }
+};
+
+tl::unexpected<Error> make_loss_error(const Lock& lock) {
+  return make_error(ErrorCode::not_found,
+                    fmt::format("the lock {:?} with fencing token {} is lost, or no quorum has renewed it "
+                                "within its TTL",
+                                lock.get_key(), lock.get_fencing_token()));
+}
+
+// These two return the exit status of the command.
+Result<int> hold_until_signal(const Lock& lock, const StopSignal& stop, bool is_json) {
+  const std::uint64_t token = lock.get_fencing_token();
+  SEQLINK_RETURN_IF_ERROR(write_standard_output(
+      (is_json ? format_json({{"fencing_token", token}}) : std::to_string(token)) + "\n"));
+  while (stop.check_not_stopped(kPollInterval)) {
+    if (!lock.is_held()) return make_loss_error(lock);
+  }
+  return 0;
+}
+
+Result<int> hold_during_program(const Lock& lock, const StopSignal& stop,
+                                const std::vector<std::string>& program) {
+  auto process = deploy::ChildProcess::start_foreground_program(
+      program, fmt::format("SEQLINK_FENCING_TOKEN={}", lock.get_fencing_token()));
+  SEQLINK_RETURN_IF_ERROR(process);
+  bool is_held = true;
+  while (is_held && process->is_running() && stop.check_not_stopped(kPollInterval)) is_held = lock.is_held();
+  process->send_signal(SIGTERM);
+  const std::optional<int> exit_status = process->wait_for_exit(kTerminationTimeout);
+  if (!is_held) return make_loss_error(lock);
+  return exit_status.value_or(deploy::ChildProcess::kSignalStatusBase + SIGKILL);
+}
+
+Result<Report> run_lock(const ClientContext& context, const LockArguments& arguments) {
+  const Result<StopSignal> stop = StopSignal::create();
+  SEQLINK_RETURN_IF_ERROR(stop);
+  const Result<Lock> lock = context.client.acquire_lock(
+      arguments.key, arguments.value,
+      {.ttl = to_duration(arguments.ttl_s), .timeout = arguments.get_timeout(), .should_continue = [&] {
+         return stop->check_not_stopped().has_value();
+       }});
+  SEQLINK_RETURN_IF_ERROR(lock);
+  const Result<int> exit_status = arguments.program.empty()
+                                      ? hold_until_signal(*lock, *stop, context.is_json)
+                                      : hold_during_program(*lock, *stop, arguments.program);
+  // The lock then expires, which does not change the program's result.
+  if (const Result<void> released = lock->release(); !released) std::ignore = report_error(released.error());
+  return exit_status.map([](int status) { return Report{.exit_status = status}; });
+}
+
+Report make_leader_report(ElectedLeader&& leader) {
+  Report report{.json = {{"fencing_token", leader.fencing_token}},
+                .text = fmt::format("{}\t{}\n", leader.fencing_token, escape_text(leader.name))};
+  set_bytes_field(report.json, "name", std::move(leader.name));
+  return report;
+}
+
+void add_lock_commands(CLI::App& app, int& exit_status) {
+  const auto arguments = std::make_shared<LockArguments>();
+  const auto add_command = [&](CLI::App& parent, const char* name, const char* description) -> CLI::App& {
+    CLI::App& command = *parent.add_subcommand(name, description);
+    command.add_option("KEY", arguments->key, "The key that names the holder")->required();
+    command.add_option("--wait", arguments->wait_s, "Seconds to wait (default: no limit)")
+        ->check(make_range_validator(0, 1e7));
+    return command;
+  };
+  const auto add_holder_options = [&](CLI::App& command) {
+    command.add_option("PROGRAM", arguments->program,
+                       "After --: a program to run, with the token in $SEQLINK_FENCING_TOKEN");
+    command.add_option("--ttl", arguments->ttl_s, "Seconds that it outlives a stopped holder (default: 10)")
+        ->check(make_ttl_validator());
+    command.footer("Without a program, it prints the fencing token and holds on until a signal.");
+    set_client_action(command, exit_status,
+                      [=](const ClientContext& context) { return run_lock(context, *arguments); });
+  };
+
+  CLI::App& lock = add_command(app, "lock", "Wait for a lock, and hold it");
+  lock.add_option("--value", arguments->value, "The value of the key, such as the holder's name");
+  add_holder_options(lock);
+
+  CLI::App& election =
+      *app.add_subcommand("election", "Elect one of several processes")->require_subcommand(1);
+  CLI::App& join = add_command(election, "join", "Wait until this candidate leads, and keep leading");
+  join.add_option("NAME", arguments->value, "The candidate's name")->required();
+  add_holder_options(join);
+
+  CLI::App& leader =
+      add_command(election, "leader", "Wait for a leader, and print its fencing token and name");
+  leader.add_option("--after-token", arguments->after_token, "Wait for one with a higher token")
+      ->transform(make_decimal_validator());
+  set_client_action(leader, exit_status, [=](const ClientContext& context) {
+    return context.client.wait_for_leader(arguments->key, arguments->after_token, arguments->get_timeout())
+        .map(make_leader_report);
+  });
+}
+
+const CommandRegistration kRegistration(add_lock_commands);
+
+}  // namespace
+}  // namespace seqlink::cli
