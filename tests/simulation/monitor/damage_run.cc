@@ -258,6 +258,13 @@ class DamageRun {
             ids_, [this](MonitorId id) { return cluster_.get_status(id).last_position.index.value > 0; });
     cluster_.force_recovery(ids_);
     if (wait_for_repair(20s)) return require_values(stored_values);
+    // A disk with entries that may have been confirmed stops its monitor. Checker::check_conflict has
+    // verified that.
+    for (const MonitorId id : ids_) {
+      if (has_violation() || !workload_.get_process(id).has_conflict()) continue;
+      cluster_.restart_monitor(id, Damage::empty);
+      if (wait_for_repair(20s)) return require_values(stored_values);
+    }
     if (is_progress_expected) random_.report_violation("no_progress: the forced recovery did not end");
   }
 
