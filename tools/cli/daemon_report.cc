@@ -6,7 +6,7 @@
 #include <span>
 
 #include "cli/deploy/layout.h"
-#include "map/daemon_map.h"
+#include "map/daemon_requests.h"
 
 namespace seqlink::cli {
 namespace {
@@ -15,6 +15,8 @@ using map::is_in_maintenance;
 
 std::string describe_details(const DaemonInfo& daemon, const ClusterSettings& settings) {
   std::vector<std::string> parts;
+  if (daemon.is_unresponsive)
+    parts.push_back(fmt::format("unresponsive ({})", to_string(daemon.unresponsive_cause)));
   if (!daemon.stalled_peers.empty())
     parts.push_back(fmt::format("bad paths to {}", fmt::join(daemon.stalled_peers, " ")));
   if (daemon.is_held) parts.emplace_back("held");
@@ -27,7 +29,8 @@ std::string describe_details(const DaemonInfo& daemon, const ClusterSettings& se
 }  // namespace
 
 bool is_daemon_healthy(const DaemonInfo& daemon) {
-  return (daemon.state == DaemonState::up && !daemon.is_stalled) || map::is_retired_by_administrator(daemon);
+  return ((is_available(daemon) || map::is_connecting(daemon)) && !daemon.is_stalled) ||
+         map::is_retired_by_administrator(daemon);
 }
 
 std::string describe_maintenance(const ClusterSettings& settings) {
@@ -45,10 +48,14 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
   }
   Json counts{{"up", 0}, {"stalled", 0}, {"down", 0}, {"retired", 0}};
   DaemonList not_up{.epoch = daemons->epoch, .settings = daemons->settings};
+  std::vector<std::string> unresponsive_names;
+  std::vector<std::string> connecting_names;
   for (const DaemonInfo& daemon : daemons->daemons) {
     const std::string state(get_display_state(daemon));
     counts[state] = counts[state].get<int>() + 1;
     if (!is_daemon_healthy(daemon)) not_up.daemons.push_back(daemon);
+    if (daemon.is_unresponsive)
+      (map::is_connecting(daemon) ? connecting_names : unresponsive_names).push_back(daemon.name);
   }
   report.text += fmt::format("daemons: {} up, {} stalled, {} down, {} retired (map epoch {})\n",
                              counts["up"].dump(), counts["stalled"].dump(), counts["down"].dump(),
@@ -67,6 +74,8 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
                                 names.size() > kMaxPrintedNames ? ", ..." : "")) +
         "\n";
   };
+  append_names(unresponsive_names, "unresponsive, so work fails over");
+  append_names(connecting_names, "connecting to peers after a boot");
   append_names(daemons->unheard_daemons,
                fmt::format("up without a status for {} s",
                            std::chrono::duration<double>(settings.status_timeout).count()));
@@ -77,6 +86,8 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
   counts["is_in_maintenance"] = settings.is_in_maintenance;
   counts["maintenance_hosts"] = settings.maintenance_hosts;
   counts["epoch"] = daemons->epoch.value;
+  counts["unresponsive"] = unresponsive_names;
+  counts["connecting"] = connecting_names;
   counts["unheard"] = daemons->unheard_daemons;
   counts["unverified"] = daemons->unverified_daemons;
   counts["unhealthy"] = details.json["daemons"];

@@ -6,7 +6,7 @@
 
 namespace seqlink::cli {
 
-// It is up and not stalled, or an administrator has retired it.
+// It is up, not stalled, and answers probes, or an administrator has retired it.
 [[nodiscard]] bool is_daemon_healthy(const DaemonInfo& daemon);
 
 // One line.
