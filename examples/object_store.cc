@@ -5,10 +5,12 @@
 //
 // A write is acknowledged once it is on the disks of a majority, so one of three daemons may be down. A
 // daemon that missed a write is repaired in the background. An object has one writer, which numbers its
-// versions, and a daemon keeps the highest. A write can therefore be repeated after any error.
+// versions, and a daemon keeps the highest. A write can therefore be repeated after any error. The client
+// fails over as soon as the cluster map shows its primary unavailable.
 #include <fcntl.h>
 #include <seqlink/cluster.h>
 #include <seqlink/cluster_client.h>
+#include <seqlink/retry_budget.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,6 +20,7 @@
 #include <fstream>
 #include <future>
 #include <iostream>
+#include <map>
 #include <random>
 #include <set>
 #include <syncstream>
@@ -351,11 +354,61 @@ class Daemon {
   std::unique_ptr<seqlink::ClusterMember> member_;
 };
 
+// Calls daemons, and ends a call as soon as its daemon is unavailable.
+class Client {
+ public:
+  explicit Client(const fs::path& config_path)
+      : cluster_(get_value_or_exit(seqlink::ClusterClient::create(
+            get_value_or_exit(seqlink::load_process_config(config_path)), {},
+            [this](const seqlink::DaemonList& changes) { cancel_calls(changes); }))) {}
+
+  [[nodiscard]] bool is_available(const std::string& daemon_name) const {
+    const std::optional<seqlink::DaemonInfo> daemon = cluster_->find_daemon(daemon_name);
+    return daemon && seqlink::is_available(*daemon);
+  }
+
+  // Returns nothing if the daemon is unavailable, or the call failed.
+  [[nodiscard]] std::optional<Object> call_daemon(const std::string& daemon_name,
+                                                  const seqlink::Message& request) {
+    const auto promise = std::make_shared<std::promise<std::optional<Object>>>();
+    auto future = promise->get_future();
+    // Under the lock, so that cancel_calls sees each call that has passed the check.
+    std::unique_lock lock(mutex_);
+    if (!is_available(daemon_name)) return std::nullopt;
+    const auto session = get_value_or_exit(cluster_->get_messenger().open_session(daemon_name));
+    const auto call = session.call(request, kCallTimeout, [promise](seqlink::CallResult& reply) {
+      promise->set_value(parse_reply(reply));
+    });
+    if (!call) return std::nullopt;
+    const auto position = calls_.emplace(daemon_name, call);
+    lock.unlock();
+    future.wait();
+    lock.lock();
+    calls_.erase(position);
+    return future.get();
+  }
+
+  [[nodiscard]] seqlink::RetryBudget& get_retry_budget() { return retry_budget_; }
+
+ private:
+  void cancel_calls(const seqlink::DaemonList& changes) {
+    const std::lock_guard lock(mutex_);
+    for (const seqlink::DaemonInfo& daemon : changes.daemons) {
+      if (seqlink::is_available(daemon)) continue;
+      for (auto [call, end] = calls_.equal_range(daemon.name); call != end; ++call) call->second.cancel();
+    }
+  }
+
+  seqlink::RetryBudget retry_budget_;
+  std::mutex mutex_;
+  std::multimap<std::string, seqlink::CallHandle> calls_;  // By daemon name. Guarded by mutex_.
+  std::unique_ptr<seqlink::ClusterClient> cluster_;        // Last, because its handler uses the others.
+};
+
 // Writes one object through changing primaries, and checks what each daemon then holds.
 class ObjectVerifier {
  public:
-  ObjectVerifier(const seqlink::ClusterClient& client, std::vector<std::string> daemon_names,
-                 std::string name)
+  ObjectVerifier(Client& client, std::vector<std::string> daemon_names, std::string name)
       : client_(client), daemon_names_(std::move(daemon_names)), name_(std::move(name)) {
     std::uint64_t answered_mask = 0;
     retry_until_succeeded("no majority answers for " + name_, [&] {
@@ -372,10 +425,16 @@ class ObjectVerifier {
   void write_and_verify() {
     std::size_t primary_index = ++version_;
     std::optional<Object> reply;
+    client_.get_retry_budget().record_request();
+    // The failure of a primary that is still available can mean overload, which a retry would increase.
+    bool needs_budget = false;
     retry_until_succeeded("writes of " + name_ + " keep failing", [&] {
-      for (std::size_t count = 0; !reply && count < daemon_names_.size(); ++count)
-        reply =
-            call_daemon(primary_index++ % daemon_names_.size(), Kind::write, {version_, make_data(version_)});
+      for (std::size_t count = 0; !reply && count < daemon_names_.size(); ++count) {
+        if (needs_budget && !client_.get_retry_budget().try_acquire_retry()) break;
+        const std::size_t index = primary_index++ % daemon_names_.size();
+        reply = call_daemon(index, Kind::write, {version_, make_data(version_)});
+        needs_budget = client_.is_available(daemon_names_[index]);
+      }
       return reply.has_value();
     });
     const std::uint64_t holder_mask = reply.value_or(Object{}).holder_mask;
@@ -418,18 +477,10 @@ class ObjectVerifier {
     return object->version;
   }
 
-  // Returns nothing if the daemon is not up, or the call failed.
   [[nodiscard]] std::optional<Object> call_daemon(std::size_t daemon_index, Kind kind,
                                                   const Object& object = {}) const {
-    const std::optional<seqlink::DaemonInfo> daemon = client_.find_daemon(daemon_names_[daemon_index]);
-    if (!daemon || daemon->state != seqlink::DaemonState::up) return std::nullopt;
-    const auto promise = std::make_shared<std::promise<std::optional<Object>>>();
-    auto future = promise->get_future();
-    const auto session = get_value_or_exit(client_.get_messenger().open_session(daemon->name));
-    const auto call =
-        session.call(make_message(kClientRequest, kind, name_, object), kCallTimeout,
-                     [promise](seqlink::CallResult& reply) { promise->set_value(parse_reply(reply)); });
-    return call ? future.get() : std::nullopt;
+    return client_.call_daemon(daemon_names_[daemon_index],
+                               make_message(kClientRequest, kind, name_, object));
   }
 
   static void retry_until_succeeded(const std::string& error, const std::function<bool()>& try_operation) {
@@ -438,7 +489,7 @@ class ObjectVerifier {
       exit_unless(seqlink::Clock::now() < deadline, error);
   }
 
-  const seqlink::ClusterClient& client_;
+  Client& client_;
   std::vector<std::string> daemon_names_;
   std::string name_;
   std::uint64_t version_ = 0;
@@ -448,15 +499,14 @@ class ObjectVerifier {
 void run_client(const fs::path& config_path, const std::vector<std::string>& daemon_names) {
   constexpr int kThreadCount = 8;
   constexpr int kWritesPerObject = 10;
-  const auto client = get_value_or_exit(
-      seqlink::ClusterClient::create(get_value_or_exit(seqlink::load_process_config(config_path))));
+  Client client(config_path);
   std::vector<std::jthread> threads(kThreadCount);
   for (int index = 0; index < kThreadCount; ++index) {
     threads[index] = std::jthread([&, index](const std::stop_token& stop_token) {
       std::deque<ObjectVerifier> verifiers;
       for (int count = 0; !stop_token.stop_requested(); ++count) {
         if (count % kWritesPerObject == 0) {
-          verifiers.emplace_back(*client, daemon_names,
+          verifiers.emplace_back(client, daemon_names,
                                  "object-" + std::to_string(index) + "-" + std::to_string(verifiers.size()));
         }
         verifiers.back().write_and_verify();

@@ -16,7 +16,13 @@ namespace {
 
 // The only definition of the verdict. Failover, unresponsive_ms and false_unresponsive all follow it.
 // scripts/build-baseline.sh also compiles it with the headers of release 0.4.0.
-bool should_fail_over_from(const DaemonInfo& daemon) { return daemon.state != DaemonState::up; }
+bool should_fail_over_from(const auto& daemon) {
+  if constexpr (requires { is_available(daemon); }) {
+    return !is_available(daemon);
+  } else {
+    return daemon.state != DaemonState::up;
+  }
+}
 
 class MessengerTransport final : public SessionTransport {
  public:

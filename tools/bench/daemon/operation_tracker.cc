@@ -103,6 +103,7 @@ void OperationTracker::start_operation(const std::shared_ptr<Operation>& operati
 
   const bool should_avoid_down_peer = can_fail_over(operation->stream_index);
   for (const std::uint32_t peer_index : operation->peer_indexes) {
+    if (should_avoid_down_peer) retry_budget_.record_request();
     if (!submit_request(peer_index, operation, should_avoid_down_peer))
       fail_over_request(peer_index, operation);
   }
@@ -259,7 +260,7 @@ void OperationTracker::handle_reset(std::uint32_t peer_index, const ResetNotice&
 
   const Duration now = context_.get_run_time();
   for (const auto& [request_id, operation] : unanswered_requests) {
-    if (can_fail_over(operation->stream_index)) {
+    if (try_acquire_retry(peer_index, operation->stream_index)) {
       operation->is_retried = true;
       fail_over_request(peer_index, operation);
     } else {

@@ -24,6 +24,7 @@
 #include "bench/daemon/daemon_context.h"
 #include "bench/daemon/payload_pool.h"
 #include "bench/daemon/session_transport.h"
+#include "seqlink/retry_budget.h"
 
 namespace seqlink::bench {
 
@@ -158,6 +159,9 @@ class OperationTracker {
 
   // operation_tracker_failover.cc
   [[nodiscard]] bool can_fail_over(std::uint16_t stream_index) const;
+  // Whether a request that has failed at the peer may be repeated. Without a verdict, that spends
+  // retry_budget_.
+  [[nodiscard]] bool try_acquire_retry(std::uint32_t peer_index, std::uint16_t stream_index);
   [[nodiscard]] std::optional<std::uint32_t> claim_replacement_peer(Operation& operation);
   // Submits the request to a responsive peer that has not had it. Without one, it waits for `peer_index`.
   void fail_over_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation);
@@ -175,7 +179,8 @@ class OperationTracker {
                                                        const std::shared_ptr<PendingWrite>& write);
   void handle_replica_result(std::uint32_t replica_index, std::uint64_t request_id, const CallResult& result);
   // Returns the replica to call instead. Without one, the write fails.
-  [[nodiscard]] std::optional<std::uint32_t> handle_replica_error(PendingWrite& write, ErrorCode error);
+  [[nodiscard]] std::optional<std::uint32_t> handle_replica_error(std::uint32_t replica_index,
+                                                                  PendingWrite& write, ErrorCode error);
   [[nodiscard]] std::optional<std::uint32_t> claim_replacement_replica(PendingWrite& write) const;
   void fail_over_replica_calls(std::uint32_t replica_index);
   void update_write_health(PendingWrite& write, std::uint32_t replica_index) const;
@@ -195,6 +200,7 @@ class OperationTracker {
   std::vector<PayloadPool> reply_pools_;  // By stream.
   CheckedPayload empty_payload_;
   std::atomic<std::uint64_t> verdict_count_ = 0;
+  RetryBudget retry_budget_;
   std::mutex failover_mutex_;
   std::size_t failover_cursor_ = 0;  // Guarded by failover_mutex_.
   std::array<std::atomic<std::uint64_t>, 3> outcome_counts_{};

@@ -46,6 +46,7 @@ void OperationTracker::replicate_write(std::uint32_t client_index, const LoadHea
   }
   for (const std::optional<std::uint32_t>& index : replica_indexes) {
     if (index) {
+      retry_budget_.record_request();
       forward_write(*index, write);
     } else {
       count_replica_result(*write, false);  // This daemon has fewer peers than `replicas`.
@@ -91,7 +92,7 @@ void OperationTracker::forward_write(std::uint32_t replica_index,
         fail_over_replica_calls(*index);
       return;
     }
-    index = handle_replica_error(*write, result.error());
+    index = handle_replica_error(*index, *write, result.error());
   }
 }
 
@@ -139,14 +140,18 @@ void OperationTracker::handle_replica_result(std::uint32_t replica_index, std::u
   update_write_health(*call.write, replica_index);
   // A rejection signals overload, which a retry would increase.
   if (result || result.is_rejected()) return count_replica_result(*call.write, result.has_value());
-  if (const auto index = handle_replica_error(*call.write, result.error())) forward_write(*index, call.write);
+  if (const auto index = handle_replica_error(replica_index, *call.write, result.error()))
+    forward_write(*index, call.write);
 }
 
-std::optional<std::uint32_t> OperationTracker::handle_replica_error(PendingWrite& write, ErrorCode error) {
+std::optional<std::uint32_t> OperationTracker::handle_replica_error(std::uint32_t replica_index,
+                                                                    PendingWrite& write, ErrorCode error) {
   // While memory is short, the messenger ends the calls to a stuck replica with one of the last two.
   const bool has_replica_failed = error == ErrorCode::session_reset || error == ErrorCode::unavailable ||
                                   error == ErrorCode::outcome_unknown;
-  const auto index = has_replica_failed ? claim_replacement_replica(write) : std::nullopt;
+  const auto index = has_replica_failed && try_acquire_retry(replica_index, write.header.stream_index)
+                         ? claim_replacement_replica(write)
+                         : std::nullopt;
   if (!index) count_replica_result(write, false);
   return index;
 }

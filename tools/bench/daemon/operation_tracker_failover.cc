@@ -16,6 +16,11 @@ bool OperationTracker::can_fail_over(std::uint16_t stream_index) const {
   return context_.workload.traffic[stream_index].has_failover && context_.get_phase() < Phase::closing;
 }
 
+bool OperationTracker::try_acquire_retry(std::uint32_t peer_index, std::uint16_t stream_index) {
+  return can_fail_over(stream_index) &&
+         (links_[peer_index].is_unresponsive() || retry_budget_.try_acquire_retry());
+}
+
 std::optional<std::uint32_t> OperationTracker::claim_replacement_peer(Operation& operation) {
   const std::lock_guard lock(failover_mutex_);
   for (std::size_t count = 0; count < operation.candidate_peer_indexes.size(); ++count) {
