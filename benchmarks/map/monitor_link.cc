@@ -68,6 +68,10 @@ Result<void> MonitorLink::continue_dial(TimePoint now) {
   }
   if (state == State::needs_tls_step) state = setup_->run_tls_step();
   SEQLINK_RETURN_IF_ERROR(state);
+  if (*state == State::postponed) {
+    dial_deadline_ = now + setup_->get_retry_delay();
+    setup_.reset();
+  }
   if (*state != State::established) return {};
   connection_ = setup_->take_connection().connection;
   cancel_dial();

@@ -9,6 +9,15 @@
 namespace seqlink::transport {
 namespace {
 
+// No TLS record starts with its first byte.
+struct RetryAnswer {
+  static constexpr std::array<char, 8> kMagic{'s', 'e', 'q', 'r', 'e', 't', 'r', 'y'};
+
+  std::array<char, 8> magic = kMagic;
+  std::uint32_t delay_ms = 0;
+};
+static_assert(sizeof(RetryAnswer) == 12);
+
 // Whether `input` is a proper prefix of a TLS record header, or of a handshake record.
 bool is_partial_tls_record(wire::Bytes input) {
   if (input.size() < SSL3_RT_HEADER_LENGTH) return true;
@@ -45,8 +54,10 @@ Result<ConnectionSetup::State> ConnectionSetup::receive_input(bool is_joined) {
   if (size < 0) return make_system_error("receive a handshake");
   has_received_input_ = true;
   input_.insert(input_.end(), buffer.begin(), buffer.begin() + size);
+  const std::string_view text = get_input_text();
+  if (is_dialer_ && !has_tls_input_ && text.front() == RetryAnswer::kMagic.front()) return read_retry_delay();
+  has_tls_input_ = tls_.has_value();
   if (tls_) return State::needs_tls_step;
-  const std::string_view text(reinterpret_cast<const char*>(input_.data()), input_.size());
   if (text == kNameQuery) return answer_name_query(is_joined, {});
   if (text.starts_with(kKeyQueryPrefix) && text.size() <= kMaxKeyQueryBytes) {
     if (!text.ends_with('\n')) return State::needs_input;
@@ -60,12 +71,35 @@ Result<ConnectionSetup::State> ConnectionSetup::receive_input(bool is_joined) {
 }
 
 std::string ConnectionSetup::find_claimed_name() const {
-  const std::string_view hello(reinterpret_cast<const char*>(input_.data()), input_.size());
+  const std::string_view hello = get_input_text();
   const std::size_t offset = hello.find(kServerMarker, 1);
   if (offset == std::string_view::npos) return {};
   // An ALPN entry follows its size.
   const std::string_view entry = hello.substr(offset, static_cast<unsigned char>(hello[offset - 1]));
   return std::string(entry.substr(std::min(entry.size(), kServerMarker.size())));
+}
+
+DialerRole ConnectionSetup::find_claimed_role() const {
+  if (has_marker(kServerMarker)) return DialerRole::server;
+  return has_marker(kDaemonMarker) ? DialerRole::daemon : DialerRole::client;
+}
+
+bool ConnectionSetup::send_retry_delay(Duration delay) {
+  const RetryAnswer answer{
+      .delay_ms = static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(delay).count())};
+  // The answer shares a packet with the close.
+  return (has_marker(kDaemonMarker) || has_marker(kOtherRoleMarker)) &&
+         send_flight(get_object_bytes(answer), MSG_MORE);
+}
+
+Result<ConnectionSetup::State> ConnectionSetup::read_retry_delay() {
+  RetryAnswer answer;
+  if (input_.size() < sizeof(answer)) return State::needs_input;
+  std::memcpy(&answer, input_.data(), sizeof(answer));
+  if (answer.magic != RetryAnswer::kMagic)
+    return make_error(ErrorCode::protocol_error, "the first bytes are neither TLS nor a retry delay");
+  retry_delay_ = std::chrono::milliseconds(answer.delay_ms);
+  return State::postponed;
 }
 
 Result<ConnectionSetup::State> ConnectionSetup::answer_name_query(bool is_joined,

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "transport/connection.h"
+#include "transport/handshake_admission.h"
 
 namespace seqlink::transport {
 
@@ -25,6 +26,7 @@ class ConnectionSetup {
     needs_refusal,   // The dialer's secret is unknown. Call refuse_secret.
     established,     // Call take_connection.
     answered,        // The input was a name or key query. Close the socket.
+    postponed,       // The acceptor has no slot. Close the socket, and dial again after get_retry_delay.
   };
 
   // A dialer passes the name that it expects; an acceptor passes an empty name.
@@ -38,6 +40,9 @@ class ConnectionSetup {
   [[nodiscard]] Result<State> receive_input(bool is_joined = true);
   [[nodiscard]] Result<State> run_tls_step();
   void refuse_secret();
+  // Answers a ClientHello instead of run_tls_step. Returns false if the dialer did not get `delay`. In either
+  // case, close the socket.
+  [[nodiscard]] bool send_retry_delay(Duration delay);
   [[nodiscard]] EstablishedConnection take_connection() { return std::move(result_); }
 
   // A close with unread input sends a reset, which can overtake a refusal. So while this returns true, the
@@ -48,10 +53,19 @@ class ConnectionSetup {
   [[nodiscard]] bool has_received_input() const { return has_received_input_; }
   // For an acceptor, before its first TLS step. The dialer has not proved it. Empty for a client.
   [[nodiscard]] std::string find_claimed_name() const;
+  [[nodiscard]] DialerRole find_claimed_role() const;
+  [[nodiscard]] Duration get_retry_delay() const { return retry_delay_; }
   [[nodiscard]] bool has_sent_flight() const { return has_sent_flight_; }
   [[nodiscard]] bool is_resumed() const { return is_resumed_; }
 
  private:
+  [[nodiscard]] std::string_view get_input_text() const {
+    return {reinterpret_cast<const char*>(input_.data()), input_.size()};
+  }
+  [[nodiscard]] bool has_marker(std::string_view marker) const {
+    return get_input_text().find(marker) != std::string_view::npos;
+  }
+  [[nodiscard]] Result<State> read_retry_delay();
   [[nodiscard]] Result<State> answer_name_query(bool is_joined, std::string_view key_lines);
   [[nodiscard]] Result<State> accept_request();
   [[nodiscard]] Result<State> accept_connection(Authenticator::Authentication authentication,
@@ -66,7 +80,9 @@ class ConnectionSetup {
   std::vector<std::byte> input_;
   std::optional<TlsHandshake> tls_;
   EstablishedConnection result_;
+  Duration retry_delay_{};
   bool has_received_input_ = false;
+  bool has_tls_input_ = false;
   bool has_sent_flight_ = false;
   bool has_sent_refusal_ = false;
   bool is_resumed_ = false;

@@ -19,9 +19,13 @@ using State = ConnectionSetup::State;
 // and its position in the peer's queue.
 constexpr Duration kCancelledDialLifetime = milliseconds(250);
 
-// While all accept slots are taken, a dialer that has owed a flight for this long loses its slot to a new
+// Clients get at least one of this many handshakes, so that a store stays usable while its daemons reconnect.
+constexpr std::size_t kClientHelloInterval = 8;
+// An acceptor names no longer retry delay. The answer is not authenticated, so a dialer follows no longer
 // one.
-constexpr Duration kEvictionAge = milliseconds(1500);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(8);
+constexpr Duration kMinRetryDelay = milliseconds(5);
+
 constexpr Duration kAcceptRetryDelay = milliseconds(100);
 
 // Dials or accepts between two polls. It bounds the wait of an urgent dial behind a burst of others.
@@ -35,10 +39,11 @@ constexpr std::size_t kMaxDelayedTaskCount = 1024;
 // The wall clock can jump past the expiry of a certificate.
 constexpr Duration kMaxWait = std::chrono::seconds(60);
 
-std::size_t get_max_accept_count() {
+// The descriptor limit over `divisor`, from 8 to `max_count`.
+std::size_t get_descriptor_share(rlim_t divisor, rlim_t max_count) {
   rlimit descriptors{};
   ::getrlimit(RLIMIT_NOFILE, &descriptors);
-  return std::clamp<rlim_t>(descriptors.rlim_cur / 8, 8, 256);
+  return std::clamp<rlim_t>(descriptors.rlim_cur / divisor, 8, max_count);
 }
 
 }  // namespace
@@ -66,9 +71,10 @@ Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator
       is_client_of_daemon_(config.is_client && get_peer_role(config.name) == PeerRole::daemon),
       peer_prefix_before_join_(config.peer_prefix_before_join),
       handshake_timeout_(config.handshake_timeout),
-      max_accept_count_(get_max_accept_count()),
+      max_accept_count_(get_descriptor_share(8, 256)),
       callbacks_(std::move(callbacks)),
       poller_(std::move(poller)),
+      admission_(get_descriptor_share(16, 512), kMaxRetryDelay),
       workers_("seqlink-tls", std::min(count_usable_cpus() - 1, kMaxWorkerCount)) {}
 
 Result<void> Connector::start_thread() {
@@ -92,7 +98,7 @@ void Connector::stop_thread() {
   poller_.wake_waiter();
   if (thread_.joinable()) thread_.join();
   workers_.stop_threads();
-  for (Attempts* attempts : {&dials_, &accepts_}) {
+  for (Attempts* attempts : {&dials_, &accepts_, &admitted_accepts_}) {
     while (!attempts->empty()) remove_attempt(*attempts->front());
   }
 }
@@ -187,13 +193,13 @@ void Connector::run_loop() {
     }
     for (auto& task : tasks) std::exchange(task, nullptr)();
     const TimePoint now = Clock::now();
-    while (accepts_.size() > max_accept_count_) evict_accepted_attempt(now);
+    while (accepts_.size() > max_accept_count_) evict_accepted_attempt();
     const TimePoint close_deadline = close_unneeded_dials(now);
     begin_due_dials(now);
-    TimePoint deadline =
-        std::min({close_deadline, run_tls_steps(), send_deferred_answers(now), expire_attempts(dials_, now),
-                  expire_attempts(accepts_, now), update_accepting(now),
-                  now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
+    TimePoint deadline = std::min(
+        {close_deadline, run_tls_steps(), send_deferred_answers(now), expire_attempts(dials_, now),
+         expire_attempts(accepts_, now), expire_attempts(admitted_accepts_, now), update_accepting(now),
+         now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
     for (const DialClass dial_class : kDialClasses) deadline = std::min(deadline, get_next_start(dial_class));
     // An event removes only its own attempt, so the other pointers in the batch stay valid.
     for (const epoll_event& event : poller_.wait_for_events_until(begin_sleep(deadline))) {
@@ -216,7 +222,7 @@ TimePoint Connector::get_next_start(DialClass dial_class) const {
   if (dial_class == DialClass::resumption) return start_at;
   // A dial would spend its timeout in this queue, and the servers that wait in it are mostly those to be
   // dialed.
-  if (!tls_queue_.empty() && tls_queue_.begin()->first.first != TlsStep::client_hello)
+  if (!tls_queue_.empty() && tls_queue_.begin()->first.first <= TlsStep::server_hello)
     return TimePoint::max();
   return std::max(start_at, dial_throttle_.get_next_start());
 }
@@ -282,27 +288,25 @@ void Connector::accept_connections() {
   }
   for (FileDescriptor& socket : sockets) {
     Attempt& attempt = add_attempt(accepts_, std::move(socket), {});
-    attempt.awaited_since = attempt.connected_at = attempt.started_at - get_receive_idle_time(attempt.socket);
+    attempt.connected_at = attempt.started_at - get_receive_idle_time(attempt.socket);
     handle_socket_event(attempt);
   }
 }
 
-// Attempts that make no progress go first, the oldest of them first. Otherwise the newest one has cost least.
-void Connector::evict_accepted_attempt(TimePoint now) {
-  enum class Rank { without_first_flight, stalled, client, server };
-  const auto get_rank = [&](const std::shared_ptr<Attempt>& attempt) {
-    const Duration age = now - attempt->connected_at;
-    // A wait for the join must not keep out the peers that the join needs.
-    if (attempt->stage == Stage::deferred) return std::pair(Rank::stalled, -age);
-    const bool is_awaited = attempt->stage == Stage::awaiting_input;
-    if (attempt->stage == Stage::refused ||
-        (is_awaited && !attempt->setup.has_sent_flight() && !attempt->setup.is_resumed()))
-      return std::pair(Rank::without_first_flight, -age);
-    if (is_awaited && now - attempt->awaited_since >= kEvictionAge) return std::pair(Rank::stalled, -age);
-    return std::pair(attempt->claimed_name.empty() ? Rank::client : Rank::server, age);
+// The oldest attempt without a first flight goes first.
+void Connector::evict_accepted_attempt() {
+  const auto get_rank = [](const std::shared_ptr<Attempt>& attempt) {
+    const bool has_first_flight = attempt->stage == Stage::deferred ||
+                                  (attempt->stage != Stage::refused && attempt->setup.is_resumed());
+    return std::pair(has_first_flight, attempt->connected_at);
   };
-  fail_attempt(*std::ranges::min(accepts_, {}, get_rank),
-               {ErrorCode::timed_out, "too many connections are in their handshake"});
+  Attempt& attempt = **std::ranges::min_element(accepts_, {}, get_rank);
+  if (attempt.stage != Stage::deferred || attempt.deferred_state != State::needs_refusal)
+    return fail_attempt(attempt, {ErrorCode::timed_out, "too many connections are in their handshake"});
+  // Without the refusal, the dialer would return with the same secret.
+  attempt.setup.refuse_secret();
+  std::ignore = attempt.setup.discard_input();
+  remove_attempt(attempt);
 }
 
 Connector::Attempt& Connector::add_attempt(Attempts& attempts, FileDescriptor socket,
@@ -314,16 +318,33 @@ Connector::Attempt& Connector::add_attempt(Attempts& attempts, FileDescriptor so
   return attempt;
 }
 
+// Precondition: the queue is not empty.
+Connector::TlsQueue::iterator Connector::choose_tls_step() {
+  const auto first = tls_queue_.begin();
+  if (first->first.first == TlsStep::continuation || ++hello_count_ % kClientHelloInterval != 0) return first;
+  const auto client = tls_queue_.lower_bound({TlsStep::client_hello, TimePoint::min()});
+  return client != tls_queue_.end() ? client : first;
+}
+
+void Connector::finish_tls_step(Attempt& attempt, const Result<State>& state, Duration duration) {
+  if (attempt.admitted_role && state) admission_.record_step(duration, workers_.get_thread_count() + 1);
+  if (attempt.list != nullptr) handle_setup_state(attempt, state);
+}
+
 // This thread runs at most one step, so that a resumption never waits for more.
 TimePoint Connector::run_tls_steps() {
   while (!tls_queue_.empty()) {
-    const bool is_hello = tls_queue_.begin()->first.first != TlsStep::continuation;
-    const std::shared_ptr<Attempt> attempt = *tls_queue_.extract(tls_queue_.begin()).mapped()->position;
+    const auto next = choose_tls_step();
+    const bool is_hello = next->first.first != TlsStep::continuation;
+    const std::shared_ptr<Attempt> attempt = *tls_queue_.extract(next).mapped()->position;
     attempt->stage = Stage::running_tls_step;
-    const auto run_on_worker = [this, attempt] {
-      post_task([this, attempt, state = attempt->setup.run_tls_step()] {
-        if (attempt->list != nullptr) handle_setup_state(*attempt, state);
-      });
+    // Returns what remains to be done on this thread.
+    const auto run_step = [this, attempt] {
+      const TimePoint start_time = Clock::now();
+      Result<State> state = attempt->setup.run_tls_step();
+      return [this, attempt, state = std::move(state), duration = Clock::now() - start_time] {
+        finish_tls_step(*attempt, state, duration);
+      };
     };
     if (attempt->cancelled_at) {
       remove_attempt(*attempt);
@@ -333,8 +354,8 @@ TimePoint Connector::run_tls_steps() {
     } else if (is_hello && Clock::now() > get_answer_deadline(*attempt)) {
       // Its dialer would time out before the handshake ends. In a long queue, every dialer would.
       fail_attempt(*attempt, {ErrorCode::timed_out, "it waited for three quarters of handshake_timeout"});
-    } else if (!workers_.submit_job(run_on_worker, tls_queue_.size())) {
-      handle_setup_state(*attempt, attempt->setup.run_tls_step());
+    } else if (!workers_.submit_job([this, run_step] { post_task(run_step()); }, tls_queue_.size())) {
+      run_step()();
       break;
     }
   }
@@ -376,12 +397,12 @@ TimePoint Connector::close_unneeded_dials(TimePoint now) {
 
 TimePoint Connector::send_deferred_answers(TimePoint now) {
   TimePoint deadline = TimePoint::max();
-  for (auto next = accepts_.begin(); next != accepts_.end();) {
+  for (auto next = deferred_accepts_.begin(); next != deferred_accepts_.end();) {
     Attempt& attempt = **next++;
-    if (attempt.stage != Stage::deferred) continue;
     if (should_defer_answer(attempt, attempt.deferred_state, now)) {
       deadline = std::min(deadline, get_answer_deadline(attempt));
     } else {
+      deferred_accepts_.erase(&attempt);
       handle_setup_state(attempt, attempt.deferred_state);
     }
   }
@@ -419,16 +440,13 @@ bool Connector::should_defer_answer(const Attempt& attempt, State state, TimePoi
   if (!attempt.dialed_name.empty() || now >= get_answer_deadline(attempt)) return false;
   if (state == State::established)
     return !is_joined_ && !attempt.setup.get_peer_name().starts_with(peer_prefix_before_join_);
-  // A refusal starts a certificate handshake, which would spend its timeout in the queue, or cross a dial.
+  // A refusal starts a certificate handshake, which would cross a dial.
   return state == State::needs_refusal &&
-         (!is_joined_ || !tls_queue_.empty() ||
-          dial_queue_.get_earliest_start(DialClass::urgent_certificates) <= now ||
+         (!is_joined_ || dial_queue_.get_earliest_start(DialClass::urgent_certificates) <= now ||
           dial_queue_.get_earliest_start(DialClass::idle_certificates) <= now);
 }
 
 void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state) {
-  if (attempt.stage == Stage::running_tls_step && attempt.setup.has_sent_flight())
-    attempt.awaited_since = Clock::now();
   attempt.stage = Stage::awaiting_input;
   if (!state && attempt.dialed_name.empty()) {
     report_failure(attempt, state.error());
@@ -437,24 +455,14 @@ void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state)
     fail_attempt(attempt, state.error());
   } else if (should_defer_answer(attempt, *state, Clock::now())) {
     attempt.deferred_state = *state;
+    deferred_accepts_.insert(&attempt);
     wait_for_event(attempt, Stage::deferred, EPOLLRDHUP);
   } else if (*state == State::needs_input) {
     wait_for_event(attempt, Stage::awaiting_input, EPOLLIN);
   } else if (*state == State::needs_tls_step) {
-    TlsStep step = TlsStep::continuation;
-    if (attempt.dialed_name.empty() && !attempt.setup.has_sent_flight()) {
-      // After a reset, the socket no longer has the address for the log line of a refused certificate.
-      attempt.address = get_remote_address(attempt.socket).value_or(Address{});
-      if (attempt.claimed_name.empty()) attempt.claimed_name = attempt.setup.find_claimed_name();
-      if (!attempt.claimed_name.empty()) accepts_by_claimed_name_.emplace(attempt.claimed_name, &attempt);
-      step = attempt.claimed_name.empty() ? TlsStep::client_hello : TlsStep::server_hello;
-    } else if (attempt.setup.has_received_input()) {
-      if (!attempt.dialed_name.empty() && !std::exchange(attempt.is_answered, true))
-        dial_throttle_.record_answer(get_answer_delay(attempt.socket));
-      attempt.yield_class.reset();  // The peer has already paid for its answer.
-    }
-    attempt.stage = Stage::awaiting_tls_step;
-    attempt.tls_position = tls_queue_.emplace(std::pair(step, attempt.connected_at), &attempt);
+    queue_tls_step(attempt);
+  } else if (*state == State::postponed) {
+    postpone_dial(attempt);
   } else if (*state == State::needs_refusal) {
     attempt.setup.refuse_secret();
     close_after_refusal(attempt);
@@ -463,6 +471,55 @@ void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state)
   } else {
     finish_attempt(attempt);
   }
+}
+
+void Connector::queue_tls_step(Attempt& attempt) {
+  if (attempt.dialed_name.empty() && !attempt.setup.has_sent_flight()) return admit_client_hello(attempt);
+  if (attempt.setup.has_received_input()) {
+    if (!attempt.dialed_name.empty() && !std::exchange(attempt.is_answered, true))
+      dial_throttle_.record_answer(get_answer_delay(attempt.socket));
+    attempt.yield_class.reset();  // The peer has already paid for its answer.
+  }
+  attempt.stage = Stage::awaiting_tls_step;
+  attempt.tls_position = tls_queue_.emplace(std::pair(TlsStep::continuation, attempt.connected_at), &attempt);
+}
+
+// A ClientHello of several records passes here once for each.
+void Connector::admit_client_hello(Attempt& attempt) {
+  if (!attempt.admitted_role) {
+    const DialerRole role = attempt.setup.find_claimed_role();
+    if (!admission_.acquire_slot(role)) {
+      if (!attempt.setup.send_retry_delay(admission_.reserve_retry_delay(role, Clock::now())))
+        report_failure(attempt, {ErrorCode::timed_out, "too many connections are in their handshake"});
+      remove_attempt(attempt);
+      return;
+    }
+    attempt.admitted_role = role;
+    // The list stays ordered by timeout.
+    const auto older =
+        std::ranges::find_if(admitted_accepts_.rbegin(), admitted_accepts_.rend(),
+                             [&](const auto& other) { return other->started_at <= attempt.started_at; });
+    admitted_accepts_.splice(older.base(), accepts_, attempt.position);
+    attempt.list = &admitted_accepts_;
+    // After a reset, the socket no longer has the address for the log line of a refused certificate.
+    attempt.address = get_remote_address(attempt.socket).value_or(Address{});
+    attempt.claimed_name = attempt.setup.find_claimed_name();
+    if (!attempt.claimed_name.empty()) accepts_by_claimed_name_.emplace(attempt.claimed_name, &attempt);
+  }
+  constexpr std::array kStepsByRole{TlsStep::server_hello, TlsStep::daemon_hello, TlsStep::client_hello};
+  const TlsStep step = kStepsByRole.at(static_cast<std::size_t>(*attempt.admitted_role));
+  attempt.stage = Stage::awaiting_tls_step;
+  attempt.tls_position = tls_queue_.emplace(std::pair(step, attempt.connected_at), &attempt);
+}
+
+// The dial continues, so its session sees neither a failure nor a backoff.
+void Connector::postpone_dial(Attempt& attempt) {
+  const std::shared_ptr<Attempt> owner = remove_attempt(attempt);
+  const Duration delay = std::clamp(attempt.setup.get_retry_delay(), kMinRetryDelay, kMaxRetryDelay);
+  SEQLINK_LOG(info, "{} has too many handshakes; {} dials it again in {} ms", attempt.dialed_name, name_,
+              delay / milliseconds(1));
+  dial_queue_.add_dial({attempt.dialed_name, attempt.address}, DialClass::urgent_certificates,
+                       Clock::now() + delay);
 }
 
 // One event disables the socket, so none arrives while the attempt waits for a TLS step or a worker runs it.
@@ -526,6 +583,8 @@ void Connector::close_after_refusal(Attempt& attempt) {
 
 std::shared_ptr<Connector::Attempt> Connector::remove_attempt(Attempt& attempt) {
   if (attempt.stage == Stage::awaiting_tls_step) tls_queue_.erase(attempt.tls_position);
+  if (attempt.admitted_role) admission_.release_slot(*attempt.admitted_role);
+  deferred_accepts_.erase(&attempt);
   if (attempt.is_polled) poller_.remove_descriptor(attempt.socket);
   dials_by_name_.erase(attempt.dialed_name);
   has_running_dial_ = !dials_by_name_.empty();

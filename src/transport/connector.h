@@ -5,8 +5,9 @@
 // thread with no lock held. Connections that have not proved a name are bounded in count, size and time.
 //
 // A resumption is served at once. Certificate handshakes wait in a queue, those that have begun first: under
-// overload, serving all in turn would make all of them time out. Clients come last. The listeners are always
-// read, so that no kind of connection waits behind another in the kernel.
+// overload, serving all in turn would make all of them time out. New ones follow in the order of DialerRole,
+// but clients keep a share. HandshakeAdmission bounds the queue. The listeners are always read, so that no
+// kind of connection waits behind another in the kernel.
 //
 // Two peers that dial each other with certificates need only one handshake. So a dial yields to a ClientHello
 // that claims its peer's name, and continues only if that handshake fails. The claim is not authenticated, so
@@ -80,7 +81,7 @@ class Connector {
   struct Attempt;
   using Attempts = std::list<std::shared_ptr<Attempt>>;  // Oldest first. A worker shares a running one.
   // In order of priority.
-  enum class TlsStep { continuation, server_hello, client_hello };
+  enum class TlsStep { continuation, server_hello, daemon_hello, client_hello };
   using TlsQueue = std::multimap<std::pair<TlsStep, TimePoint>, Attempt*>;
 
   struct Attempt {
@@ -95,17 +96,17 @@ class Connector {
     Address address;        // Empty for an accepted resumption.
     Stage stage = Stage::awaiting_input;
     bool is_polled = false;
-    bool is_taken = false;     // `setup` no longer owns the socket.
-    bool is_answered = false;  // A dial has received bytes after its ClientHello.
-    std::string claimed_name;  // By its ClientHello. Empty for a client.
-    Attempts* list = nullptr;  // Null once it is removed.
+    bool is_taken = false;                    // `setup` no longer owns the socket.
+    bool is_answered = false;                 // A dial has received bytes after its ClientHello.
+    std::string claimed_name;                 // By its ClientHello. Empty for a client.
+    std::optional<DialerRole> admitted_role;  // Of the slot that it holds.
+    Attempts* list = nullptr;                 // Null once it is removed.
     Attempts::iterator position;
     TlsQueue::iterator tls_position;          // In Stage::awaiting_tls_step.
     ConnectionSetup::State deferred_state{};  // In Stage::deferred.
     std::optional<TimePoint> cancelled_at;    // Dials only.
     std::optional<DialClass> yield_class;     // Of a dial that may still yield.
     TimePoint connected_at = started_at;      // Before its time in the listener's backlog.
-    TimePoint awaited_since = started_at;     // The peer has owed its next flight since then.
   };
 
   void run_loop();
@@ -129,7 +130,8 @@ class Connector {
   [[nodiscard]] bool yield_dial(const std::string& peer_name, const Address& address, DialClass dial_class,
                                 TimePoint started_at);
   void accept_connections();
-  void evict_accepted_attempt(TimePoint now);
+  void evict_accepted_attempt();
+  [[nodiscard]] TlsQueue::iterator choose_tls_step();
   [[nodiscard]] Attempt& add_attempt(Attempts& attempts, FileDescriptor socket,
                                      const std::string& dialed_name);
   // After this time, the dialer would time out before its handshake ends.
@@ -140,6 +142,10 @@ class Connector {
   // Each of these may remove `attempt`, and no other.
   void handle_socket_event(Attempt& attempt);
   void handle_setup_state(Attempt& attempt, const Result<ConnectionSetup::State>& state);
+  void queue_tls_step(Attempt& attempt);
+  void admit_client_hello(Attempt& attempt);
+  void finish_tls_step(Attempt& attempt, const Result<ConnectionSetup::State>& state, Duration duration);
+  void postpone_dial(Attempt& attempt);
   void wait_for_event(Attempt& attempt, Stage stage, std::uint32_t events);
   void finish_attempt(Attempt& attempt);
   void fail_attempt(Attempt& attempt, const Error& error);
@@ -152,7 +158,7 @@ class Connector {
   const bool is_client_of_daemon_;
   const std::string peer_prefix_before_join_;
   const Duration handshake_timeout_;
-  const std::size_t max_accept_count_;
+  const std::size_t max_accept_count_;  // Of accepts_.
   const Callbacks callbacks_;
   SourceSelector source_selector_{source_ip_};
   Poller poller_;
@@ -171,7 +177,11 @@ class Connector {
 
   // Owned by the thread.
   Attempts dials_;
-  Attempts accepts_;
+  Attempts accepts_;  // Those without a slot, which have cost no public-key work.
+  Attempts admitted_accepts_;
+  std::set<Attempt*> deferred_accepts_;  // Those of both lists in Stage::deferred.
+  HandshakeAdmission admission_;
+  std::size_t hello_count_ = 0;
   std::map<std::string, Attempt*> dials_by_name_;
   std::map<std::string, Attempt*> accepts_by_claimed_name_;  // The first of each name.
   TlsQueue tls_queue_;

@@ -26,6 +26,7 @@ class HandshakeWorkers {
   // Starts the threads that the caller's `waiting_count` jobs justify, as far as the system allows.
   // Returns false if no thread would take `job` soon. The caller then runs it.
   [[nodiscard]] bool submit_job(std::function<void()> job, std::size_t waiting_count);
+  [[nodiscard]] std::size_t get_thread_count() const { return workers_.size(); }
   // Waits for the running jobs, and discards the others.
   void stop_threads();
 

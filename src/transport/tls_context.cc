@@ -115,7 +115,9 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create(std::string_view na
   result->protocols_ += encode_protocol(kEncryptedProtocol);
   SSL_CTX_set_alpn_select_cb(context, &select_protocol, result.get());
   const std::string offer =
-      (is_client ? "" : encode_protocol(fmt::format("{}{}", kServerMarker, name))) + result->protocols_;
+      (is_client ? "" : encode_protocol(fmt::format("{}{}", kServerMarker, name))) +
+      encode_protocol(get_peer_role(name) == PeerRole::daemon ? kDaemonMarker : kOtherRoleMarker) +
+      result->protocols_;
   SSL_CTX_set_alpn_protos(context, reinterpret_cast<const unsigned char*>(offer.data()), offer.size());
   return result;
 }

@@ -17,6 +17,9 @@ inline constexpr std::string_view kCrcProtocol = "seqlink-crc/2";
 // A dialer that is no client offers this prefix and its name. The entry is never selected, and proves
 // nothing: it only orders the acceptor's work.
 inline constexpr std::string_view kServerMarker = "seqlink-server/";
+// Every dialer offers one of these, likewise. Release 0.4.0 offers neither, and cannot read a retry delay.
+inline constexpr std::string_view kDaemonMarker = "seqlink-role/daemon";
+inline constexpr std::string_view kOtherRoleMarker = "seqlink-role/other";
 
 class TlsContext {
  public:

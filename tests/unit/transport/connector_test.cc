@@ -6,6 +6,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <deque>
@@ -75,6 +76,19 @@ TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
   all_running.arrive_and_wait();
 }
 
+TEST(HandshakeAdmissionTest, RetriesFollowTheRateOfHandshakesUpToTheMaximumDelay) {
+  HandshakeAdmission admission(100, 8s);
+  for (int count = 0; count < 5000; ++count) admission.record_step(2ms, 4);
+  const TimePoint now(1h);
+  std::array<int, 8> retry_counts_by_second{};
+  for (int count = 0; count < 10'000; ++count)
+    ++retry_counts_by_second.at((admission.reserve_retry_delay(DialerRole::client, now) - 1ns) / 1s);
+  EXPECT_NEAR(retry_counts_by_second[1], 2000, 10);
+  EXPECT_NEAR(retry_counts_by_second[7], 1000, 10);
+  EXPECT_LE(admission.reserve_retry_delay(DialerRole::daemon, now), 50ms);
+  EXPECT_LE(admission.reserve_retry_delay(DialerRole::client, now + 8s), 50ms);
+}
+
 // The connector's thread starts only after the test's first flights are in the listener's backlog.
 class ConnectorTest : public SetupTest {
  protected:
@@ -95,6 +109,17 @@ class ConnectorTest : public SetupTest {
     listen_address = unwrap_result(connector->replace_listener({ip, 0}));
   }
 
+  // Each role gets kSlotCount slots, and twice as many connections may be without one.
+  static constexpr int kSlotCount = 12;
+  void create_connector_with_few_slots() {
+    rlimit limit{};
+    ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+    const rlimit low_limit{rlim_t{16} * kSlotCount, limit.rlim_max};
+    ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+    create_connector(1h);
+    ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  }
+
   // These return the dialer's socket.
   int queue_first_flight(const Process& dialer) {
     const int socket = ::dup(unwrap_result(start_connect("0.0.0.0", listen_address)).get());
@@ -104,12 +129,12 @@ class ConnectorTest : public SetupTest {
     return socket;
   }
   int queue_client_hello() { return queue_first_flight(second); }
-  [[nodiscard]] Process create_client() const {
-    const Credentials credentials = unwrap_result(issue_credentials(authority, "client.0"));
-    return {.name = "client.0",
-            .credentials = credentials,
-            .authenticator =
-                unwrap_result(Authenticator::create("client.0", credentials, Security::encrypted, true))};
+  [[nodiscard]] Process create_client(const std::string& name = "client.0") const {
+    const Credentials credentials = unwrap_result(issue_credentials(authority, name));
+    return {
+        .name = name,
+        .credentials = credentials,
+        .authenticator = unwrap_result(Authenticator::create(name, credentials, Security::encrypted, true))};
   }
   // The secret is one that the dialer shares with `acceptor`.
   int queue_resumption(const std::string& dialer_name, const Process& acceptor) {
@@ -120,7 +145,8 @@ class ConnectorTest : public SetupTest {
 
   [[nodiscard]] static bool is_flight_answered(int socket) {
     wait_for_event(socket, POLLIN);
-    return !read_socket(socket).empty();
+    const std::string answer = read_socket(socket);
+    return !answer.empty() && !answer.starts_with("seqretry");
   }
 
   // Starts the thread, and returns the sockets in the order of their answers, which epoll keeps.
@@ -323,14 +349,74 @@ TEST_F(ConnectorTest, PartialFirstFlightsKeepOutNoDialer) {
 }
 
 TEST_F(ConnectorTest, ServersPassMoreClientsThanThereAreSlots) {
-  create_connector(1h);
+  create_connector_with_few_slots();
   const Process client = create_client();
   std::vector<int> client_sockets(400);
   std::ranges::generate(client_sockets, [&] { return queue_first_flight(client); });
-  const std::array server_sockets{queue_client_hello(), queue_resumption("daemon.3", first)};
+  const std::array server_sockets{queue_client_hello(), queue_first_flight(create_client("daemon.4")),
+                                  queue_resumption("daemon.3", first)};
   unwrap_result(connector->start_thread());
   for (const int socket : server_sockets) EXPECT_TRUE(is_flight_answered(socket));
   EXPECT_TRUE(is_flight_answered(client_sockets.front()));
+}
+
+TEST_F(ConnectorTest, ExcessDialersGetARetryDelayAndDisplaceNoHandshake) {
+  create_connector_with_few_slots();
+  const Process client = create_client();
+  std::vector<int> sockets(std::size_t{5} * kSlotCount);
+  std::ranges::generate(sockets, [&] { return queue_first_flight(client); });
+  unwrap_result(connector->start_thread());
+  std::erase_if(sockets, [](int socket) {
+    wait_for_event(socket, POLLIN);
+    return read_socket(socket, MSG_PEEK).starts_with("seqretry");
+  });
+  ASSERT_EQ(sockets.size(), kSlotCount);
+  for (const int socket : sockets) {
+    EXPECT_TRUE(is_flight_answered(socket));
+    EXPECT_TRUE(is_connected(socket));
+  }
+  MessengerMetrics metrics;
+  connector->add_metrics(metrics);
+  EXPECT_EQ(metrics.failed_handshakes, 0U);
+
+  ::shutdown(sockets.front(), SHUT_WR);
+  wait_for_event(sockets.front(), POLLRDHUP);
+  EXPECT_TRUE(is_flight_answered(queue_first_flight(client)));
+}
+
+TEST_F(ConnectorTest, DialFollowsARetryDelayWithoutAFailure) {
+  create_connector(1h);  // A call of an empty callback would end the test.
+  unwrap_result(connector->start_thread());
+  const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
+  connector->start_dial(second.name, unwrap_result(get_local_address(listener.get())), {}, true);
+  wait_for_event(listener.get(), POLLIN);
+  const FileDescriptor socket(::accept(listener.get(), nullptr, nullptr));
+  wait_for_event(socket.get(), POLLIN);
+  const TimePoint answer_time = Clock::now();
+  write_socket(socket.get(), "seqretry\xc8\0\0\0"sv);
+  wait_for_event(listener.get(), POLLIN);
+  EXPECT_GE(Clock::now() - answer_time, 200ms);
+  connector->stop_thread();
+}
+
+TEST_F(ConnectorTest, UnknownSecretsThatCannotWaitForTheJoinAreRefused) {
+  create_connector_with_few_slots();
+  connector->set_joined(false);
+  const Process previous_process = create_process(first.name);
+  std::vector<int> sockets(std::size_t{2} * kSlotCount + 1);
+  std::ranges::generate(sockets, [&] { return queue_resumption("daemon.3", previous_process); });
+  unwrap_result(connector->start_thread());
+  ASSERT_TRUE(test::wait_until([&] { return !std::ranges::all_of(sockets, is_connected); }));
+  EXPECT_TRUE(is_flight_answered(*std::ranges::find_if_not(sockets, is_connected)));
+}
+
+TEST_F(ConnectorTest, DaemonsPrecedeEarlierClientsAndLeaveThemAShare) {
+  create_connector(1h);
+  const std::array client_sockets{queue_first_flight(create_client()), queue_first_flight(create_client())};
+  const Process daemon = create_client("daemon.4");
+  for (int count = 0; count < 20; ++count) queue_first_flight(daemon);
+  const std::vector<int> sockets = list_answered_sockets();
+  EXPECT_THAT(client_sockets, testing::UnorderedElementsAre(sockets.at(7), sockets.at(15)));
 }
 
 TEST_F(ConnectorTest, AnswersAServerBeforeEarlierClients) {
