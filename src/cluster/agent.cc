@@ -123,6 +123,7 @@ void Agent::follow_own_entry(TimePoint now) {
 void Agent::start_boot(TimePoint now) {
   // An automatic boot must not outrank a process that an operator has started since.
   if (!is_boot_automatic_) boot_start_time_ = now;
+  connection_wait_ = {};
   set_state(MemberState::booting);
   next_status_time_ = now;
 }
@@ -144,6 +145,7 @@ void Agent::continue_boot(bool is_committed, TimePoint now) {
                 config_.incarnation.value, map_.get_epoch().value);
     observer_.discard_evidence();
     host_.mark_joined();
+    connection_wait_.start_timeout(now);
     set_state(map_.find_entry(config_.name)->state == DaemonState::up ? MemberState::up : MemberState::down);
     host_.report_join(config_.incarnation);
   } else if (config_.incarnation <= floor) {
@@ -295,6 +297,10 @@ void Agent::handle_timeout(TimePoint now) {
   if (subscriber_.poll_monitor_change(now)) next_status_time_ = now;
   if (recovery_ && !recovery_->has_reached_peers && now >= recovery_->next_step_time) continue_recovery(now);
   if (now >= probe_reporter_.get_next_deadline()) send_probe_report(now);
+  if (now >= connection_wait_.get_next_deadline()) {
+    connection_wait_.check_sessions(host_.list_sessions(/*include_round_trip_time=*/false), map_, now);
+    if (!connection_wait_.is_waiting()) schedule_urgent_status({}, now);
+  }
   const bool is_repeat_due = poll_refusal_repeats(now);
   const bool is_urgent = now >= get_urgent_status_time();
   if (now >= next_status_time_) {
@@ -313,7 +319,7 @@ void Agent::handle_timeout(TimePoint now) {
 TimePoint Agent::get_next_deadline() const {
   const TimePoint deadline =
       std::min({next_status_time_, get_urgent_status_time(), subscriber_.get_next_deadline(),
-                probe_reporter_.get_next_deadline(),
+                connection_wait_.get_next_deadline(), probe_reporter_.get_next_deadline(),
                 refusal_repeats_.empty() ? TimePoint::max() : refusal_repeats_.front().time});
   return recovery_ && !recovery_->has_reached_peers ? std::min(deadline, recovery_->next_step_time)
                                                     : deadline;
@@ -373,6 +379,7 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
   get_address_checker().get_crash_checker().add_reports(status, now);
   status.set_checks_own_addresses(true);
   status.set_supports_flags(true);
+  status.set_is_connecting(connection_wait_.is_waiting());
   status.set_is_urgent(is_urgent);
   status.set_name(config_.name);
   status.set_incarnation(config_.incarnation.value);

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/connection_wait.h"
 #include "cluster/delivery_stall_tracker.h"
 #include "cluster/map_subscriber.h"
 #include "cluster/overload_detector.h"
@@ -136,6 +137,7 @@ class Agent {
   bool should_boot_again_ = false;  // Once the next incarnation is stored.
   bool is_boot_automatic_ = false;  // The retirement by down_timeout justifies it, not the application.
   TimePoint boot_start_time_;
+  ConnectionWait connection_wait_;
 
   TimePoint next_status_time_;
   std::uint64_t status_sequence_ = 0;

@@ -104,9 +104,13 @@ TEST_F(ClusterMemberTest, EachMapChangeCompletesTheMapAtItsEpoch) {
   });
   member->shutdown();
   MapEpoch previous_epoch;
+  std::map<std::string, DaemonInfo> previous_daemons;
   for (const DaemonList& call : calls) {
     for (const DaemonInfo& daemon : call.daemons) {
-      EXPECT_GT(daemon.state_epoch, previous_epoch) << daemon.name;
+      const DaemonInfo previous = std::exchange(previous_daemons[daemon.name], daemon);
+      const bool is_flag_change =
+          previous.is_unresponsive != daemon.is_unresponsive && previous.state_epoch == daemon.state_epoch;
+      EXPECT_TRUE(is_flag_change || daemon.state_epoch > previous_epoch) << daemon.name;
       EXPECT_LE(daemon.state_epoch, call.epoch) << daemon.name;
     }
     previous_epoch = call.epoch;

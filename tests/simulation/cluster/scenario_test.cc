@@ -11,6 +11,30 @@ namespace {
 
 using map::proto::AdminRequest;
 
+TEST_P(ClusterScenarioTest, RestartedDaemonIsAvailableOnceItHasConnectedOrAfterATimeout) {
+  start_cluster();
+  for (const Duration cut_duration : {2s, 9s}) {
+    world->kill_daemon(0);
+    ASSERT_TRUE(wait_until_state(0, DaemonState::down));
+    world->cut_hosts_apart(0, 1, cut_duration);
+    world->start_daemon(0);
+    const auto is_daemon_available = [&] { return is_available(world->get_entry(0)); };
+    EXPECT_FALSE(world->run_until(is_daemon_available, std::min(cut_duration, ConnectionWait::kTimeout)));
+    EXPECT_TRUE(map::is_connecting(world->get_entry(0)));
+    EXPECT_TRUE(world->run_until(is_daemon_available, 2500ms));
+    world->run_for(cut_duration);
+    world->require_convergence();
+  }
+}
+
+TEST_P(ClusterScenarioTest, RestartedDaemonDoesNotWaitForPeersThatAreDown) {
+  start_cluster();
+  for (const std::size_t index : make_indexes(3)) world->kill_daemon(index);
+  ASSERT_TRUE(world->run_until([&] { return list_down_daemons().size() == 3; }, kLivenessBound));
+  world->start_daemon(0);
+  EXPECT_TRUE(world->run_until([&] { return is_available(world->get_entry(0)); }, 2500ms));
+}
+
 TEST_P(ClusterScenarioTest, PowerCycleOntoTheSameAddressIsANewIncarnation) {
   start_cluster();
   const DaemonInfo before = world->get_entry(0);

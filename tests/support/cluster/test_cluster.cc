@@ -68,9 +68,9 @@ void ClusterTest::start_cluster(const TestClusterOptions& options) {
 void ClusterTest::start_load_daemons() {
   const std::vector<std::string> names = layout_.list_names("daemon");
   for (const std::string& name : names) start_process(name);
-  wait_until("every daemon is up", [&] {
+  wait_until("every daemon is available", [&] {
     const DaemonList list = unwrap_result(get_client().list_daemons());
-    return std::ranges::count(list.daemons, DaemonState::up, &DaemonInfo::state) == std::ssize(names);
+    return std::ranges::count_if(list.daemons, is_available) == std::ssize(names);
   });
 }
 
