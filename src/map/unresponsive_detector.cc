@@ -273,28 +273,34 @@ void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquir
   findings.reported.insert(index);
   if (has_answered(index, inquiry)) return;
   const TimePoint oldest_query = std::max(inquiry.first_query, last_evaluation_time_ - kReportLifetime);
+  const auto get_answer_timeout = [this](const Daemon& witness) {
+    return std::max({kMinAnswerTimeout, kAnswerDelayMultiple * witness.report.answer_delay,
+                     median_timeout_ - witness.probe_timeout});
+  };
   const std::vector<DaemonIndex> witnesses = list_witnesses([&](const Daemon& witness) {
     return witness.report.latest_query >= oldest_query &&
-           clock_ - inquiry.start_time >=
-               std::max({kMinAnswerTimeout, kAnswerDelayMultiple * witness.report.answer_delay,
-                         median_timeout_ - witness.probe_timeout});
+           clock_ - inquiry.start_time >= get_answer_timeout(witness);
   });
   if (witnesses.size() < required_count) return;
   const Daemon& witness = daemons_[witnesses.front()];
   findings.evidence[index] = fmt::format(
       "peers such as {} have had no answer for {} ms, and the leader for {} ms", witness.entry->name,
       witness.probe_timeout / milliseconds(1), (clock_ - inquiry.start_time) / milliseconds(1));
-  findings.domains.insert(daemon.host);
-  if (daemon.rack != nullptr) findings.domains.insert(daemon.rack);
+  for (const Domain* domain : {daemon.host, daemon.rack}) {
+    if (domain == nullptr) continue;
+    Duration& timeout = findings.domain_timeouts[domain];
+    for (const DaemonIndex other : witnesses)
+      timeout = std::max(timeout, get_answer_timeout(daemons_[other]));
+  }
 }
 
-void UnresponsiveDetector::judge_domain(const Domain& domain, Findings& findings) const {
+void UnresponsiveDetector::judge_domain(const Domain& domain, Duration answer_timeout,
+                                        Findings& findings) const {
   std::vector<DaemonIndex> silent_daemons;
   for (const DaemonIndex index : domain.daemons) {
     const auto inquiry = inquiries_.find(index);
     if (inquiry == inquiries_.end()) continue;
-    if (has_answered(index, inquiry->second) || clock_ - inquiry->second.start_time < kMinAnswerTimeout)
-      return;
+    if (has_answered(index, inquiry->second) || clock_ - inquiry->second.start_time < answer_timeout) return;
     silent_daemons.push_back(index);
   }
   if (!is_mostly_reported(domain)) return;
@@ -334,7 +340,7 @@ void UnresponsiveDetector::evaluate_daemons(TimePoint now) {
     if (is_open) judge_daemon(inquiry->first, inquiry->second, findings);
     inquiry = is_open ? std::next(inquiry) : inquiries_.erase(inquiry);
   }
-  for (const Domain* domain : findings.domains) judge_domain(*domain, findings);
+  for (const auto& [domain, timeout] : findings.domain_timeouts) judge_domain(*domain, timeout, findings);
 
   verdicts_.clear();
   if (flagged_.size() + findings.reported.size() <= max_flag_count_) {

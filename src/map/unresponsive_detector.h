@@ -94,9 +94,9 @@ class UnresponsiveDetector {
 
   // What the inquiries have found in one evaluation.
   struct Findings {
-    std::map<DaemonIndex, std::string> evidence;  // Against each daemon that should be flagged.
-    std::set<const Domain*> domains;              // Of those daemons.
-    std::set<DaemonIndex> reported;               // By several hosts, whether or not they answer the leader.
+    std::map<DaemonIndex, std::string> evidence;        // Against each daemon that should be flagged.
+    std::map<const Domain*, Duration> domain_timeouts;  // The longest that one of those has had to answer.
+    std::set<DaemonIndex> reported;  // By several hosts, whether or not they answer the leader.
   };
 
   void follow_map();
@@ -123,7 +123,7 @@ class UnresponsiveDetector {
   [[nodiscard]] bool continue_inquiry(DaemonIndex index, Inquiry& inquiry);
   void ask_witnesses(DaemonIndex index, Inquiry& inquiry);
   void judge_daemon(DaemonIndex index, const Inquiry& inquiry, Findings& findings) const;
-  void judge_domain(const Domain& domain, Findings& findings) const;
+  void judge_domain(const Domain& domain, Duration answer_timeout, Findings& findings) const;
   [[nodiscard]] bool has_recovered(const Daemon& daemon) const;
 
   const DaemonMap& map_;
