@@ -3,15 +3,19 @@
 #include <fmt/core.h>
 
 #include "call_site.h"
+#include "common/allocation.h"
 #include "messenger/overdraft_scope.h"
 #include "messenger/pending_flush.h"
 #include "receive_tickets.h"
+#include "shared_bytes.h"
 
 namespace seqlink::python {
 namespace {
 
 // From this size, a copy takes longer than releasing the GIL and taking it again.
 constexpr std::size_t kMinUnlockedCopyBytes = std::size_t{1} << 20;
+// Below this size, a copy costs less than a release on another thread.
+constexpr std::size_t kMinSharedBytes = std::size_t{64} << 10;
 
 Error describe_error(const char* operation, const QueueSession& session, ErrorCode code) {
   return {code,
@@ -65,12 +69,31 @@ void check_size(const char* parameter, const BufferView& view, std::size_t max_b
                                                         view.get_bytes().size(), max_bytes)});
 }
 
-Payload make_payload(py::handle object) {
+// Returns the bytes object whose memory a payload can use, or null. A read-only buffer is not enough, because
+// its owner can still change it. A view must cover most of the object, because the send limit counts only the
+// view.
+PyObject* find_shareable_owner(py::handle object, std::size_t size) {
+  if (size < kMinSharedBytes || !restore_memory_reserve()) return nullptr;
+  PyObject* owner = PyMemoryView_Check(object.ptr()) ? PyMemoryView_GET_BASE(object.ptr()) : object.ptr();
+  if (owner == nullptr || !PyBytes_CheckExact(owner)) return nullptr;
+  return static_cast<std::size_t>(PyBytes_GET_SIZE(owner)) <= size + size / 16 ? owner : nullptr;
+}
+
+Payload make_segment(py::handle object) {
   if (!PyBytes_CheckExact(object.ptr()) && py::isinstance<QueuedDelivery>(object))
     return object.cast<const QueuedDelivery&>().message.payload;
   const BufferView view(object);
+  if (PyObject* owner = find_shareable_owner(object, view.get_bytes().size()))
+    return SharedBytes::wrap_object(owner, view.get_bytes());
   const auto copy_bytes = [&] { return Payload::copy_from(view.get_bytes()); };
   return view.get_bytes().size() < kMinUnlockedCopyBytes ? copy_bytes() : call_without_gil(copy_bytes);
+}
+
+Payload make_payload(py::handle object) {
+  if (!PyTuple_Check(object.ptr())) return make_segment(object);
+  std::vector<Payload> segments;
+  for (const py::handle segment : object) segments.push_back(make_segment(segment));
+  return Payload::gather_segments(segments);
 }
 
 // The messages behind a withdrawn call wait until the application has handled its CallResult. A thread or

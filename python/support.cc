@@ -6,6 +6,8 @@
 
 #include <map>
 
+#include "shared_bytes.h"
+
 namespace seqlink::python {
 namespace {
 
@@ -129,7 +131,10 @@ void protect_result_from_signals(const py::object& python_class, const char* nam
   python_class.attr(name) = scope[name];
 }
 
-GilRelease::~GilRelease() { restore_thread_state(thread_state_); }
+GilRelease::~GilRelease() {
+  restore_thread_state(thread_state_);
+  SharedBytes::free_released_objects();
+}
 
 Duration convert_seconds(const char* parameter_name, double seconds) {
   if (!(seconds >= 0)) {

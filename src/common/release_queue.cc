@@ -29,14 +29,13 @@ class ReleaseQueue {
 
   void resume_callbacks() {
     const MutexLock lock(mutex_);
-    start_thread_if_needed();
+    start_thread_or_drain_queue();
   }
 
   void flush_callbacks() {
     const MutexLock lock(mutex_);
     const std::uint64_t target_count = added_count_;
-    start_thread_if_needed();
-    if (!std::exchange(has_consumer_, true)) drain_queue(Duration::zero());
+    start_thread_or_drain_queue();
     while (finished_count_ < target_count) mutex_.wait_until(condition_, Clock::now() + kThreadIdleTimeout);
   }
 
@@ -52,6 +51,12 @@ class ReleaseQueue {
     });
     has_consumer_ = thread.has_value();
     if (thread) thread->detach();
+  }
+
+  // The callbacks may free the memory that a new thread needs.
+  void start_thread_or_drain_queue() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    start_thread_if_needed();
+    if (!std::exchange(has_consumer_, true)) drain_queue(Duration::zero());
   }
 
   void drain_queue(Duration idle_timeout) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {

@@ -41,10 +41,10 @@ class ReleaseBatch {
   std::vector<ReleaseCallback> callbacks_;
 };
 
-// Waits for the callbacks that are queued for `seqlink-release`. If that thread cannot start, runs them. Has
-// no effect in one of them.
+// Callbacks stay queued while `seqlink-release` cannot start. These two then run them on the calling thread,
+// which must hold no library lock. flush_release_queue also waits for the queued callbacks, except in one of
+// them.
 void flush_release_queue();
-// Callbacks stay queued while no thread can be created. This tries again.
 void resume_release_queue();
 
 }  // namespace seqlink

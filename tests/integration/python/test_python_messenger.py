@@ -72,6 +72,33 @@ def receive_reset(messenger: seqlink.Messenger) -> seqlink.ResetNotice:
     return event
 
 
+def test_shares_only_immutable_buffers(server: seqlink.Messenger, client: seqlink.Messenger) -> None:
+    session = client.open_session("server")
+    block = bytes(range(256)) * 256
+    mutable_block = bytearray(block)
+    oversized_block = block * 2
+    initial_count = sys.getrefcount(block)
+    absent_session = client.open_session("absent")
+    absent_session.send(memoryview(block))
+    assert sys.getrefcount(block) == initial_count + 1
+    absent_session.close()
+    assert receive_reset(client).unconfirmed[0].payload == block
+
+    session.send(block)
+    assert receive_delivery(server).payload == block
+    session.send(memoryview(oversized_block)[: len(block)])
+    assert sys.getrefcount(oversized_block) == initial_count
+    assert receive_delivery(server).payload == block
+    session.send(memoryview(mutable_block).toreadonly())
+    mutable_block.clear()
+    assert receive_delivery(server).payload == block
+
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while sys.getrefcount(block) > initial_count:
+        assert time.monotonic() < deadline
+        session.flush(TIMEOUT_SECONDS)
+
+
 def test_delivers_fields_and_reply(server: seqlink.Messenger, client: seqlink.Messenger) -> None:
     session = client.open_session("server")
     assert session.send(bytearray(b"\x00\xff"), header=b"header", channel=2) == 1
