@@ -23,11 +23,13 @@ constexpr int kEpochBurstCount = 6;
 constexpr Duration kUrgentEvaluationIntervalPerDaemon = std::chrono::microseconds(10);
 
 void log_change(const MapEntry& entry, std::string_view evidence) {
+  const std::string flag =
+      entry.is_unresponsive ? fmt::format(", unresponsive ({})", to_string(entry.unresponsive_cause)) : "";
   const auto describe_change = [&] {
-    return fmt::format("map epoch {}: {} (host {}, {}, incarnation {}) is {}, cause {}{}{}",
+    return fmt::format("map epoch {}: {} (host {}, {}, incarnation {}) is {}, cause {}{}{}{}",
                        entry.changed_epoch.value, entry.name, entry.host, to_string(entry.address),
                        entry.incarnation.value, entry.is_removed ? "removed" : get_display_state(entry),
-                       get_display_cause(entry), evidence.empty() ? "" : ": ", evidence);
+                       get_display_cause(entry), flag, evidence.empty() ? "" : ": ", evidence);
   };
   // Separate call sites have separate rate limits, so a storm of one kind does not hide the others.
   if (entry.state == DaemonState::retired) {

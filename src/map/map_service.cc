@@ -11,6 +11,7 @@
 #include "common/log.h"
 #include "common/result.h"
 #include "map/admin_operations.h"
+#include "map/daemon_requests.h"
 #include "map/map_leader.h"
 #include "map/map_store.h"
 #include "map/name_hash.h"
@@ -486,19 +487,26 @@ MapSummary MapService::get_summary() const {
   const DaemonMap& map = state_->store_.get_map();
   MapSummary summary{.epoch = map.get_epoch(),
                      .subscriber_count = state_->subscriptions_.get_subscriber_count()};
+  const auto has_verdict = [](const MapEntry& entry) {
+    return entry.is_unresponsive && !is_connecting(entry);
+  };
+  const auto is_impaired = [&](const MapEntry& entry) { return entry.is_stalled || has_verdict(entry); };
   for (const auto& [name, entry] : map.get_entries()) {
     if (entry.is_removed) continue;
     summary.up_count += entry.state == DaemonState::up ? 1 : 0;
     summary.stalled_count += entry.is_stalled ? 1 : 0;
+    summary.unresponsive_count += has_verdict(entry) ? 1 : 0;
+    summary.connecting_count += is_connecting(entry) ? 1 : 0;
+    summary.impaired_count += is_impaired(entry) ? 1 : 0;
     summary.down_count += entry.state == DaemonState::down ? 1 : 0;
     summary.retired_count += entry.state == DaemonState::retired ? 1 : 0;
     summary.missing_count +=
         entry.state == DaemonState::retired && !is_retired_by_administrator(entry) ? 1 : 0;
   }
   for (const std::string& name : list_unheard_daemons())
-    summary.unheard_count += map.find_entry(name)->is_stalled ? 0 : 1;
+    summary.unheard_count += is_impaired(*map.find_entry(name)) ? 0 : 1;
   for (const std::string& name : list_unverified_daemons())
-    summary.unverified_count += map.find_entry(name)->is_stalled ? 0 : 1;
+    summary.unverified_count += is_impaired(*map.find_entry(name)) ? 0 : 1;
   return summary;
 }
 

@@ -112,6 +112,8 @@ Report make_daemon_report(DaemonList list) {
          {"version", daemon.version.empty() ? Json() : Json(daemon.version)},
          {"client_address", daemon.client_address ? Json(to_string(*daemon.client_address)) : Json()},
          {"labels", daemon.labels},
+         {"is_unresponsive", daemon.is_unresponsive},
+         {"unresponsive_cause", daemon.is_unresponsive ? Json(to_string(daemon.unresponsive_cause)) : Json()},
          {"is_held", daemon.is_held},
          {"is_in_maintenance", is_in_maintenance(daemon, list.settings)}});
     rows.push_back({daemon.name, daemon.host, to_string(daemon.address),

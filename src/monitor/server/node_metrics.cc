@@ -86,10 +86,15 @@ std::vector<metrics::Metric> collect_metrics(const Node& node, std::uint64_t ref
                                      {"retired", map.retired_count}}) {
     add_gauge("seqlink_monitor_daemons", "Daemons in the map, by state.", count, {{"state", state}});
   }
+  add_gauge("seqlink_monitor_unresponsive_daemons",
+            "Daemons that are up, and flagged because they answer no probes.", map.unresponsive_count);
+  add_gauge("seqlink_monitor_connecting_daemons",
+            "Daemons that have booted, and get no work until they have connected.", map.connecting_count);
   add_gauge(
       "seqlink_monitor_unhealthy_daemons",
-      "Daemons that are unheard, unverified, stalled, down, or retired other than by an administrator.",
-      map.unheard_count + map.unverified_count + map.stalled_count + map.down_count + map.missing_count);
+      "Daemons that are unheard, unverified, stalled, unresponsive, down, or retired other than by an "
+      "administrator.",
+      map.unheard_count + map.unverified_count + map.impaired_count + map.down_count + map.missing_count);
   return result;
 }
 
