@@ -7,6 +7,7 @@
 #include "backends.h"
 #include "common/assert.h"
 #include "seqlink/messenger.h"
+#include "seqlink/send_batch.h"
 #include "support/cluster/unwrap_result.h"
 
 namespace seqlink::datapath {
@@ -115,6 +116,8 @@ class MessengerNode {
       outstanding_count.wait(options_.window);
       const std::uint32_t write_count = options_.window - outstanding_count;
       outstanding_count += write_count;
+      std::optional<SendBatch> batch;
+      if (options_.batches_sends) batch.emplace();
       for (std::uint32_t count = 0; count < write_count; ++count)
         assert_success(draw_session().send_wait(make_write(sender_index), kTimeout));
     }
@@ -233,7 +236,8 @@ class MessengerDriver final : public BackendDriver {
             .credentials = unwrap_result(issue_credentials(authority_, name)),
             .data_directory = data_directory_ / name,
             .listen_address = address,
-            .security = context_.options.is_encrypted ? Security::encrypted : Security::crc};
+            .security = context_.options.is_encrypted ? Security::encrypted : Security::crc,
+            .busy_poll_time = std::chrono::microseconds(context_.options.busy_poll_us)};
   }
 
   const TrialContext& context_;

@@ -60,6 +60,9 @@ void add_trial_options(CLI::App& command, Options& options) {
       .add_option("--senders", options.sender_count,
                   "seqlink: application threads that send. Each adds a core")
       ->check(CLI::Range(0U, kMaxThreadCount));
+  command.add_option("--batch", options.batches_sends, "seqlink: those threads use a SendBatch");
+  command.add_option("--busy-poll-us", options.busy_poll_us,
+                     "seqlink: busy_poll_time of the daemon and its peers");
   command.add_option("--alignment", options.alignment_bytes, "seqlink: the daemon's payload_alignment_bytes");
   command.add_option(
       "--echo-interval-us", options.echo_interval_us,

@@ -42,6 +42,8 @@ struct Options {
   std::string congestion_control;
 
   std::uint32_t sender_count = 0;
+  bool batches_sends = true;
+  std::uint32_t busy_poll_us = 0;
   std::uint32_t alignment_bytes = 1;
   std::uint32_t echo_interval_us = 0;
 

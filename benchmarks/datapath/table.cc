@@ -62,6 +62,9 @@ std::vector<Row> list_rows() {
                   kMedianLatency,
                   "--pattern replicate --peers 3 --window 1 --poll-peers 0",
                   {{"Bare TCP, polling", "--backend tcp --poll-peers 1 --poll-daemon 1"}}});
+  rows.push_back(rows.back());
+  rows.back().title += ", with busy polling";
+  rows.back().arguments += " --busy-poll-us 500";
   return rows;
 }
 

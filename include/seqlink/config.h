@@ -86,9 +86,19 @@ struct MessengerConfig {
   std::string peer_prefix_before_join;
   SupersedePolicy supersede_policy = SupersedePolicy::servers;
 
-  std::size_t dispatch_threads = 1;  // Peers are sharded over this many event loops.
-  // While an event loop is behind, up to this many threads encrypt and send for it. They start on demand, and
-  // exit when idle.
+  std::size_t dispatch_threads = 1;  // The peers are divided into this many shards, each with an event loop.
+  // Returns the shard of a new peer, modulo dispatch_threads. Must not block or call the messenger. If it is
+  // empty, the shards take turns.
+  std::function<std::size_t(std::string_view peer_name)> choose_shard{};
+  // The application's threads run the shards, each through an ApplicationLoop. Those of peer_groups keep
+  // threads of their own.
+  bool application_loops = false;
+  // After an event, a dispatch thread of the library polls for this long before it sleeps. That saves a
+  // wake-up, which is most of the latency of a quiet daemon. Off, because polling takes the CPU from other
+  // threads. Turn it on if each dispatch thread has a core of its own. See journal/shards.md.
+  Duration busy_poll_time{};
+  // While an event loop is behind, up to this many threads encrypt and send for it, if the dispatch threads
+  // leave CPUs for them. They start on demand, and exit when idle.
   std::size_t max_io_threads = 4;
   // While its threads wait for a CPU, an event loop with 32 or more peers polls at an interval of up to 6 ms
   // instead of waking for each message. See journal/wakeup-limiting.md.

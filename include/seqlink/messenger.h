@@ -36,12 +36,13 @@ class PauseHold;
 class PendingDelivery;
 class PendingFlush;
 class ProbeAccess;
-class EventLoop;
+class Shard;
 class Runtime;
 class SessionHandle;
 enum class CallFailure : std::uint8_t { unanswered, never_sent, rejected };
 }  // namespace detail
 
+class ApplicationLoop;
 class CallResult;
 class Delivery;
 class Messenger;
@@ -96,7 +97,7 @@ class Session {
   explicit Session(std::shared_ptr<detail::SessionHandle> handle) : handle_(std::move(handle)) {}
 
   // Queues `message` and returns its sequence number on message.channel. Never blocks or calls a handler.
-  // On a dispatch thread, the socket write follows when the handler returns.
+  // On a dispatch thread, the socket write follows after the handler has returned. See also SendBatch.
   // Errors: would_block, or unavailable if the peer is stuck and memory is short (on_writable follows both);
   // session_reset, message_too_large, shutting_down, invalid_argument (message.channel >= kChannelCount).
   [[nodiscard]] SendResult send(const Message& message) const;
@@ -143,6 +144,9 @@ class Session {
   [[nodiscard]] Messenger& get_messenger() const;
   // Unique within the process, from 1, and equal for all handles of one session.
   [[nodiscard]] std::uint64_t get_id() const;
+  // Which dispatch thread runs the peer's handlers, below dispatch_threads. See
+  // MessengerConfig::choose_shard.
+  [[nodiscard]] std::size_t get_shard_index() const;
   [[nodiscard]] bool is_reset() const;
   // Every message up to this one was delivered. Precondition: channel < kChannelCount.
   [[nodiscard]] SequenceNumber get_confirmed_sequence(Channel channel = 0) const;
@@ -312,7 +316,7 @@ class TaskHandle {
   friend class detail::Runtime;
 
   std::weak_ptr<detail::Runtime> runtime_;
-  detail::EventLoop* loop_ = nullptr;
+  detail::Shard* shard_ = nullptr;
   TimePoint time_;
   std::uint64_t id_ = 0;
 };
@@ -419,6 +423,7 @@ class Messenger {
   [[nodiscard]] MessengerMetrics get_thread_metrics() const;
 
  private:
+  friend class ApplicationLoop;
   friend class detail::ProbeAccess;
   explicit Messenger(std::shared_ptr<detail::Runtime> runtime);
 

@@ -1,9 +1,9 @@
 seqlink_add_library(messenger
   SOURCES
+    application_loop.cc
     deferral_holds.cc
     delivery.cc
     event_dispatch.cc
-    event_loop.cc
     incarnation_file.cc
     memory_fit.cc
     messenger.cc
@@ -14,9 +14,15 @@ seqlink_add_library(messenger
     pending_flush.cc
     runtime.cc
     runtime_identity.cc
+    send_batch.cc
     session.cc
     session_handle.cc
+    shard.cc
+    shard_dispatch.cc
+    shard_input.cc
+    shard_threads.cc
     stall_timer.cc
+    submission_queue.cc
     tenant_table.cc
     transmit_queue.cc
     unfinished_sessions.cc

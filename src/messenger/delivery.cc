@@ -34,28 +34,33 @@ void PendingDelivery::confirm_message() {
   if (handle->fork_detector.is_in_child()) return;
   const FallbackScope fallback_scope;
   const ReleasedBy released_by = get_running_delivery() == this ? ReleasedBy::handler : ReleasedBy::worker;
+  const auto submit_release = [&](SubmissionQueue& queue) {
+    is_confirmed_ = true;
+    if (try_mark_released()) queue.submit_release(channel, sequence, released_by);
+  };
+  if (released_by == ReleasedBy::worker && handle->link->try_submit(*handle, nullptr, submit_release)) return;
   handle->link->update_peer([&](session::Peer& peer) {
     is_confirmed_ = true;
-    release_if_finished(peer, released_by);
+    if (try_mark_released()) peer.release_message(*handle, channel, sequence, released_by);
   });
 }
 
 void PendingDelivery::end_deferral(session::Peer& peer) {
   --deferral_count_;
-  release_if_finished(peer, ReleasedBy::worker);
+  if (try_mark_released()) peer.release_message(*handle, channel, sequence, ReleasedBy::worker);
 }
 
-void PendingDelivery::release_if_finished(session::Peer& peer, ReleasedBy released_by) {
-  if (!is_confirmed_ || deferral_count_ > 0 || std::exchange(is_released_, true)) return;
+bool PendingDelivery::try_mark_released() {
+  if (!is_confirmed_ || deferral_count_ > 0 || std::exchange(is_released_, true)) return false;
   source_.reset();
-  peer.release_message(*handle, channel, sequence, released_by);
+  return true;
 }
 
 std::weak_ptr<const flow::MessageSource> PendingDelivery::get_source() {
   const PeerLink& link = *handle->link;
-  return link.inspect_peer([&](const session::Peer&) {
+  return link.run_locked([&] {
     if (!source_ && !is_released_) {
-      const flow::MemoryBudget& inbox = *link.get_runtime().get_peer_settings(link.get_loop()).inbox_budget;
+      const flow::MemoryBudget& inbox = *link.get_shard().get_peer_settings().inbox_budget;
       source_ = std::make_shared<flow::MessageSource>(flow::MessageSource{inbox.get_pressure()});
     }
     return std::weak_ptr(source_);

@@ -78,6 +78,15 @@ Result<void> validate_config(const MessengerConfig& config) {
         fmt::format("receive_buffers are aligned to {} bytes, below payload_alignment_bytes {}",
                     config.receive_buffers.get_alignment_bytes(), config.payload_alignment_bytes));
   }
+  if (config.busy_poll_time < Duration::zero()) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("busy_poll_time of {} ns is negative", config.busy_poll_time.count()));
+  }
+  if (config.separate_handler_thread &&
+      (config.application_loops || config.busy_poll_time > Duration::zero())) {
+    return make_error(ErrorCode::invalid_argument,
+                      "separate_handler_thread excludes application_loops and busy_poll_time");
+  }
   SEQLINK_RETURN_IF_ERROR(check_timeout("handshake_timeout", config.handshake_timeout));
   SEQLINK_RETURN_IF_ERROR(check_timeout("connection_timeout", config.connection_timeout));
   return check_timeout("session_timeout", config.session_timeout);
@@ -92,7 +101,8 @@ Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Han
   std::ignore = is_log_level_enabled(LogLevel::debug);  // Creates the logger, which a FallbackScope must not.
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
   SEQLINK_RETURN_IF_ERROR(detail::fit_limits_to_memory(config, detail::read_memory_limit()));
-  for (Duration* timeout : {&config.handshake_timeout, &config.connection_timeout, &config.session_timeout})
+  for (Duration* timeout : {&config.handshake_timeout, &config.connection_timeout, &config.session_timeout,
+                            &config.busy_poll_time})
     *timeout = clamp_timeout(*timeout);
   std::unique_ptr<Messenger> messenger(
       new Messenger(std::make_shared<detail::Runtime>(std::move(config), std::move(handlers))));
@@ -113,7 +123,7 @@ Messenger::~Messenger() {
 Result<Session> Messenger::open_session(std::string_view peer_name) {
   SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("open_session"));
   // The monitor client and the cluster member open their sessions on dispatch threads, and need them.
-  if (detail::EventLoop::get_current() == nullptr && !can_allocate_memory()) return make_allocation_error();
+  if (detail::Shard::get_current() == nullptr && !can_allocate_memory()) return make_allocation_error();
   const FallbackScope fallback_scope;
   Result<Session> session = runtime_->open_session(peer_name);
   if (!session && is_fallback_block(session.error().message.data())) return make_allocation_error();
@@ -196,18 +206,18 @@ Result<Incarnation> Messenger::advance_incarnation(Incarnation floor, bool keeps
 
 TaskHandle Messenger::schedule_task(TimePoint time, std::function<void()> task) {
   if (is_in_child(*runtime_)) return {};
-  return runtime_->schedule_task(runtime_->get_first_loop(), time, std::move(task));
+  return runtime_->schedule_task(runtime_->get_first_shard(), time, std::move(task));
 }
 
 TaskHandle Messenger::schedule_task(const Session& session, TimePoint time, std::function<void()> task) {
   const detail::PeerLink& link = *session.handle_->link;
   if (is_in_child(link.get_runtime())) return {};
-  return link.get_runtime().schedule_task(link.get_loop(), time, std::move(task));
+  return link.get_runtime().schedule_task(link.get_shard(), time, std::move(task));
 }
 
 bool TaskHandle::cancel() const {
   const auto runtime = runtime_.lock();
-  return runtime && !is_in_child(*runtime) && loop_->cancel_task({time_, id_});
+  return runtime && !is_in_child(*runtime) && shard_->cancel_task({time_, id_});
 }
 
 void Messenger::shutdown() {

@@ -13,7 +13,7 @@ struct PeerGroupState {
   PeerGroupState(const MessengerConfig& config, PeerGroup peer_group, std::size_t group_index,
                  TimePoint start_time)
       : group(std::move(peer_group)),
-        first_loop_index(group_index * config.dispatch_threads),
+        first_shard_index(group_index * config.dispatch_threads),
         send_budget(get_queue_limit(config.send_queue_limit_bytes), config.max_message_bytes,
                     get_channel_maxima(config), flow::BudgetKind::send),
         inbox_budget(get_queue_limit(config.inbox_limit_bytes), config.max_message_bytes,
@@ -40,7 +40,7 @@ struct PeerGroupState {
   }
 
   const PeerGroup group;
-  const std::size_t first_loop_index;
+  const std::size_t first_shard_index;
   flow::MemoryBudget send_budget;
   flow::MemoryBudget inbox_budget;
   const session::PeerSettings peer_settings;

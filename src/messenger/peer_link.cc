@@ -4,20 +4,21 @@
 
 #include "common/log.h"
 #include "messenger/runtime.h"
+#include "seqlink/send_batch.h"
 #include "transport/send_rate.h"
 #include "transport/socket.h"
 
 namespace seqlink::detail {
-PeerLink::PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::string peer_name,
+PeerLink::PeerLink(std::shared_ptr<Runtime> runtime, Shard& shard, std::string peer_name,
                    session::Identity identity)
     : runtime_(std::move(runtime)),
-      loop_(loop),
-      peer_(runtime_->get_peer_settings(loop), *this, std::move(peer_name), identity, draw_random_number()) {}
+      shard_(shard),
+      peer_(shard.get_peer_settings(), *this, std::move(peer_name), identity, draw_random_number()) {}
 
 Expected<void, ErrorCode> PeerLink::retry_until_writable(
     SessionHandle& session, TimePoint deadline,
     const std::function<Expected<void, ErrorCode>(session::Peer&)>& attempt) {
-  const MutexLock lock(mutex_);
+  const PeerLock lock(mutex_);
   while (!is_shutting_down_) {
     const Expected<void, ErrorCode> result = attempt(peer_);
     const bool is_refused = !result && result.error() == ErrorCode::would_block;
@@ -32,7 +33,7 @@ Expected<void, ErrorCode> PeerLink::retry_until_writable(
 tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session,
                                                       const session::FlushTarget* target,
                                                       TimePoint deadline) {
-  const MutexLock lock(mutex_);
+  const PeerLock lock(mutex_);
   const auto wait_for = [&](const auto& is_done) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (!session.reset_reason) session::Peer::request_confirmation(session);
     peer_.update_dial();
@@ -63,10 +64,10 @@ void PeerLink::close_session(SessionHandle& session) {
 
 std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
                                                   bool include_round_trip_time) const {
-  const MutexLock lock(mutex_);
+  const PeerLock lock(mutex_);
   const session::SessionState* state = session != nullptr ? session : peer_.get_current_session();
   if (state == nullptr) return std::nullopt;
-  SessionStatus status = peer_.get_status(*state, loop_.get_last_tick_time());
+  SessionStatus status = peer_.get_status(*state, shard_.get_last_tick_time());
   status.peer_address = address_;
   if (active_ != nullptr && include_round_trip_time) {
     const int socket = active_->connection.get_socket();
@@ -80,14 +81,17 @@ std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
 }
 
 void PeerLink::add_metrics(MessengerMetrics& metrics) const {
-  const MutexLock lock(mutex_);
+  const PeerLock lock(mutex_);
   peer_.add_metrics(metrics);
   metrics.socket_writes += socket_write_count_;
   metrics.handshakes_during_handler_stall += stalled_handshake_count_;
 }
 
 void PeerLink::begin_shutdown() {
-  update_peer([&](session::Peer&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { is_shutting_down_ = true; });
+  update_peer([&](session::Peer&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    is_shutting_down_ = true;
+    mutex_.get_submissions().close_channels();
+  });
 }
 
 void PeerLink::receive_frames(LinkConnection& connection) {
@@ -121,7 +125,7 @@ void PeerLink::receive_frames(LinkConnection& connection) {
 }
 
 std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
-  const MutexLock lock(mutex_);
+  const PeerLock lock(mutex_);
   if (is_slice_over || !peer_.has_event()) {
     is_dispatch_queued_ = false;
     queue_events();
@@ -135,16 +139,16 @@ std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
 
 void PeerLink::set_deadline(TimePoint deadline) {
   if (std::exchange(deadline_, deadline) != deadline)
-    loop_.get_link_table().set_deadline(this, table_index_hint_, deadline);
+    shard_.get_link_table().set_deadline(this, table_index_hint_, deadline);
 }
 
 void PeerLink::queue_events(bool wakes_waiters) {
   // A queued transmit ends with another call.
   if (deadline_ != TimePoint::min() && !is_transmit_queued_)
     set_deadline(std::min(deadline_, peer_.get_next_deadline()));
-  if (const auto time = peer_.take_wakeup_time()) loop_.schedule_wakeup(shared_from_this(), *time);
+  if (const auto time = peer_.take_wakeup_time()) shard_.schedule_wakeup(shared_from_this(), *time);
   if (!is_dispatch_queued_ && peer_.has_event()) {
-    loop_.queue_dispatch(shared_from_this());
+    shard_.queue_dispatch(shared_from_this());
     is_dispatch_queued_ = true;
   }
   if (!wakes_waiters || wakeup_conditions_.empty()) return;
@@ -154,6 +158,13 @@ void PeerLink::queue_events(bool wakes_waiters) {
 }
 
 bool PeerLink::wait_for_change(const std::function<bool()>& condition, TimePoint deadline) {
+  // The change may depend on the output of this thread's batch.
+  if (SendBatch* batch = SendBatch::get_current(); batch != nullptr && !batch->links_.empty()) {
+    mutex_.unlock();
+    batch->write_output();
+    mutex_.lock();
+    return true;
+  }
   wakeup_conditions_.push_back(&condition);
   const std::cv_status status = mutex_.wait_until(waiter_condition_, deadline);
   std::erase(wakeup_conditions_, &condition);
@@ -169,6 +180,6 @@ std::shared_ptr<session::SessionState> PeerLink::create_session() {
 }
 
 // The caller holds the mutex of any link, so the polling thread takes this link's later.
-void PeerLink::schedule_wakeup() { loop_.queue_wakeup(shared_from_this()); }
+void PeerLink::schedule_wakeup() { shard_.queue_wakeup(shared_from_this()); }
 
 }  // namespace seqlink::detail

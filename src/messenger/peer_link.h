@@ -1,7 +1,8 @@
 // A session::Peer with its sockets and its mutex. Every function is thread-safe.
 //
-// Any thread can send. No mutex is held while application code runs. Callers keep a shared_ptr to the link
-// for the length of a call.
+// The link belongs to one Shard. Other shards under load reach it through its SubmissionQueue, and anything
+// else takes the mutex and uses the Peer. No mutex is held while application code runs. Callers keep a
+// shared_ptr to the link for the length of a call.
 //
 // write_records releases mutex_ while it encrypts and sends, so that other threads can receive and queue
 // messages meanwhile. For that time it holds send_mutex_ and sets is_sending_. Other threads then leave their
@@ -13,9 +14,10 @@
 #include <mutex>
 #include <vector>
 
-#include "messenger/event_loop.h"
+#include "messenger/peer_mutex.h"
 #include "messenger/send_burst_detector.h"
 #include "messenger/session_handle.h"
+#include "messenger/shard.h"
 #include "session/peer.h"
 #include "transport/connector.h"
 
@@ -41,13 +43,12 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
                        public Transmitter,
                        private session::PeerHost {
  public:
-  PeerLink(std::shared_ptr<Runtime> runtime, EventLoop& loop, std::string peer_name,
-           session::Identity identity);
+  PeerLink(std::shared_ptr<Runtime> runtime, Shard& shard, std::string peer_name, session::Identity identity);
 
   // Runs function(session::Peer&) under the mutex, then writes frames, queues events and wakes waiters.
   template <typename Function>
   void update_peer(Function&& function) {
-    const MutexLock lock(mutex_);
+    const PeerLock lock(mutex_);
     function(peer_);
     finish_update();
   }
@@ -55,8 +56,32 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // Runs function(const session::Peer&) under the mutex.
   template <typename Function>
   auto inspect_peer(Function&& function) const {
-    const MutexLock lock(mutex_);
+    const PeerLock lock(mutex_);
     return function(peer_);
+  }
+
+  // Runs function() under the mutex. It must not use the Peer or a SessionState.
+  template <typename Function>
+  auto run_locked(Function&& function) const {
+    const SubmissionLock lock(mutex_);
+    return function();
+  }
+
+  // Runs submit(SubmissionQueue&) and returns true, if the calling thread may submit `message` for `session`.
+  // A null `message` stands for a release.
+  template <typename Submit>
+  [[nodiscard]] bool try_submit(SessionHandle& session, const Message* message, Submit&& submit) {
+    Shard* caller = Shard::get_current();
+    if (caller == nullptr || !caller->may_submit_to(shard_)) return false;
+    const SubmissionLock lock(mutex_);
+    SubmissionQueue& queue = mutex_.get_submissions();
+    if (message != nullptr ? !queue.can_submit(session, *message) : !queue.is_open_for(session)) {
+      if (message != nullptr && caller != &shard_) open_submissions(session, message->channel);
+      return false;
+    }
+    submit(queue);
+    if (!std::exchange(is_transmit_queued_, true)) shard_.queue_transmit(shared_from_this());
+    return true;
   }
 
   // For Session. Without a deadline, send_message does not wait.
@@ -79,9 +104,12 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   [[nodiscard]] std::optional<SessionStatus> get_status(const SessionHandle* session,
                                                         bool include_round_trip_time = true) const;
   [[nodiscard]] std::vector<std::string> get_peer_key_fingerprints() const {
-    const MutexLock lock(mutex_);
+    const PeerLock lock(mutex_);
     return peer_key_fingerprints_;
   }
+
+  // For SendBatch.
+  void transmit_batch();
 
   // For Runtime.
   void add_dialed_connection(transport::EstablishedConnection established);
@@ -98,9 +126,9 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
     return peer_.get_name();  // Immutable.
   }
   [[nodiscard]] Runtime& get_runtime() const { return *runtime_; }
-  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+  [[nodiscard]] Shard& get_shard() const { return shard_; }
 
-  // For EventLoop.
+  // For Shard.
   // Returns true if a bulk transfer is in progress.
   [[nodiscard]] bool handle_socket_event(LinkConnection& connection, std::uint32_t events);
   void handle_tick(TimePoint now, Duration dispatch_stall);
@@ -129,10 +157,11 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   bool may_connect() const override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return may_connect_ && !is_shutting_down_;
   }
-  session::ProbeTimers* get_probe_timers() override { return &loop_.get_probe_timers(); }
+  session::ProbeTimers* get_probe_timers() override { return &shard_.get_probe_timers(); }
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) override;
 
+  void open_submissions(SessionHandle& session, Channel channel) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Can release mutex_ while it writes.
   void finish_update() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Keeps mutex_, so that a following wait cannot miss the writable event.
@@ -143,7 +172,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_events(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_deadline(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void queue_transmit(EventLoop& loop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void queue_transmit(Shard& shard) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void receive_frames(LinkConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void flush_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void replace_collapsed_connection() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -160,13 +189,15 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::shared_ptr<Runtime> runtime_;
-  EventLoop& loop_;
+  Shard& shard_;
 
-  mutable Mutex mutex_;  // Also guards each open LinkConnection.
-  Mutex send_mutex_ ABSL_ACQUIRED_AFTER(mutex_);
+  // A submission changes only these two, so they have cache lines of their own.
+  alignas(64) bool is_transmit_queued_ ABSL_GUARDED_BY(mutex_) = false;
+  mutable PeerMutex mutex_{&peer_};  // Also guards each open LinkConnection.
+
+  alignas(64) Mutex send_mutex_ ABSL_ACQUIRED_AFTER(mutex_);
   LinkConnection* active_ ABSL_GUARDED_BY(mutex_) = nullptr;
   bool is_dispatch_queued_ ABSL_GUARDED_BY(mutex_) = false;  // In the loop's ready list, or being dispatched.
-  bool is_transmit_queued_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_sending_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_shutting_down_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<const std::function<bool()>*> wakeup_conditions_
@@ -175,6 +206,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   TimePoint deadline_ ABSL_GUARDED_BY(mutex_) = LinkTable::kInitialDeadline;
   std::size_t table_index_hint_ ABSL_GUARDED_BY(mutex_) = 0;
   SendBurstDetector burst_detector_ ABSL_GUARDED_BY(mutex_);
+  std::uint64_t batch_id_ ABSL_GUARDED_BY(mutex_) = 0;  // Of the last SendBatch to which the link was added.
   std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   session::Peer peer_ ABSL_GUARDED_BY(mutex_);
 

@@ -11,8 +11,8 @@ namespace seqlink::detail {
 namespace {
 
 // handle_local_pause does not reach an attempt while the connector has it.
-TimePoint get_attempt_start(const transport::EstablishedConnection& established, const EventLoop& loop) {
-  return std::max(established.started_at, loop.get_last_pause_end());
+TimePoint get_attempt_start(const transport::EstablishedConnection& established, const Shard& shard) {
+  return std::max(established.started_at, shard.get_last_pause_end());
 }
 
 }  // namespace
@@ -20,7 +20,7 @@ TimePoint get_attempt_start(const transport::EstablishedConnection& established,
 // Another thread can run after a pause before the loop has polled.
 TimePoint PeerLink::get_running_time(TimePoint now) const {
   constexpr Duration kMaxTickAge = std::chrono::seconds(1);
-  return std::min(now, loop_.get_last_tick_time() + kMaxTickAge);
+  return std::min(now, shard_.get_last_tick_time() + kMaxTickAge);
 }
 
 void PeerLink::abort_connection(const SessionHandle* session) {
@@ -40,7 +40,7 @@ LinkConnection* PeerLink::register_connection(std::unique_ptr<transport::Connect
       .link = shared_from_this(), .id = last_connection_id_, .connection = std::move(*connection)});
   LinkConnection* added = entry.front().get();
   if (!may_connect_ || is_shutting_down_) return nullptr;
-  if (auto result = loop_.get_poller().add_descriptor(added->connection.get_socket(), EPOLLIN, added);
+  if (auto result = shard_.get_poller().add_descriptor(added->connection.get_socket(), EPOLLIN, added);
       !result) {
     SEQLINK_LOG(warning, "connection with {}: {}", get_name(), result.error().message);
     return nullptr;
@@ -53,7 +53,7 @@ void PeerLink::add_dialed_connection(transport::EstablishedConnection establishe
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     if (const LinkConnection* added = register_connection(std::move(established.connection))) {
       peer.add_dialed_connection(added->id, runtime_->get_listen_port(),
-                                 get_attempt_start(established, loop_), Clock::now());
+                                 get_attempt_start(established, shard_), Clock::now());
     } else {
       peer.handle_dial_failure({ErrorCode::unavailable, "this process cannot take the connection"});
     }
@@ -71,7 +71,7 @@ void PeerLink::add_accepted_connection(transport::EstablishedConnection establis
       added->dialer_address = std::make_unique<Address>(source->ip, identify.listen_port);
     const session::ConnectionId id = added->id;
     const TimePoint now = Clock::now();
-    peer.add_accepted_connection(id, identify, get_attempt_start(established, loop_));
+    peer.add_accepted_connection(id, identify, get_attempt_start(established, shard_));
     peer.handle_frames(id, frames, now);
     exchange_listen_ports(*added);
   });
@@ -175,14 +175,14 @@ void PeerLink::close_connection(session::ConnectionId id) {
   wait_for_running_send();
   if (connection == active_) active_ = nullptr;
   connection->is_closed = true;
-  loop_.get_poller().remove_descriptor(connection->connection.get_socket());
+  shard_.get_poller().remove_descriptor(connection->connection.get_socket());
   if (connection->closes_gracefully) {
-    loop_.close_gracefully(std::move(connection->connection));
+    shard_.close_gracefully(std::move(connection->connection));
   } else {
     connection->connection.close_socket();
   }
   const auto position = std::ranges::find(connections_, id, &LinkConnection::id);
-  loop_.retire_connection(connections_, position);
+  shard_.retire_connection(connections_, position);
 }
 
 void PeerLink::set_active_connection(session::ConnectionId id) {
@@ -192,7 +192,7 @@ void PeerLink::set_active_connection(session::ConnectionId id) {
   peer_key_fingerprints_.clear();
   for (const CertificateInfo& certificate : active_->connection.get_peer_chain())
     peer_key_fingerprints_.push_back(certificate.key_fingerprint);
-  if (loop_.is_standby_active()) ++stalled_handshake_count_;
+  if (shard_.is_standby_active()) ++stalled_handshake_count_;
   runtime_->handle_session_opened(get_name());
 }
 

@@ -4,6 +4,7 @@
 #include "common/prefetch.h"
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
+#include "seqlink/send_batch.h"
 #include "transport/send_rate.h"
 #include "transport/socket.h"
 
@@ -19,9 +20,13 @@ static_assert(kLoopRecordsPerSend <= kMaxRecordsPerSend);
 
 SendResult PeerLink::send_message(SessionHandle& session, const Message& message,
                                   std::optional<TimePoint> deadline, session::Retry retry) {
+  SequenceNumber sequence;
+  if (try_submit(session, &message,
+                 [&](SubmissionQueue& queue) { sequence = queue.submit_message(message); }))
+    return sequence;
   prefetch_object(this);
   prefetch_object(&session);
-  const MutexLock lock(mutex_);
+  const PeerLock lock(mutex_);
   prefetch_object(active_, sizeof(LinkConnection) / 2);  // With the key for sending.
   while (!is_shutting_down_) {
     const SendResult result = peer_.send_message(session, message, retry);
@@ -34,10 +39,15 @@ SendResult PeerLink::send_message(SessionHandle& session, const Message& message
   return tl::unexpected(ErrorCode::shutting_down);
 }
 
+void PeerLink::open_submissions(SessionHandle& session, Channel channel) {
+  if (channel < kChannelCount && !session.reset_reason && !is_shutting_down_)
+    mutex_.get_submissions().open_channel(session, channel);
+}
+
 bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events) {
   prefetch_object(this);
   prefetch_object(&connection);
-  const MutexLock lock(mutex_);
+  const PeerLock lock(mutex_);
   connection.is_receiving_bulk = false;
   if (connection.is_closed) return false;
   prefetch_object(peer_.get_current_session());
@@ -47,7 +57,7 @@ bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
     if (connection.connection.has_unsent_bytes()) connection.connection.send_unsent_bytes();
     set_polling_write(connection, connection.connection.has_unsent_bytes());
   }
-  queue_transmit(loop_);
+  queue_transmit(shard_);
   queue_events();
   return (events & EPOLLOUT) != 0 || connection.is_receiving_bulk ||
          connection.connection.get_partial_record_size() > 0;
@@ -55,7 +65,8 @@ bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
 
 void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
   {
-    const MutexLock lock(mutex_);
+    const PeerLock lock(mutex_);
+    mutex_.get_submissions().close_channels();  // So that an idle session reserves no memory.
     if (active_ != nullptr && peer_.is_keepalive_expected(now)) receive_frames(*active_);
     peer_.handle_tick(now, dispatch_stall);
     replace_collapsed_connection();
@@ -76,20 +87,20 @@ void PeerLink::replace_collapsed_connection() {
 }
 
 void PeerLink::handle_local_pause(Duration duration, TimePoint now) {
-  const MutexLock lock(mutex_);
+  const PeerLock lock(mutex_);
   peer_.handle_local_pause(duration, now);
 }
 
 void PeerLink::handle_wakeup(TimePoint now) {
-  const MutexLock lock(mutex_);
+  const PeerLock lock(mutex_);
   if (active_ != nullptr && peer_.is_probe_timer_expired()) receive_frames(*active_);
   peer_.handle_wakeup(now);
-  queue_transmit(loop_);
+  queue_transmit(shard_);
   queue_events();
 }
 
 Transmitter::Outcome PeerLink::transmit_queued(bool is_io_thread) {
-  const MutexLock lock(mutex_);
+  const PeerLock lock(mutex_);
   const Outcome outcome = write_records(is_io_thread ? Writer::io_thread : Writer::loop);
   is_transmit_queued_ = false;  // So that a link that never leaves the queue still updates its deadline.
   queue_events();
@@ -138,13 +149,15 @@ void PeerLink::wait_for_running_send() {
 }
 
 void PeerLink::finish_update() {
-  EventLoop* calling_loop = EventLoop::get_current();
-  if (calling_loop != nullptr && calling_loop->can_defer_transmit(loop_)) {
-    queue_transmit(*calling_loop);
+  Shard* caller = Shard::get_current();
+  if (Shard* transmitter = caller != nullptr ? caller->choose_transmitter(shard_) : nullptr) {
+    queue_transmit(*transmitter);
   } else if (active_ != nullptr && !active_->is_polling_write && peer_.has_output()) {
-    // While the socket is polled for writing, the loop continues the stream.
-    if (burst_detector_.record_send(Clock::now())) {
-      queue_transmit(loop_);
+    // While the socket is polled for writing, the shard continues the stream.
+    if (SendBatch* batch = SendBatch::get_current()) {
+      if (std::exchange(batch_id_, batch->id_) != batch->id_) batch->add_link(shared_from_this());
+    } else if (burst_detector_.record_send(Clock::now())) {
+      queue_transmit(shard_);
     } else {
       queue_events();  // The dispatch thread must not wait for this send.
       write_records(Writer::caller);
@@ -153,16 +166,22 @@ void PeerLink::finish_update() {
   queue_events();
 }
 
+void PeerLink::transmit_batch() {
+  const PeerLock lock(mutex_);
+  write_records(Writer::caller);
+  queue_events();
+}
+
 // A refusal frees no space. If it woke the other waiters, two of them would wake each other in a busy loop.
 void PeerLink::finish_refusal() {
-  queue_transmit(loop_);
+  queue_transmit(shard_);
   queue_events(/*wakes_waiters=*/false);
 }
 
-void PeerLink::queue_transmit(EventLoop& loop) {
+void PeerLink::queue_transmit(Shard& shard) {
   if (is_transmit_queued_ || !peer_.has_output()) return;
   is_transmit_queued_ = true;
-  loop.queue_transmit(shared_from_this());
+  shard.queue_transmit(shared_from_this());
 }
 
 // Sends before the session or the connection closes, after which no other thread would.
@@ -173,8 +192,8 @@ void PeerLink::flush_frames() {
 
 void PeerLink::set_polling_write(LinkConnection& connection, bool is_polling) {
   if (std::exchange(connection.is_polling_write, is_polling) == is_polling) return;
-  loop_.get_poller().modify_descriptor(connection.connection.get_socket(),
-                                       is_polling ? EPOLLIN | EPOLLOUT : EPOLLIN, &connection);
+  shard_.get_poller().modify_descriptor(connection.connection.get_socket(),
+                                        is_polling ? EPOLLIN | EPOLLOUT : EPOLLIN, &connection);
 }
 
 void PeerLink::send_frames(session::ConnectionId id, wire::Bytes frames) {

@@ -37,7 +37,8 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
   std::atomic<bool> has_answer = false;
 
  private:
-  void release_if_finished(session::Peer& peer, session::ReleasedBy released_by);
+  // Returns true if the caller must release the message.
+  [[nodiscard]] bool try_mark_released();
 
   // Guarded by the link's mutex.
   bool is_confirmed_ = false;

@@ -28,7 +28,7 @@ PendingFlush::~PendingFlush() {
 
 Expected<void, ErrorCode> PendingFlush::wait_for_confirmation(Duration timeout) const {
   if (handle_->fork_detector.is_in_child()) return tl::unexpected(ErrorCode::used_after_fork);
-  if (EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
+  if (is_waiting_forbidden()) return tl::unexpected(ErrorCode::called_in_handler);
   const FallbackScope fallback_scope;
   return handle_->link->flush_session(*handle_, target_.get(), make_deadline(timeout));
 }

@@ -69,15 +69,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
   identity_ = {*incarnation, draw_random_number()};
   incarnation_file_.set_write_deadline(write_deadline_);
 
-  while (loops_.size() < groups_.size() * config_.dispatch_threads) {
-    const session::PeerSettings& settings = groups_[loops_.size() / config_.dispatch_threads]->peer_settings;
-    auto poller = transport::Poller::create();
-    SEQLINK_RETURN_IF_ERROR(poller);
-    auto stall_timer = StallTimer::create_descriptor();
-    SEQLINK_RETURN_IF_ERROR(stall_timer);
-    loops_.push_back(std::make_unique<EventLoop>(std::move(*poller), std::move(*stall_timer), handlers_,
-                                                 config_, settings, probe_results_));
-  }
+  while (shards_.size() < groups_.size() * config_.dispatch_threads) SEQLINK_RETURN_IF_ERROR(add_shard());
   auto poller = transport::Poller::create();
   SEQLINK_RETURN_IF_ERROR(poller);
   transport::Connector::Callbacks callbacks{
@@ -98,10 +90,31 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
   }
   run_maintenance();
   if (handlers_.on_start) handlers_.on_start(messenger);
-  // The loops of a peer group start with their first link.
-  for (std::size_t index = 0; index < config_.dispatch_threads; ++index)
-    SEQLINK_RETURN_IF_ERROR(loops_[index]->start_threads());
+  // The threads of a peer group start with their first link.
+  for (std::size_t index = 0; index < config_.dispatch_threads && !config_.application_loops; ++index)
+    SEQLINK_RETURN_IF_ERROR(shards_[index].threads->start_threads());
   return connector_->start_thread();
+}
+
+Result<void> Runtime::add_shard() {
+  const std::size_t group_index = shards_.size() / config_.dispatch_threads;
+  auto poller = transport::Poller::create();
+  SEQLINK_RETURN_IF_ERROR(poller);
+  DrivenShard added;
+  added.shard =
+      std::make_unique<Shard>(shards_.size() % config_.dispatch_threads, std::move(*poller), handlers_,
+                              config_, groups_[group_index]->peer_settings, probe_results_);
+  if (config_.application_loops && group_index == 0) {
+    added.application_driver = std::make_unique<ApplicationDriver>(*added.shard);
+  } else {
+    auto stall_timer = StallTimer::create_descriptor();
+    SEQLINK_RETURN_IF_ERROR(stall_timer);
+    added.threads =
+        std::make_unique<ShardThreads>(*added.shard, std::move(*stall_timer), config_,
+                                       group_index == 0 ? config_.busy_poll_time : Duration::zero());
+  }
+  shards_.push_back(std::move(added));
+  return {};
 }
 
 void Runtime::run_maintenance() {
@@ -109,21 +122,22 @@ void Runtime::run_maintenance() {
   resume_log();
   resume_release_queue();
   resolver_.resume_lookups();
-  get_first_loop().schedule_task(release_idle_payload_memory(Clock::now()), [this] { run_maintenance(); });
+  get_first_shard().schedule_task(release_idle_payload_memory(Clock::now()), [this] { run_maintenance(); });
 }
 
-TaskHandle Runtime::schedule_task(EventLoop& loop, TimePoint time, Task task) {
-  const TaskKey key = loop.schedule_task(time, std::move(task));
+TaskHandle Runtime::schedule_task(Shard& shard, TimePoint time, Task task) {
+  const TaskKey key = shard.schedule_task(time, std::move(task));
   TaskHandle handle;
   handle.runtime_ = weak_from_this();
-  handle.loop_ = &loop;
+  handle.shard_ = &shard;
   handle.time_ = key.time;
   handle.id_ = key.id;
   return handle;
 }
 
 bool Runtime::is_on_dispatch_thread() const {
-  return std::ranges::any_of(loops_, [](const auto& loop) { return loop.get() == EventLoop::get_current(); });
+  return std::ranges::any_of(shards_,
+                             [](const auto& entry) { return entry.shard.get() == Shard::get_current(); });
 }
 
 void Runtime::shutdown() {
@@ -135,13 +149,23 @@ void Runtime::shutdown() {
       for (const auto& [name, link] : links_) link->begin_shutdown();
     }
   }
-  for (const auto& loop : loops_) loop->request_stop();
+  for (const DrivenShard& entry : shards_) entry.shard->request_stop();
   if (is_on_dispatch_thread()) return;
+  // A thread finishes its own shards before it waits for others, whose threads may be in this function too.
+  for (const auto finish : {&ApplicationDriver::try_finish_shard, &ApplicationDriver::finish_shard}) {
+    for (const DrivenShard& entry : shards_) {
+      if (entry.application_driver) std::invoke(finish, *entry.application_driver);
+    }
+  }
 
   const MutexLock shutdown_lock(shutdown_mutex_);
   if (connector_) connector_->stop_thread();
   disk_worker_.stop_threads();
-  for (const auto& loop : loops_) loop->join_threads();
+  for (const DrivenShard& entry : shards_) {
+    if (entry.threads) entry.threads->join_threads();
+  }
+  // Only now, because a shard that runs can queue a link on another one.
+  for (const DrivenShard& entry : shards_) entry.shard->release_resources();
   handlers_ = {};
   release_free_payload_memory();
   const MutexLock identity_lock(identity_mutex_);
@@ -163,21 +187,18 @@ PeerGroupState& Runtime::get_group(std::string_view peer_name) const {
   return found != groups_.end() ? **found : *groups_.front();
 }
 
-const session::PeerSettings& Runtime::get_peer_settings(const EventLoop& loop) const {
-  const auto found = std::ranges::find_if(loops_, [&](const auto& other) { return other.get() == &loop; });
-  return groups_[static_cast<std::size_t>(found - loops_.begin()) / config_.dispatch_threads]->peer_settings;
-}
-
 Result<std::shared_ptr<PeerLink>> Runtime::create_link(std::string_view peer_name) {
   PeerGroupState& group = get_group(peer_name);
-  EventLoop& loop = *loops_[group.first_loop_index + group.created_link_count++ % config_.dispatch_threads];
-  if (group.first_loop_index != 0) SEQLINK_RETURN_IF_ERROR(loop.start_threads());
-  auto link = std::make_shared<PeerLink>(shared_from_this(), loop, std::string(peer_name), identity_);
+  const std::size_t index =
+      config_.choose_shard ? config_.choose_shard(peer_name) : group.created_link_count++;
+  const DrivenShard& owner = shards_[group.first_shard_index + index % config_.dispatch_threads];
+  if (group.first_shard_index != 0) SEQLINK_RETURN_IF_ERROR(owner.threads->start_threads());
+  auto link = std::make_shared<PeerLink>(shared_from_this(), *owner.shard, std::string(peer_name), identity_);
   const auto entry = address_book_.find(peer_name);
   if (entry != address_book_.end())
     apply_peer_info(*link, entry->second, entry->second.incarnation_learned_at);
   link->set_may_connect(may_connect_to(peer_name));
-  loop.get_link_table().add_link(link);
+  owner.shard->get_link_table().add_link(link);
   links_.emplace(peer_name, link);
   links_snapshot_.reset();
   ++group.link_count;
@@ -190,24 +211,24 @@ void Runtime::remove_link(const std::shared_ptr<PeerLink>& link) {
   // handle_accepted holds the table's mutex while it adds a connection, so this check is final.
   if (!link->inspect_peer(std::mem_fn(&session::Peer::is_removable))) return;
   link->add_metrics(removed_link_metrics_);
-  link->get_loop().get_link_table().remove_link(link.get());
+  link->get_shard().get_link_table().remove_link(link.get());
   links_snapshot_.reset();
   links_.erase(link->get_name());
   PeerGroupState& group = get_group(link->get_name());
   if (group.tenants.remove_client(link->get_name())) --group.link_count;
 }
 
-std::shared_ptr<const EventLoop::Links> Runtime::get_links() const {
+std::shared_ptr<const Shard::Links> Runtime::get_links() const {
   const MutexLock lock(table_mutex_);
   return get_links_snapshot();
 }
 
-const std::shared_ptr<const EventLoop::Links>& Runtime::get_links_snapshot() const {
+const std::shared_ptr<const Shard::Links>& Runtime::get_links_snapshot() const {
   if (!links_snapshot_) {
-    EventLoop::Links links;
+    Shard::Links links;
     links.reserve(links_.size());
     for (const auto& [name, link] : links_) links.push_back(link);
-    links_snapshot_ = std::make_shared<const EventLoop::Links>(std::move(links));
+    links_snapshot_ = std::make_shared<const Shard::Links>(std::move(links));
   }
   return links_snapshot_;
 }
@@ -393,11 +414,12 @@ MessengerMetrics Runtime::get_metrics() const {
 }
 
 void Runtime::add_thread_metrics(MessengerMetrics& metrics) const {
-  for (const auto& loop : loops_) {
-    metrics.dispatch_stall = std::max(metrics.dispatch_stall, loop->get_dispatch_stall(Clock::now()));
-    metrics.last_pause_end = std::max(metrics.last_pause_end, loop->get_last_pause_end());
+  for (const DrivenShard& entry : shards_) {
+    const Shard& shard = *entry.shard;
+    metrics.dispatch_stall = std::max(metrics.dispatch_stall, shard.get_dispatch_stall(Clock::now()));
+    metrics.last_pause_end = std::max(metrics.last_pause_end, shard.get_last_pause_end());
     metrics.last_cpu_shortage_end =
-        std::max(metrics.last_cpu_shortage_end, loop->get_last_cpu_shortage_end());
+        std::max(metrics.last_cpu_shortage_end, shard.get_last_cpu_shortage_end());
   }
 }
 

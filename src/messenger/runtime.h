@@ -1,4 +1,4 @@
-// The state behind one Messenger: its peer table, identity, loops and connector. Thread-safe.
+// The state behind one Messenger: its peer table, identity, shards and connector. Thread-safe.
 //
 // Links share ownership of the runtime, so that a Session may outlive its Messenger. shutdown ends that
 // cycle.
@@ -10,10 +10,12 @@
 #include <vector>
 
 #include "common/fork.h"
+#include "messenger/application_driver.h"
 #include "messenger/incarnation_file.h"
 #include "messenger/peer_group_state.h"
 #include "messenger/peer_link.h"
 #include "messenger/peer_resolver.h"
+#include "messenger/shard_threads.h"
 #include "messenger/unfinished_sessions.h"
 
 namespace seqlink::detail {
@@ -39,10 +41,10 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Address get_listen_address() const { return {config_.listen_address.ip, listen_port_}; }
   [[nodiscard]] std::uint16_t get_listen_port() const { return listen_port_; }
   // In the order of their names. The snapshot is shared until the links change, so taking it touches no link.
-  [[nodiscard]] std::shared_ptr<const EventLoop::Links> get_links() const;
+  [[nodiscard]] std::shared_ptr<const Shard::Links> get_links() const;
   [[nodiscard]] MessengerMetrics get_metrics() const;
   void add_thread_metrics(MessengerMetrics& metrics) const;
-  TaskHandle schedule_task(EventLoop& loop, TimePoint time, Task task);
+  TaskHandle schedule_task(Shard& shard, TimePoint time, Task task);
   void remove_link(const std::shared_ptr<PeerLink>& link);
   void report_protocol_error(std::string_view peer_name, const Error& error);
 
@@ -64,18 +66,28 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
     return groups_.front()->peer_settings.limits.payload_bytes[channel];
   }
   [[nodiscard]] const MessengerConfig& get_config() const { return config_; }
-  [[nodiscard]] const session::PeerSettings& get_peer_settings(const EventLoop& loop) const;
   [[nodiscard]] transport::Connector& get_connector() { return *connector_; }
-  [[nodiscard]] EventLoop& get_first_loop() { return *loops_.front(); }
+  [[nodiscard]] Shard& get_first_shard() { return *shards_.front().shard; }
+  // Precondition: config.application_loops, and shard_index < config.dispatch_threads.
+  [[nodiscard]] ApplicationDriver& get_application_driver(std::size_t shard_index) {
+    return *shards_[shard_index].application_driver;
+  }
   [[nodiscard]] session::ProbeResults& get_probe_results() { return probe_results_; }
   [[nodiscard]] UnfinishedSessions& get_unfinished_sessions() { return unfinished_sessions_; }
 
  private:
+  // Exactly one of the drivers is set.
+  struct DrivenShard {
+    std::unique_ptr<Shard> shard;
+    std::unique_ptr<ShardThreads> threads;
+    std::unique_ptr<ApplicationDriver> application_driver;
+  };
+
   struct AddressBookEntry : PeerInfo {
     TimePoint incarnation_learned_at;
   };
 
-  [[nodiscard]] const std::shared_ptr<const EventLoop::Links>& get_links_snapshot() const
+  [[nodiscard]] const std::shared_ptr<const Shard::Links>& get_links_snapshot() const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] std::shared_ptr<PeerLink> find_link(std::string_view peer_name) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
@@ -92,6 +104,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
     return may_connect_to({});
   }
 
+  [[nodiscard]] Result<void> add_shard();
   [[nodiscard]] PeerGroupState& get_group(std::string_view peer_name) const;
   [[nodiscard]] bool may_supersede(std::string_view reporter_name,
                                    std::optional<TimePoint> reported_start_time) const;
@@ -116,7 +129,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   Handlers handlers_;                                    // Cleared by shutdown, after the threads have ended.
   std::vector<std::unique_ptr<PeerGroupState>> groups_;  // The default group, then config_.peer_groups.
   session::ProbeResults probe_results_;
-  std::vector<std::unique_ptr<EventLoop>> loops_;
+  std::vector<DrivenShard> shards_;  // dispatch_threads for each of groups_.
   std::unique_ptr<transport::Connector> connector_;
   transport::HandshakeWorkers disk_worker_{"seqlink-disk", 1};  // So that the connector waits for no fsync.
   std::atomic<bool> has_joined_ = false;
@@ -138,7 +151,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   bool is_incarnation_ended_ ABSL_GUARDED_BY(table_mutex_) = false;  // By end_incarnation.
   bool is_shutting_down_ ABSL_GUARDED_BY(table_mutex_) = false;
   std::map<std::string, std::shared_ptr<PeerLink>, std::less<>> links_ ABSL_GUARDED_BY(table_mutex_);
-  mutable std::shared_ptr<const EventLoop::Links> links_snapshot_
+  mutable std::shared_ptr<const Shard::Links> links_snapshot_
       ABSL_GUARDED_BY(table_mutex_);  // Null after a change.
   std::map<std::string, AddressBookEntry, std::less<>> address_book_
       ABSL_GUARDED_BY(table_mutex_);  // Names without a link.

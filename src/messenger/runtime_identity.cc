@@ -65,7 +65,7 @@ Result<Incarnation> Runtime::take_incarnation(Incarnation floor, bool keeps_unop
   SEQLINK_RETURN_IF_ERROR(incarnation);
   apply_identity(session::Identity{*incarnation, draw_random_number()}, ResetReason::incarnation_changed,
                  keeps_unopened_sessions);
-  get_first_loop().schedule_task({}, [this, taken = *incarnation] {
+  get_first_shard().schedule_task({}, [this, taken = *incarnation] {
     if (handlers_.on_incarnation_change) handlers_.on_incarnation_change(taken);
   });
   return incarnation;
@@ -145,7 +145,7 @@ void Runtime::replace_superseded_identity(Incarnation own, Incarnation reported,
   if (const auto stored = incarnation_file_.store_incarnation(reported); !stored) {
     SEQLINK_LOG(error, "{}: {}", config_.name, stored.error().message);
   }
-  get_first_loop().schedule_task({}, [this, reported] {
+  get_first_shard().schedule_task({}, [this, reported] {
     if (handlers_.on_superseded) handlers_.on_superseded(reported);
   });
 }

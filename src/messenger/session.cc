@@ -25,7 +25,7 @@ SendResult Session::send(const Message& message) const {
 
 SendResult Session::send_wait(const Message& message, Duration timeout) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
-  if (detail::EventLoop::get_current() != nullptr) return tl::unexpected(ErrorCode::called_in_handler);
+  if (detail::is_waiting_forbidden()) return tl::unexpected(ErrorCode::called_in_handler);
   if (!restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
   const FallbackScope fallback_scope;
   return handle_->link->send_message(*handle_, message, make_deadline(timeout));
@@ -106,6 +106,8 @@ std::vector<std::string> Session::get_peer_key_fingerprints() const {
 Messenger& Session::get_messenger() const { return handle_->link->get_runtime().get_messenger(); }
 
 std::uint64_t Session::get_id() const { return handle_->id; }
+
+std::size_t Session::get_shard_index() const { return handle_->link->get_shard().get_index(); }
 
 bool Session::is_reset() const {
   return is_in_child(handle_) ||

@@ -15,16 +15,13 @@ using session::Retry;
 
 // A message that is deferred on `channel` stops only the handlers of lower channels.
 Overdraft get_overdraft_of_thread(Channel channel) {
-  if (EventLoop::get_current() == nullptr)
-    return OverdraftScope::is_active() ? Overdraft::one_message : Overdraft::none;
+  if (!is_waiting_forbidden()) return OverdraftScope::is_active() ? Overdraft::one_message : Overdraft::none;
   const PendingDelivery* delivery = get_running_delivery();
   return delivery != nullptr && delivery->channel < channel ? Overdraft::unlimited : Overdraft::one_message;
 }
 
 flow::DeferralGate& get_deferral_gate(const SessionHandle& handle) {
-  return handle.link->get_runtime()
-      .get_peer_settings(handle.link->get_loop())
-      .send_budget->get_deferral_gate();
+  return handle.link->get_shard().get_peer_settings().send_budget->get_deferral_gate();
 }
 
 // The running handler may belong to another peer group or messenger than `target`. The gate of that one must
@@ -90,6 +87,11 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
   Duration stall_time{};
   std::weak_ptr<const flow::MessageSource> message_source;
   if (source != nullptr) message_source = source->get_source();
+  const auto submit_call = [&](SubmissionQueue& queue) {
+    call_id = queue.submit_call(request, deadline, callback, std::move(message_source));
+  };
+  if (request.channel < kChannelCount - 1 && link->try_submit(*this, &request, submit_call))
+    return {weak_from_this(), call_id->value};
   const auto try_start = [&](session::Peer& peer, const session::DeferralHolds* holds, Overdraft overdraft) {
     advance_call_timer(deadline);
     call_id = peer.start_call(*this, request, deadline, callback, holds, overdraft,
@@ -135,12 +137,12 @@ void SessionHandle::handle_reset() {
 }
 
 void SessionHandle::cancel_call_timer() {
-  link->get_loop().cancel_task(std::exchange(call_timer_, {.time = TimePoint::max()}));
+  link->get_shard().cancel_task(std::exchange(call_timer_, {.time = TimePoint::max()}));
 }
 
 void SessionHandle::advance_call_timer(TimePoint deadline) {
   if (deadline >= call_timer_.time) return;
-  const TaskKey timer = link->get_loop().schedule_task(deadline, [weak_handle = weak_from_this()] {
+  const TaskKey timer = link->get_shard().schedule_task(deadline, [weak_handle = weak_from_this()] {
     const auto handle = weak_handle.lock();
     if (!handle) return;
     handle->link->update_peer([&](session::Peer& peer) {

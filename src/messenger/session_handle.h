@@ -28,6 +28,8 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
   // A channel is paused while the application has paused it or a PauseHold exists.
   void set_application_pause(session::Peer& peer, Channel channel, bool is_paused);
   void add_pause_holds(session::Peer& peer, Channel channel, PauseOwner owner, int count_change);
+  // Precedes the start of a call with that `deadline`.
+  void advance_call_timer(TimePoint deadline);
 
   // These take the link's mutex. Only a thread that is not a dispatch thread waits, for up to `max_wait`.
 
@@ -55,7 +57,6 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
 
   // These need the link's mutex.
   void update_pause(session::Peer& peer, Channel channel);
-  void advance_call_timer(TimePoint deadline);
   void cancel_call_timer();
 
   std::array<PauseState, kChannelCount> pause_states_;

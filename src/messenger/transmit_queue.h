@@ -49,6 +49,7 @@ class TransmitQueue {
   void activate_thread_if_behind(bool is_loop_delayed) ABSL_LOCKS_EXCLUDED(mutex_);
   // Sends for one link, if there is one. For a thread that would otherwise sleep.
   void transmit_next_link() ABSL_LOCKS_EXCLUDED(mutex_);
+  [[nodiscard]] bool can_start_threads() const { return max_thread_count_ > 0; }
   [[nodiscard]] bool has_links() const { return has_links_.load(std::memory_order_relaxed); }
   // Joins the I/O threads and releases the queued links. No thread starts afterwards.
   void stop_threads() ABSL_LOCKS_EXCLUDED(mutex_);

@@ -51,6 +51,7 @@ class ReceiveChannel {
     const std::optional<SequenceNumber> first = held_.get_first_unreported();
     return first && *first <= prompt_ack_end_;
   }
+  [[nodiscard]] bool has_selective_ack() const { return held_.get_first_unreported().has_value(); }
   // Writes as many as fit.
   void write_selective_acks(wire::FrameWriter& writer);
   void handle_tick(const flow::PeerCondition& peer, Duration elapsed, TimePoint now);

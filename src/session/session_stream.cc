@@ -15,6 +15,11 @@ constexpr auto has_credited_message = [](const ChannelState& channel) {
   return channel.sender.has_credited_message();
 };
 
+bool has_urgent_frame(const ChannelState& channel) {
+  return channel.sender.has_request() || channel.receiver.is_ack_urgent() ||
+         channel.receiver.is_selective_ack_urgent();
+}
+
 TimePoint get_deadline(const wire::Frame& frame, TimePoint now) {
   const auto* call = std::get_if<wire::CallData>(&frame);
   if (call == nullptr) return TimePoint::max();
@@ -160,22 +165,25 @@ void SessionStream::update_replay_budget(TimePoint now) {
 
 bool SessionStream::has_output() const {
   if (liveness_.has_output()) return true;
-  const bool may_write = get_write_budget() > 0;
-  return context_.session->channels.has_channel([&](const ChannelState& channel) {
-    return (may_write && channel.sender.has_credited_message()) || channel.sender.has_request() ||
-           channel.receiver.is_ack_urgent() || channel.receiver.is_selective_ack_urgent();
-  });
+  return context_.session->channels.has_changed_channel(
+      Scan::output,
+      [](const ChannelState& channel) { return has_credited_message(channel) || has_urgent_frame(channel); },
+      [this](const ChannelState& channel) { return get_write_budget() > 0 || has_urgent_frame(channel); });
 }
 
 void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
   ChannelList& channels = context_.session->channels;
   flow_.sample_delays(now);
-  for (ChannelState& channel : channels) {
+  channels.visit_changed_channels(Scan::acks, [&](ChannelState& channel) {
     channel.receiver.write_ack(writer);
     channel.sender.write_requests(writer);
-  }
+    return channel.receiver.has_selective_ack();
+  });
   liveness_.write_frames(writer, now);
-  for (ChannelState& channel : channels) channel.receiver.write_selective_acks(writer);
+  channels.visit_changed_channels(Scan::acks, [&](ChannelState& channel) {
+    channel.receiver.write_selective_acks(writer);
+    return channel.receiver.has_selective_ack();
+  });
   std::size_t budget_bytes = get_write_budget();
   while (writer.get_free_size() >= SendChannel::kMinWriteBytes && budget_bytes > 0) {
     ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
@@ -194,9 +202,10 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
     replay_limiter_.reset();
   // The frames that these messages have caused share their record if they fit.
   if (writer.get_free_size() >= SendChannel::kMinWriteBytes) {
-    for (ChannelState& channel : channels) {
+    channels.visit_changed_channels(Scan::output, [&](ChannelState& channel) {
       if (channel.sender.has_request()) channel.sender.write_requests(writer);
-    }
+      return true;
+    });
   }
   if (context_.session->connection.state == ConnectionState::replaying && !context_.session->is_replaying())
     context_.session->set_connection_state(ConnectionState::connected, now);

@@ -43,6 +43,10 @@ void Poller::remove_descriptor(int descriptor) const {
 
 void Poller::wake_waiter() const { ::eventfd_write(wake_event_.get(), 1); }
 
+void Poller::wake_waiter_at(TimePoint deadline) {
+  deadline != TimePoint::min() && deadline > Clock::now() ? set_timer(deadline) : wake_waiter();
+}
+
 void Poller::set_timer(TimePoint deadline) {
   if (std::exchange(timer_deadline_, deadline) == deadline) return;
   const std::int64_t nanoseconds = std::chrono::nanoseconds(deadline.time_since_epoch()).count();

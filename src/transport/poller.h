@@ -1,4 +1,5 @@
-// Level-triggered epoll with a wake-up. One thread at a time waits; every other function is thread-safe.
+// Level-triggered epoll with a wake-up. One thread at a time waits or calls wake_waiter_at; every other
+// function is thread-safe.
 #pragma once
 
 #include <sys/epoll.h>
@@ -23,6 +24,9 @@ class Poller {
 
   // Ends the current or the next wait_for_events.
   void wake_waiter() const;
+  // For a waiter that polls get_descriptor: makes that readable at `deadline`.
+  void wake_waiter_at(TimePoint deadline);
+  [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
   // Returns at `deadline` at the latest, however many signals arrive. The result is valid until the next
   // call.
   [[nodiscard]] std::span<const epoll_event> wait_for_events_until(TimePoint deadline);

@@ -1,6 +1,6 @@
 seqlink_add_test(event_loop_test LABEL integration
-                 SOURCES bulk_read_test.cc host_thread_test.cc io_thread_test.cc late_dispatch_test.cc log_test.cc
-                         time_slice_test.cc transmit_queue_test.cc
+                 SOURCES application_loop_test.cc bulk_read_test.cc host_thread_test.cc io_thread_test.cc late_dispatch_test.cc log_test.cc
+                         shard_test.cc time_slice_test.cc transmit_queue_test.cc
                  LIBRARIES seqlink::messenger_test_support seqlink::transport)
 
 seqlink_add_test(local_pause_test LABEL integration SOURCES local_pause_test.cc

@@ -1,0 +1,48 @@
+// The driver of a Shard that an ApplicationLoop runs. It decides which thread is the dispatch thread.
+#pragma once
+
+#include <optional>
+#include <thread>
+
+#include "messenger/cpu_shortage_detector.h"
+#include "messenger/shard.h"
+
+namespace seqlink::detail {
+
+// Whether the calling thread runs handlers, or is attached to a shard whose handlers would wait for it.
+[[nodiscard]] bool is_waiting_forbidden();
+
+class ApplicationDriver {
+ public:
+  explicit ApplicationDriver(Shard& shard) : shard_(shard) { shard_.start_timers(); }
+
+  // Returns false if a thread is attached already.
+  [[nodiscard]] bool try_attach_thread();
+  // These two are for the attached thread. run_round returns false once the shard has finished.
+  void detach_thread();
+  [[nodiscard]] bool run_round();
+
+  // After Shard::request_stop, these run its last step on the calling thread. If another thread is attached,
+  // the first has no effect, and the second waits until that thread has run the step or has detached.
+  void try_finish_shard();
+  void finish_shard();
+
+  [[nodiscard]] int get_descriptor() const { return shard_.get_poller().get_descriptor(); }
+
+ private:
+  [[nodiscard]] bool may_finish_shard() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  enum class State : std::uint8_t { running, finishing, finished };
+
+  Shard& shard_;
+  // Owned by the attached thread.
+  std::optional<RunQueueDelayReader> delay_reader_;
+  CpuShortageDetector shortage_detector_;
+
+  Mutex mutex_;
+  std::condition_variable_any condition_;
+  std::optional<std::thread::id> attached_thread_ ABSL_GUARDED_BY(mutex_);
+  State state_ ABSL_GUARDED_BY(mutex_) = State::running;
+};
+
+}  // namespace seqlink::detail

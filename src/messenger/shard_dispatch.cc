@@ -1,0 +1,133 @@
+// The work of a shard's dispatch thread: handlers, tasks, and the flushes of their output.
+#include <algorithm>
+
+#include "messenger/event_dispatch.h"
+#include "messenger/peer_link.h"
+#include "messenger/shard.h"
+
+namespace seqlink::detail {
+namespace {
+
+constexpr std::uint32_t kMaxConsecutiveSlices = 16;
+// A round is batched if it has this many links and tasks, or follows a round with this many handlers.
+constexpr std::size_t kMinBatchedTurnCount = 8;
+constexpr std::uint64_t kMinBatchedHandlerCount = 32;
+
+}  // namespace
+
+template <typename Function>
+void Shard::run_handler(Function&& function) {
+  const std::uint64_t serial = handler_serial_.load(std::memory_order_relaxed);
+  handler_serial_.store(serial + 1, std::memory_order_relaxed);
+  function();
+  handler_serial_.store(serial + 2, std::memory_order_relaxed);
+}
+
+void Shard::collect_work(TimePoint now) {
+  dispatching_.swap(own_ready_);
+  std::ranges::move(ready_, std::back_inserter(dispatching_));
+  ready_.clear();
+  tasks_.visit_due_tasks(now, [&](TaskKey key) { due_tasks_.push_back(key); });
+  const std::uint64_t serial = handler_serial_.load(std::memory_order_relaxed);
+  const std::uint64_t handler_count = (serial - std::exchange(collected_serial_, serial)) / 2;
+  is_batching_ = dispatching_.size() + due_tasks_.size() >= kMinBatchedTurnCount ||
+                 handler_count >= kMinBatchedHandlerCount;
+  round_work_ = 0;
+}
+
+void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer) {
+  if (now >= assist_at_) assist_delayed_shards(now);
+  if (!has_collected_work()) {
+    if (transmit_queue_.has_links()) transmit_queue_.transmit_next_link();
+    return;
+  }
+  flushed_at_.store(now, std::memory_order_relaxed);
+  ++dispatch_phase_;
+  if (stall_timer != nullptr) stall_timer->begin_phase(now);
+  if (!releases_.empty()) run_handler([&] { releases_.run_callbacks(); });
+  turn_allocator_.begin_phase(now);
+  for (const auto& link : dispatching_) {
+    const TimePoint started_at = now;
+    const bool is_finished = dispatch_time_slices(*link, now);
+    now = flush_output_if_due(now);
+    turn_allocator_.record_turn(now - started_at, is_finished);
+  }
+  dispatching_.clear();
+  for (const TaskKey key : due_tasks_) {
+    // An earlier handler or task of this phase may have cancelled it.
+    if (Task task = take_task(key); task && !is_stopping_) run_handler(task);
+    std::ignore = flush_output_if_due(Clock::now());
+  }
+  due_tasks_.clear();
+  transmit_queue_.flush_links(round_work_);
+  ++dispatch_phase_;
+  if (stall_timer != nullptr) stall_timer->end_phase();
+}
+
+// A link gets one time slice for each multiple of the lowest weight in its channel's weight, and then spare
+// ones. What the handlers of a slice have sent leaves at its end. Returns false if the slices have run out.
+bool Shard::dispatch_time_slices(PeerLink& link, TimePoint& now) {
+  TimePoint slice_end = now + TurnAllocator::kTimeSlice;
+  std::uint32_t slice_count = 0;
+  Duration::rep extra_count = 0;
+  bool is_slice_over = false;
+  while (auto event = link.take_event(is_slice_over || is_stopping_)) {
+    const Channel channel = event->message.channel;
+    run_handler([&] { dispatch_event(handlers_, *event); });
+    now = Clock::now();
+    if (now < slice_end) continue;
+    now = flush_output();
+    slice_end = now + TurnAllocator::kTimeSlice;
+    const std::uint32_t relative_weight =
+        config_.channel_weights[channel] / std::ranges::min(config_.channel_weights);
+    is_slice_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices) &&
+                    !turn_allocator_.try_take_extra_slice(extra_count++);
+  }
+  return !is_slice_over;
+}
+
+TimePoint Shard::flush_output_if_due(TimePoint now) {
+  const bool can_wait = is_batching_ && now - flushed_at_.load(std::memory_order_relaxed) < kMaxFlushDelay;
+  return can_wait ? now : flush_output();
+}
+
+TimePoint Shard::flush_output() {
+  transmit_queue_.flush_links(round_work_);
+  const TimePoint now = Clock::now();
+  flushed_at_.store(now, std::memory_order_relaxed);
+  return now;
+}
+
+Shard* Shard::choose_foreign_transmitter(Shard& owner) {
+  if (&owner.handlers_ != &handlers_) return nullptr;  // It belongs to another messenger.
+  if (!is_batching_ || &owner.peer_settings_ != &peer_settings_) return this;
+  if (std::ranges::find(assisted_shards_, &owner) == assisted_shards_.end()) {
+    assisted_shards_.push_back(&owner);
+    assist_at_ = std::min(assist_at_, flushed_at_.load(std::memory_order_relaxed) + kMaxFlushDelay);
+  }
+  return &owner;
+}
+
+// A handler that blocks on another shard must not delay this shard's messages until a standby thread starts.
+void Shard::assist_delayed_shards(TimePoint now) {
+  std::erase_if(assisted_shards_, [this](Shard* shard) {
+    if (shard->is_flush_delayed(2 * kMaxFlushDelay)) shard->transmit_queue_.flush_links(round_work_);
+    return !shard->transmit_queue_.has_links();
+  });
+  assist_at_ = assisted_shards_.empty() ? TimePoint::max() : now + kMaxFlushDelay;
+}
+
+void Shard::finish_sessions() {
+  is_batching_ = false;
+  const Links links = link_table_.list_links();
+  for (const auto& link : links) link->change_identity(std::nullopt, ResetReason::shutdown);
+  for (const auto& link : links) {
+    while (auto event = link->take_event(false)) run_handler([&] { dispatch_event(handlers_, *event); });
+  }
+  closing_connections_.finish_connections();
+  const MutexLock lock(mutex_);
+  is_finished_ = true;
+  poller_.wake_waiter();
+}
+
+}  // namespace seqlink::detail

@@ -1,0 +1,103 @@
+// A messenger whose shards run in the application's loop.
+#include <thread>
+
+#include "integration/loop/attached_loops.h"
+#include "integration/loop/thread_list.h"
+
+namespace seqlink::test {
+namespace {
+
+class ApplicationLoopTest : public testing::Test {
+ protected:
+  void expect_test_thread() const { EXPECT_EQ(std::this_thread::get_id(), test_thread); }
+
+  const std::thread::id test_thread = std::this_thread::get_id();
+  const TestEnvironment environment;
+  const TestNode node{make_application_config(environment, 1),
+                      {.on_message = [this](Delivery&) { expect_test_thread(); },
+                       .on_reset = [this](const Session&, ResetNotice&) { expect_test_thread(); }}};
+  std::optional<AttachedLoops> loops{std::in_place, node, 1};
+};
+
+TEST_F(ApplicationLoopTest, DescriptorReportsMessagesTasksAndTimers) {
+  EXPECT_THAT(list_thread_statuses("seqlink-loop"), testing::IsEmpty());
+  const TestNode peer(environment.make_config("daemon.1"));
+  const Session session = peer.connect_to(node);
+  for (std::uint64_t index = 0; index < 100; ++index) ASSERT_TRUE(session.send(make_message(index)));
+  ASSERT_TRUE(loops->run_until([&] { return node.get_delivery_count() == 100; }));
+
+  int task_count = 0;
+  const auto run_task = [&] {
+    expect_test_thread();
+    EXPECT_EQ(get_error_code((*loops)[0].process_events()), ErrorCode::called_in_handler);
+    ++task_count;
+  };
+  node->schedule_task(Clock::now() + 20ms, run_task);
+  std::jthread([&] { node->post_task(run_task); }).join();
+  EXPECT_TRUE(loops->run_until([&] { return task_count == 2; }));
+  pollfd descriptor{.fd = (*loops)[0].get_descriptor(), .events = POLLIN, .revents = 0};
+  EXPECT_TRUE(loops->run_until([&] { return ::poll(&descriptor, 1, 0) == 0; }));
+}
+
+TEST_F(ApplicationLoopTest, AttachedThreadCannotWaitForItsOwnShard) {
+  const Session session = node.open_session("daemon.1");
+  EXPECT_EQ(get_error_code(session.send_wait(make_message(0), 60s)), ErrorCode::called_in_handler);
+  EXPECT_EQ(get_error_code(session.flush(60s)), ErrorCode::called_in_handler);
+  loops.reset();
+  EXPECT_TRUE(session.send_wait(make_message(0), 60s));
+}
+
+TEST_F(ApplicationLoopTest, InvalidAttachmentsAndOptionsAreRefused) {
+  Messenger& messenger = *node.operator->();
+  EXPECT_EQ(get_error_code(ApplicationLoop::attach_thread(messenger, 0)), ErrorCode::already_exists);
+  EXPECT_EQ(get_error_code(ApplicationLoop::attach_thread(messenger, 1)), ErrorCode::invalid_argument);
+  const TestNode peer(environment.make_config("daemon.1"));
+  EXPECT_EQ(get_error_code(ApplicationLoop::attach_thread(*peer.operator->())), ErrorCode::invalid_argument);
+  MessengerConfig config = environment.make_config("daemon.2");
+  config.application_loops = config.separate_handler_thread = true;
+  EXPECT_EQ(get_error_code(Messenger::create(config, {})), ErrorCode::invalid_argument);
+}
+
+TEST_F(ApplicationLoopTest, ShutdownOnTheAttachedThreadReturnsUnconfirmedMessages) {
+  ASSERT_TRUE(node.open_session("daemon.1").send(make_message(0)));
+  node->shutdown();
+  ASSERT_EQ(node.get_resets().size(), 1U);
+  EXPECT_EQ(node.get_resets()[0].notice.channels[0].unconfirmed.size(), 1U);
+  EXPECT_EQ(get_error_code((*loops)[0].process_events()), ErrorCode::shutting_down);
+}
+
+TEST_F(ApplicationLoopTest, ShutdownOnAnotherThreadLeavesTheLastHandlersToTheLoop) {
+  std::ignore = node.open_session("daemon.1");
+  const std::jthread thread([&] {
+    node->shutdown();
+    EXPECT_EQ(node.get_resets().size(), 1U);
+  });
+  EXPECT_TRUE(
+      loops->run_until([&] { return get_error_code(loops->last_result) == ErrorCode::shutting_down; }));
+}
+
+TEST_F(ApplicationLoopTest, ShutdownWithoutALoopRunsTheLastHandlers) {
+  std::ignore = node.open_session("daemon.1");
+  loops.reset();
+  node->shutdown();
+  EXPECT_EQ(node.get_resets().size(), 1U);
+}
+
+TEST(ApplicationLoopsTest, ThreadsOfTwoShardsCanBothShutDown) {
+  const TestEnvironment environment;
+  const TestNode node(make_application_config(environment, 2));
+  std::atomic<int> attached_count = 0;
+  const auto run_shard = [&](std::size_t index) {
+    const auto loop = unwrap_result(ApplicationLoop::attach_thread(*node.operator->(), index));
+    EXPECT_EQ(node.open_session("daemon." + std::to_string(2 + index)).get_shard_index(), index);
+    ++attached_count;
+    EXPECT_TRUE(wait_until([&] { return attached_count == 2; }));
+    node->shutdown();
+    EXPECT_EQ(node.get_resets().size(), 2U);
+  };
+  const std::jthread first(run_shard, 0);
+  const std::jthread second(run_shard, 1);
+}
+
+}  // namespace
+}  // namespace seqlink::test
