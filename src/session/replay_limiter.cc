@@ -66,15 +66,22 @@ void ReplayLimiter::update_budget(SendPosition position, TimePoint now) {
       position_.acked_bytes, std::min(position.written_bytes, position.acked_bytes + position.sacked_bytes));
   const Seconds elapsed = std::min(kMaxQueueDelay, now - polled_at_);
   recent_acked_bytes_ *= 1 - elapsed / kMaxQueueDelay;
-  recent_acked_bytes_ += static_cast<double>(position.acked_bytes - position_.acked_bytes);
+  const auto new_acked_bytes = static_cast<double>(position.acked_bytes - position_.acked_bytes);
+  recent_acked_bytes_ += new_acked_bytes;
   update_halving_count(position, now);
 
   // This connection's own minimum may be a longer path or a queue, so loss shortens it too.
   const Duration queue_delay = kMaxQueueDelay + 2 * position.min_round_trip_time;
   const auto delay_limit = kRoundTripCount * std::min(base_round_trip_time_, position.min_round_trip_time) +
                            queue_delay * std::exp2(-std::min(halving_count_, kMaxEffectiveHalvingCount));
-  const double window_bytes = std::max<double>(
+  double window_bytes = std::max<double>(
       kMinWriteBytes, (recent_acked_bytes_ + kExtraWindowBytes) * (delay_limit / kMaxQueueDelay));
+  // If the socket has drained while this thread waited for a core, the delivery rate measures the thread and
+  // not the path. The window then doubles, as in slow start.
+  if (now - next_poll_at_ > delay_limit && position.acked_bytes == position.written_bytes &&
+      position.retransmission_count == position_.retransmission_count) {
+    window_bytes = std::max(window_bytes, 2 * new_acked_bytes);
+  }
   const double unacked_bytes =
       static_cast<double>(position.written_bytes) - static_cast<double>(position.acked_bytes);
   overdue_bytes_ += static_cast<std::size_t>(static_cast<double>(backlog_bytes_) * (elapsed / kMaxDuration));

@@ -26,6 +26,7 @@ class ReplayLimiterTest : public testing::Test {
       for (; !acks.empty() && acks.front().first <= now; acks.pop_front())
         position.acked_bytes = acks.front().second;
       limiter->record_new_message(new_bytes_per_second / 1000);
+      if (now.time_since_epoch() % wakeup_interval != 0ms) continue;
       if (limiter->is_poll_due(now)) limiter->update_budget(position, now);
       while (const std::size_t bytes = std::min(limiter->get_record_budget(), segment_bytes))
         write_segment(bytes);
@@ -50,6 +51,7 @@ class ReplayLimiterTest : public testing::Test {
   std::uint32_t segments_per_loss = std::numeric_limits<std::uint32_t>::max();
   std::size_t new_bytes_per_second = 0;
   Duration round_trip_time = 80ms;
+  Duration wakeup_interval = 1ms;  // Of the thread that polls and writes.
 
   TimePoint now{1h};
   TimePoint link_idle_at;
@@ -64,6 +66,18 @@ TEST_F(ReplayLimiterTest, FillsTheLinkAndBoundsItsQueue) {
   start_replay(round_trip_time);
   EXPECT_GT(run_for(5s), 0.98 * link_bytes_per_second);
   EXPECT_LT(max_queue_delay, 450ms);
+}
+
+TEST_F(ReplayLimiterTest, ThreadThatPollsLateStillFillsMostOfTheLink) {
+  round_trip_time = 1ms;
+  segment_bytes = 60'000;
+  for (const Duration interval : {100ms, 300ms, 600ms}) {
+    wakeup_interval = interval;
+    start_replay(round_trip_time);
+    run_for(20 * interval);
+    EXPECT_GT(run_for(20 * interval), 0.6 * link_bytes_per_second) << interval / 1ms << " ms";
+    EXPECT_LT(max_queue_delay, std::max<Duration>(400ms, 2 * interval) + 50ms);
+  }
 }
 
 TEST_F(ReplayLimiterTest, RandomLossDoesNotLowerTheRate) {
