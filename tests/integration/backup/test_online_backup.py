@@ -53,6 +53,12 @@ class Cluster:
         def find_provider():
             return next((each for each in self.monitors if "backup: sending" in each.read_errors()), None)
 
+        def is_writing_to_stderr():
+            # The second field is the first argument of the system call in which the main thread is blocked.
+            return Path(f"/proc/{command.pid}/syscall").read_text().split()[1:2] == ["0x2"]
+
+        # The monitor logs the transfer before the command has the first chunk.
+        wait_until(is_writing_to_stderr)
         wait_until(find_provider)
         return command, find_provider()
 

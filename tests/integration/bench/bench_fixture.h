@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -26,6 +27,11 @@ class BenchTest : public testing::Test {
  protected:
   static constexpr std::chrono::seconds kTimeout{120};
   static constexpr const char* kProgram = SEQLINK_BINARY_DIRECTORY "/seqlink";
+
+  // The daemons run at nice 15, so beside another test's busy process they would get 3% of a core. With
+  // autogroups (sched(7)), a nice value counts only within a session. The call fails in a shell's job, which
+  // therefore keeps its terminal.
+  BenchTest() { ::setsid(); }
 
   [[nodiscard]] std::string get_path(std::string_view name) const { return directory_.get_path() / name; }
 

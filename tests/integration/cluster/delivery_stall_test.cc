@@ -219,7 +219,10 @@ TEST_F(DeliveryStallTest, SenderOfABacklogHasAConfirmationStallOnlyWhileNothingI
   start_server_with_worker_queue();
   const Session session = send_from_new_client(2);
   session.request_confirmation();
-  ASSERT_TRUE(wait_until([&] { return session.get_status().confirmation_stall >= 500ms; }));
+  const TimePoint last_send_time = Clock::now();  // The stall counts from the first send.
+  ASSERT_TRUE(wait_until([&] {
+    return session.get_status().confirmation_stall >= 500ms && Clock::now() >= last_send_time + 500ms;
+  }));
   confirm_request(0);
   EXPECT_TRUE(wait_until([&] {
     const SessionStatus status = session.get_status();

@@ -1,13 +1,12 @@
 """Errors in configuration files, reloads, and certificates from an operator's own authority."""
 
 import shutil
-import socket
 import subprocess
 import time
 import urllib.request
 
 import pytest
-from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
+from processes import BINARY_DIRECTORY, SEQLINK, find_free_address, run_program, wait_until
 from test_deployment import SEQLINK_MONITOR, init_cluster, run_json, start_monitors
 
 COMMANDS = {
@@ -143,15 +142,14 @@ def test_expiry_warning_follows_the_issuing_authority(process_group, tmp_path):
 
 
 def test_metrics_have_an_authority_name_in_utf8(process_group, tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
+    address = find_free_address()
     cluster = init_cluster(tmp_path / "cluster")
     config_path = cluster / "monitor.0/seqlink.toml"
-    config_path.write_text(f'metrics_address = "127.0.0.1:{port}"\n' + config_path.read_text())
+    config_path.write_text(f'metrics_address = "{address}"\n' + config_path.read_text())
     replace_authority(cluster, "/CN=Zürich Storage CA", days=3650, string_mask="default")
     start_monitors(process_group, cluster)
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://127.0.0.1:{port}/metrics") as response:
+    with opener.open(f"http://{address}/metrics") as response:
         assert 'name="Zürich Storage CA"' in response.read().decode()
 
 
@@ -186,8 +184,7 @@ def test_invalid_edit_does_not_block_a_learner_after_a_renewal(process_group, tm
     run_json(cluster, "cluster", "renew")
     wait_until(lambda: "reloaded the credentials" in monitor.read_errors())
     run_json(cluster, "auth", "revoke-certificate", old_certificate, "--timeout=100")
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = find_free_address()
     run_json(cluster, "cluster", "issue", "monitor.1", "--address", address)
     process_group.start_program(SEQLINK_MONITOR, "run", "--config", cluster / "monitor.1/seqlink.toml")
     run_json(cluster, "monitor", "add", "monitor.1", address, "--wait=60", "--timeout=60")

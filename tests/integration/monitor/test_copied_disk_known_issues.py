@@ -3,12 +3,11 @@
 import re
 import shutil
 import signal
-import socket
 import subprocess
 
 import pytest
 from known_issues import check_promise, known_issue, proven_limit
-from processes import SEQLINK, run_program
+from processes import SEQLINK, find_free_address, run_program
 from test_disk_faults import SEQLINK_MONITOR, Cluster, extract_released_disks, read_files
 from volumes import remove_write_marker
 
@@ -54,9 +53,8 @@ def test_machine_reverted_to_before_the_growth_serves_no_overwritten_value(clust
     shutil.copytree(cluster.directory, tmp_path / "copy", symlinks=True)
     cluster.start_monitor()
     for name in ("monitor.1", "monitor.2"):
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            address = f"127.0.0.1:{listener.getsockname()[1]}"
-            cluster.run_json("cluster", "issue", name, "--address", address)
+        address = find_free_address()
+        cluster.run_json("cluster", "issue", name, "--address", address)
         config_path = cluster.directory / name / "seqlink.toml"
         cluster.process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
         cluster.run_json("monitor", "add", name, address, "--wait=100", "--timeout=100")

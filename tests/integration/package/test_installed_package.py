@@ -62,7 +62,9 @@ def test_pkg_config_flags_link_every_object(prefix: Path, tmp_path: Path, module
 
 
 def test_installed_programs_run_the_installed_smoke_workload(prefix: Path) -> None:
-    report = run_program(prefix / "bin/seqlink", "bench", prefix / "share/seqlink/workloads/smoke.toml")
+    # See the constructor of BenchTest.
+    command: list[str | Path] = ["setsid", "--wait", prefix / "bin/seqlink", "bench"]
+    report = run_program(*command, prefix / "share/seqlink/workloads/smoke.toml")
     assert "P5 was not tested" not in report
 
 

@@ -2,6 +2,8 @@
 
 import os
 import re
+import secrets
+import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -20,6 +22,13 @@ def wait_until(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"condition still false after {TIMEOUT_SECONDS} s"
         time.sleep(0.01)
+
+
+def find_free_address() -> str:
+    """Returns IP:PORT on a random loopback IP. On 127.0.0.1, another test could take the port first."""
+    ip = f"127.{100 + secrets.randbelow(150)}.{secrets.randbelow(256)}.{1 + secrets.randbelow(254)}"
+    with socket.create_server((ip, 0)) as listener:
+        return f"{ip}:{listener.getsockname()[1]}"
 
 
 def run_program(*arguments: str | Path, environment: dict[str, str] | None = None) -> str:
