@@ -1,21 +1,22 @@
 # Entry points. Each installs the Debian packages that it needs and are missing, as root or through sudo.
 #
-#   make build      build/release/bin/seqlink and the other programs
-#   make demo       the smoke workload on a local cluster
-#   make test       all tests, linters, sanitizers and fuzzers; STAGES="release lint" selects some
-#   make lint       formatter checks and linters
-#   make audit      the independent check of the guarantees; needs root
-#   make power-loss power losses of a QEMU guest on ext4, XFS and btrfs; x86-64 only
-#   make benchmark  the benchmarks behind the documented figures
-#   make package    build/release/seqlink_VERSION_ARCHITECTURE.deb
-#   make clean      removes build/
+#   make build        build/release/bin/seqlink and the other programs
+#   make demo         the smoke workload on a local cluster
+#   make test         all tests, linters, sanitizers and fuzzers; STAGES="release lint" selects some
+#   make lint         formatter checks and linters
+#   make upgrade-test upgrades running clusters of the previous release, which it builds from the Git history
+#   make audit        the independent check of the guarantees; needs root
+#   make power-loss   power losses of a QEMU guest on ext4, XFS and btrfs; x86-64 only
+#   make benchmark    the benchmarks behind the documented figures
+#   make package      build/release/seqlink_VERSION_ARCHITECTURE.deb
+#   make clean        removes build/
 
 JOBS ?= $(shell nproc)
 export JOBS
 BUILD := cmake --build --preset release --parallel $(JOBS)
 RUFF := build/tools/bin/ruff
 
-.PHONY: build demo test lint audit power-loss benchmark package clean build-all test-packages
+.PHONY: build demo test lint upgrade-test audit power-loss benchmark package clean build-all test-packages
 .NOTPARALLEL:
 
 build:
@@ -37,6 +38,9 @@ test: test-packages $(RUFF)
 
 lint: build-all $(RUFF)
 	scripts/lint.sh
+
+upgrade-test: build-all
+	scripts/test-upgrade.sh
 
 audit: build-all
 	scripts/audit.sh
