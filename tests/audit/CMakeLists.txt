@@ -13,4 +13,5 @@ seqlink_add_executable(audit_store_client SOURCES client/store_client_main.cc cl
 seqlink_add_pytest(test_audit_checks.py unit)
 # Only the release preset selects this label. A sanitizer's own memory would exceed the audit's limit.
 seqlink_add_pytest(test_short_audit.py audit)
-set_tests_properties(test_short_audit PROPERTIES RUN_SERIAL ON)  # Its time limits assume CPU time.
+# Its time limits assume CPU time and an idle disk. COST starts it last, when `make test` has linked its builds.
+set_tests_properties(test_short_audit PROPERTIES RUN_SERIAL ON COST -1)
