@@ -53,7 +53,9 @@ class Payload {
 
   [[nodiscard]] std::size_t size() const { return data_ ? size_ & ~kGatheredFlag : 0; }
   [[nodiscard]] bool empty() const { return size() == 0; }
-  // For a payload of several segments, the first call of one of these three makes a contiguous copy. That can
+  // Whether it has several segments.
+  [[nodiscard]] bool is_gathered() const { return (size_ & kGatheredFlag) != 0 && data_; }
+  // If so, the first call of one of these three makes a contiguous copy. That can
   // throw std::bad_alloc.
   [[nodiscard]] const std::byte* data() const { return is_gathered() ? join_segments() : data_.get(); }
   [[nodiscard]] std::span<const std::byte> get_bytes() const { return {data(), size()}; }
@@ -68,7 +70,6 @@ class Payload {
 
   Payload(std::shared_ptr<const std::byte> data, std::size_t size) : data_(std::move(data)), size_(size) {}
 
-  [[nodiscard]] bool is_gathered() const { return (size_ & kGatheredFlag) != 0 && data_; }
   // These four need is_gathered().
   [[nodiscard]] const SegmentList& get_segment_list() const;
   [[nodiscard]] Payload slice_segments(std::size_t offset, std::size_t size) const;

@@ -53,10 +53,13 @@ extern std::atomic<int> missing_reserve_part_count;
 [[nodiscard]] bool allocate_reserve_parts();
 }  // namespace detail
 
+[[nodiscard]] inline bool is_memory_reserve_complete() {
+  return detail::missing_reserve_part_count.load(std::memory_order_relaxed) <= 0;
+}
+
 // Returns false if the reserve stays incomplete. The caller then refuses new work with resource_exhausted.
 [[nodiscard]] inline bool restore_memory_reserve() {
-  return detail::missing_reserve_part_count.load(std::memory_order_relaxed) <= 0 ||
-         detail::allocate_reserve_parts();
+  return is_memory_reserve_complete() || detail::allocate_reserve_parts();
 }
 
 // Returns false if operator new fails even after the whole reserve was freed. The caller then also refuses

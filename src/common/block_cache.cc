@@ -65,6 +65,7 @@ class ThreadCache {
         get_heap_block_bytes() > kMaxCachingHeapBytes) {
       return false;
     }
+    if (!is_memory_reserve_complete()) return false;  // Other threads may be waiting for this block.
     FreeBlock*& head = lists_[size_class.index];
     head = new (block) FreeBlock{head, size_class.block_bytes};
     ASAN_POISON_MEMORY_REGION(head + 1, head->size - sizeof(FreeBlock));

@@ -102,14 +102,24 @@ void PeerLink::receive_frames(LinkConnection& connection) {
   };
   const std::size_t partial_bytes = connection.connection.get_partial_record_size();
   std::size_t received_bytes = 0;
-  const Result<void> result =
-      connection.connection.receive_records(wire::kMaxRecordFrameBytes, [&](wire::Bytes frames) {
+  thread_local transport::ReadSizePolicy read_size_policy;
+  const auto predict_placement = [&] {
+    mutex_.assume_locked();
+    return peer_.predict_placement(connection.id);
+  };
+  const bool continues_message = !predict_placement().unfilled_bytes.empty();
+  const Result<void> result = connection.connection.receive_records(
+      wire::kMaxRecordFrameBytes,
+      continues_message ? read_size_policy.choose_bulk_read_size() : transport::ReadSize::two_records,
+      predict_placement, [&](const transport::OpenedRecord& record) {
         mutex_.assume_locked();
-        received_bytes += frames.size();
-        peer_.handle_frames(connection.id, frames, get_receive_time());
+        received_bytes += record.frames.size();
+        peer_.handle_frames(connection.id, record.frames, get_receive_time(), record.placed_fragment);
         exchange_listen_ports(connection);
         return !connection.is_closed;
       });
+  if (!continues_message && !is_dispatch_queued_ && peer_.has_event())
+    read_size_policy.record_small_message();
   connection.is_receiving_bulk = received_bytes > wire::kMaxRecordFrameBytes;
   if (result) {
     // After a corrupted record size, the peer's keepalives also extend that record, and must not hide it.

@@ -27,7 +27,16 @@ Peer::Peer(const PeerSettings& settings, PeerHost& host, std::string peer_name, 
                .peer_name = std::move(peer_name)},
       connections_(context_, liveness_, flow_, stream_, sessions_, identity, random_seed) {}
 
-void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now) {
+wire::FragmentPlacement Peer::predict_placement(ConnectionId connection) const {
+  if (connection != get_active_connection() || !connections_.is_streaming()) return {};
+  for (const ChannelState& channel : std::as_const(context_.session->channels)) {
+    if (channel.receiver.has_partial_message()) return {channel.index, channel.receiver.get_unfilled_bytes()};
+  }
+  return {};
+}
+
+void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now,
+                         wire::Bytes placed_fragment) {
   const bool was_established = is_established(connection);
   // An Idle wakes no reader, so it can be much older than a probe.
   const bool is_prompt_record = frames.size() != wire::kIdleFrameBytes;
@@ -37,7 +46,9 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
   }
   while (!frames.empty() && connections_.is_known(connection)) {
     const wire::Bytes input = frames;
-    const Result<void> result = wire::decode_frame(frames).and_then([&](const wire::Frame& frame) {
+    const Result<void> result = wire::decode_frame(frames).and_then([&](wire::Frame&& frame) {
+      if (!placed_fragment.empty())
+        std::get<wire::Continuation>(frame).fragment = std::exchange(placed_fragment, {});
       return route_frame(connection, frame, input.first(input.size() - frames.size()), now);
     });
     if (result) continue;

@@ -15,6 +15,7 @@
 #include <string>
 
 #include "session/call_tracker.h"
+#include "wire/fragment_placement.h"
 
 namespace seqlink::session {
 
@@ -163,7 +164,11 @@ class Peer {
   // Frames.
 
   // Takes the frames of whole records. An invalid frame closes that connection and keeps the session.
-  void handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now);
+  // `placed_fragment` is the result of FragmentPlacement::confirm_or_undo.
+  void handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint now,
+                     wire::Bytes placed_fragment = {});
+  // For the next record. It is valid until any other call.
+  [[nodiscard]] wire::FragmentPlacement predict_placement(ConnectionId connection) const;
   // Call after a read that ends in an incomplete record, and has made progress.
   void handle_partial_record(ConnectionId connection, TimePoint now);
   // Whether something cannot wait for the next message or keepalive.

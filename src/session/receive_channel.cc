@@ -127,22 +127,26 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadl
   return partial_ ? handle_continuation(data.fragment) : Result<void>();
 }
 
+wire::MutableBytes ReceiveChannel::get_unfilled_bytes() const {
+  const wire::MutableBytes metadata = partial_->metadata.get_bytes();
+  return partial_->offset < metadata.size()
+             ? metadata.subspan(partial_->offset)
+             : partial_->payload.get_bytes().subspan(partial_->offset - metadata.size());
+}
+
 Result<void> ReceiveChannel::handle_continuation(wire::Bytes fragment) {
   if (!partial_)
     return wire::make_protocol_error("CONTINUATION on channel {} without DATA", account_.get_channel());
   auto& [metadata, payload, entry, offset] = *partial_;
-  const std::size_t metadata_size = metadata.get_bytes().size();
-  const wire::MutableBytes rest = offset < metadata_size
-                                      ? metadata.get_bytes().subspan(offset)
-                                      : payload.get_bytes().subspan(offset - metadata_size);
+  const wire::MutableBytes rest = get_unfilled_bytes();
   if (fragment.size() > rest.size()) {
     return wire::make_protocol_error("a fragment of {} bytes on channel {} exceeds the remaining {}",
                                      fragment.size(), account_.get_channel(), rest.size());
   }
-  std::copy(fragment.begin(), fragment.end(), rest.begin());
+  if (fragment.data() != rest.data()) std::copy(fragment.begin(), fragment.end(), rest.begin());
   offset += fragment.size();
   account_.record_progress();
-  if (offset < metadata_size + payload.get_bytes().size()) return {};
+  if (offset < metadata.get_bytes().size() + payload.get_bytes().size()) return {};
   entry.message.metadata = std::move(metadata).to_payload();
   entry.message.payload = std::move(payload).to_payload();
   entries_.push_back(std::move(entry));

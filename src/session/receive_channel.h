@@ -60,6 +60,8 @@ class ReceiveChannel {
     return account_.is_borrowing() && (partial_ || get_reserved_bytes() > account_.get_standing_bytes());
   }
   [[nodiscard]] bool has_partial_message() const { return partial_ != nullptr; }
+  // The rest of its metadata, or else of its payload. Precondition: has_partial_message().
+  [[nodiscard]] wire::MutableBytes get_unfilled_bytes() const;
   // The sender replays it. Precondition: no connection is active.
   void discard_partial_message();
   // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.

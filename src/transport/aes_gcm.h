@@ -1,4 +1,4 @@
-// AES-128-GCM in place, with one key for one direction of a connection. Not thread-safe.
+// AES-128-GCM, with one key for one direction of a connection. Not thread-safe.
 //
 // The expanded key is a member, so that it shares its connection's pages. See journal/cache-misses.md.
 #pragma once
@@ -17,6 +17,12 @@ class AesGcm {
   using Nonce = std::array<unsigned char, 12>;
   using Tag = std::array<unsigned char, 16>;
 
+  struct Part {
+    wire::Bytes input;
+    std::byte* output = nullptr;  // Equal to input.data(), or without overlap.
+  };
+  using Parts = std::span<const Part>;
+
   // Both produce the same bytes.
   enum class Library { openssl, ipsec_mb };
 
@@ -28,16 +34,25 @@ class AesGcm {
     library == Library::openssl ? create_context(key) : expand_key(key);
   }
 
-  [[nodiscard]] Tag encrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes) {
-    return context_ ? encrypt_with_openssl(nonce, associated_data, bytes)
-                    : transform_with_ipsec_mb(true, nonce, associated_data, bytes);
+  // The message is the concatenation of `parts`.
+  [[nodiscard]] Tag encrypt_parts(const Nonce& nonce, wire::Bytes associated_data, Parts parts) {
+    return context_ ? encrypt_with_openssl(nonce, associated_data, parts)
+                    : transform_with_ipsec_mb(true, nonce, associated_data, parts);
   }
 
-  // Returns false if `tag` does not match. The contents of `bytes` are then undefined.
+  // Returns false if `tag` does not match. The output is then undefined.
+  [[nodiscard]] bool decrypt_parts(const Nonce& nonce, wire::Bytes associated_data, Parts parts, Tag tag) {
+    return context_ ? decrypt_with_openssl(nonce, associated_data, parts, tag)
+                    : are_tags_equal(transform_with_ipsec_mb(false, nonce, associated_data, parts), tag);
+  }
+
+  // These two work in place.
+  [[nodiscard]] Tag encrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes) {
+    return encrypt_parts(nonce, associated_data, std::array{Part{bytes, bytes.data()}});
+  }
   [[nodiscard]] bool decrypt_bytes(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes,
                                    Tag tag) {
-    return context_ ? decrypt_with_openssl(nonce, associated_data, bytes, tag)
-                    : are_tags_equal(transform_with_ipsec_mb(false, nonce, associated_data, bytes), tag);
+    return decrypt_parts(nonce, associated_data, std::array{Part{bytes, bytes.data()}}, tag);
   }
 
  private:
@@ -58,15 +73,14 @@ class AesGcm {
 
   // aes_gcm_openssl.cc
   void create_context(const Key& key);
-  [[nodiscard]] Tag encrypt_with_openssl(const Nonce& nonce, wire::Bytes associated_data,
-                                         wire::MutableBytes bytes) const;
-  [[nodiscard]] bool decrypt_with_openssl(const Nonce& nonce, wire::Bytes associated_data,
-                                          wire::MutableBytes bytes, Tag tag) const;
+  [[nodiscard]] Tag encrypt_with_openssl(const Nonce& nonce, wire::Bytes associated_data, Parts parts) const;
+  [[nodiscard]] bool decrypt_with_openssl(const Nonce& nonce, wire::Bytes associated_data, Parts parts,
+                                          Tag tag) const;
 
   // aes_gcm_ipsec_mb.cc
   void expand_key(const Key& key);
   [[nodiscard]] Tag transform_with_ipsec_mb(bool is_encrypting, const Nonce& nonce,
-                                            wire::Bytes associated_data, wire::MutableBytes bytes) const;
+                                            wire::Bytes associated_data, Parts parts) const;
 
   OpenSslPointer<EVP_CIPHER_CTX> context_;  // Null with IPsec-MB.
   ExpandedKey expanded_key_{};              // Unused with OpenSSL.

@@ -1,4 +1,6 @@
 // These use only the library's own OpenSSL context, which is never freed, so they need no OpenSslScope.
+#include <algorithm>
+
 #include "common/allocation.h"
 #include "transport/aes_gcm.h"
 #include "transport/tls_provider.h"
@@ -6,16 +8,18 @@
 namespace seqlink::transport {
 namespace {
 
-void transform_bytes(EVP_CIPHER_CTX* context, bool is_encrypting, const AesGcm::Nonce& nonce,
-                     wire::Bytes associated_data, wire::MutableBytes bytes) {
-  auto* data = reinterpret_cast<unsigned char*>(bytes.data());
-  int size = 0;
+void transform_parts(EVP_CIPHER_CTX* context, bool is_encrypting, const AesGcm::Nonce& nonce,
+                     wire::Bytes associated_data, AesGcm::Parts parts) {
+  const auto update_cipher = [&](const AesGcm::Part& part) {
+    int size = 0;
+    return part.input.empty() ||
+           EVP_CipherUpdate(context, reinterpret_cast<unsigned char*>(part.output), &size,
+                            reinterpret_cast<const unsigned char*>(part.input.data()),
+                            static_cast<int>(part.input.size())) == 1;
+  };
   const bool has_succeeded =
       EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), is_encrypting ? 1 : 0) == 1 &&
-      EVP_CipherUpdate(context, nullptr, &size,
-                       reinterpret_cast<const unsigned char*>(associated_data.data()),
-                       static_cast<int>(associated_data.size())) == 1 &&
-      EVP_CipherUpdate(context, data, &size, data, static_cast<int>(bytes.size())) == 1;
+      update_cipher({associated_data, nullptr}) && std::ranges::all_of(parts, update_cipher);
   SEQLINK_ASSERT(has_succeeded, "{}", take_openssl_error());
 }
 
@@ -39,8 +43,8 @@ void AesGcm::create_context(const Key& key) {
 }
 
 AesGcm::Tag AesGcm::encrypt_with_openssl(const Nonce& nonce, wire::Bytes associated_data,
-                                         wire::MutableBytes bytes) const {
-  transform_bytes(context_.get(), true, nonce, associated_data, bytes);
+                                         AesGcm::Parts parts) const {
+  transform_parts(context_.get(), true, nonce, associated_data, parts);
   Tag tag;
   const bool has_succeeded =
       finish_message(context_.get()) &&
@@ -49,9 +53,9 @@ AesGcm::Tag AesGcm::encrypt_with_openssl(const Nonce& nonce, wire::Bytes associa
   return tag;
 }
 
-bool AesGcm::decrypt_with_openssl(const Nonce& nonce, wire::Bytes associated_data, wire::MutableBytes bytes,
+bool AesGcm::decrypt_with_openssl(const Nonce& nonce, wire::Bytes associated_data, AesGcm::Parts parts,
                                   Tag tag) const {
-  transform_bytes(context_.get(), false, nonce, associated_data, bytes);
+  transform_parts(context_.get(), false, nonce, associated_data, parts);
   return EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, sizeof(tag), tag.data()) == 1 &&
          finish_message(context_.get());
 }

@@ -85,7 +85,7 @@ bool Connection::discard_input() {
   constexpr int kMaxReadCount = 8;  // A peer that streams cannot keep the thread.
   for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
     partial_record_.clear();
-    const auto input = receive_bytes();
+    const auto input = receive_bytes(ReadSize::two_records);
     if (!input || input->empty()) return !input;
   }
   return false;
@@ -128,9 +128,14 @@ void Connection::send_unsent_bytes() {
   unsent_ = std::vector<std::byte>(unsent_.begin() + sent_size, unsent_.end());
 }
 
-Result<wire::MutableBytes> Connection::receive_bytes() {
+Result<wire::MutableBytes> Connection::receive_bytes(ReadSize read_size) {
   // One read is bounded, so that a bulk stream cannot keep the thread from other connections.
-  const wire::MutableBytes buffer = get_thread_buffer<2 * kMaxRecordBytes>();
+  // A process that is short of memory does without the larger buffer.
+  // A read that ends with a record leaves no partial one to copy.
+  const wire::MutableBytes buffer =
+      read_size == ReadSize::eight_records && restore_memory_reserve()
+          ? get_thread_buffer<8 * kMaxRecordBytes>().first(8 * full_record_bytes_)
+          : get_thread_buffer<2 * kMaxRecordBytes>().first(2 * full_record_bytes_);
   std::byte* end = std::copy(partial_record_.begin(), partial_record_.end(), buffer.data());
   __builtin_prefetch(registration_.get());
   const ssize_t size = ::recv(socket_.get(), end, buffer.size() - partial_record_.size(), 0);

@@ -13,6 +13,7 @@
 #include "common/file.h"
 #include "common/result.h"
 #include "transport/authenticator.h"
+#include "transport/read_size_policy.h"
 #include "transport/record_codec.h"
 
 namespace seqlink::transport {
@@ -48,16 +49,19 @@ class Connection {
   std::size_t send_records(WriteFrames&& write_frames) {
     const wire::MutableBytes buffer = get_send_buffer();
     std::array<std::size_t, kMaxRecordsPerSend> frame_sizes{};
+    std::array<wire::OmittedFragment, kMaxRecordsPerSend> omitted_fragments;
     std::size_t record_count = 0;
     std::size_t size = 0;
     for (bool has_more = true; has_more && record_count < kMaxRecordsPerSend; ++record_count) {
-      wire::FrameWriter writer(buffer.subspan(size + kRecordHeaderBytes, wire::kMaxRecordFrameBytes));
+      wire::FrameWriter writer(buffer.subspan(size + kRecordHeaderBytes, wire::kMaxRecordFrameBytes),
+                               &omitted_fragments[record_count]);
       has_more = write_frames(writer);
       frame_sizes[record_count] = writer.get_written_bytes().size();
       size += frame_sizes[record_count] + sender_.get_overhead_bytes(record_count);
     }
     for (std::size_t index = 0, offset = 0; index < record_count; ++index)
-      offset += sender_.seal_record(buffer.subspan(offset), frame_sizes[index]).size();
+      offset +=
+          sender_.seal_record(buffer.subspan(offset), frame_sizes[index], omitted_fragments[index]).size();
     send_or_queue_bytes(buffer.first(size));
     return size;
   }
@@ -71,16 +75,29 @@ class Connection {
   // a secret is gone, and a new dial, which uses certificates, needs no backoff.
   template <typename HandleFrames>
   [[nodiscard]] Result<void> receive_records(std::size_t max_frame_size, HandleFrames&& handle_frames) {
-    auto input = receive_bytes();
+    return receive_records(
+        max_frame_size, ReadSize::two_records, [] { return wire::FragmentPlacement(); },
+        [&](const OpenedRecord& record) { return handle_frames(record.frames); });
+  }
+
+  // The same with handle_record(const OpenedRecord&). A large record is opened with predict_placement().
+  template <typename PredictPlacement, typename HandleRecord>
+  [[nodiscard]] Result<void> receive_records(std::size_t max_frame_size, ReadSize read_size,
+                                             PredictPlacement&& predict_placement,
+                                             HandleRecord&& handle_record) {
+    auto input = receive_bytes(read_size);
     SEQLINK_RETURN_IF_ERROR(input);
     if (!receiver_) SEQLINK_RETURN_IF_ERROR(receive_reply(*input));
     while (receiver_ && !input->empty()) {
       const auto record_size = receiver_->get_record_size(*input, max_frame_size);
       SEQLINK_RETURN_IF_ERROR(record_size);
       if (*record_size == 0 || *record_size > input->size()) break;
-      const auto frames = receiver_->open_record(input->first(*record_size));
-      SEQLINK_RETURN_IF_ERROR(frames);
-      if (!handle_frames(*frames)) return {};
+      if (*record_size >= kMinFullRecordBytes) full_record_bytes_ = static_cast<std::uint32_t>(*record_size);
+      const bool is_large = *record_size > wire::kMinUncopiedFragmentBytes;
+      const auto record = receiver_->open_record(input->first(*record_size),
+                                                 is_large ? predict_placement() : wire::FragmentPlacement());
+      SEQLINK_RETURN_IF_ERROR(record);
+      if (!handle_record(*record)) return {};
       *input = input->subspan(*record_size);
     }
     partial_record_ = std::vector<std::byte>(input->begin(), input->end());
@@ -104,6 +121,8 @@ class Connection {
   void close_socket();
 
  private:
+  static constexpr std::size_t kMinFullRecordBytes = kMaxRecordBytes - 512;
+
   Connection(FileDescriptor socket, std::unique_ptr<Authenticator::Registration> registration,
              const Secret& send_secret, wire::Bytes preamble);
 
@@ -111,7 +130,7 @@ class Connection {
   [[nodiscard]] std::size_t send_bytes(wire::Bytes bytes);
   void send_or_queue_bytes(wire::Bytes bytes);
   // Returns the partial record followed by the new bytes.
-  [[nodiscard]] Result<wire::MutableBytes> receive_bytes();
+  [[nodiscard]] Result<wire::MutableBytes> receive_bytes(ReadSize read_size);
   // Once `input` starts with a whole AcceptorReply, removes it and creates receiver_.
   [[nodiscard]] Result<void> receive_reply(wire::MutableBytes& input);
   void update_readable_threshold(std::size_t max_frame_size);
@@ -119,7 +138,8 @@ class Connection {
   FileDescriptor socket_;
   FileDescriptor early_close_socket_;  // See exit_order.h.
   bool is_idle_record_ignored_ = false;
-  bool has_sent_record_ = false;  // Until then, unsent_ holds the request or the reply.
+  bool has_sent_record_ = false;                       // Until then, unsent_ holds the request or the reply.
+  std::uint32_t full_record_bytes_ = kMaxRecordBytes;  // The size of the last full record that was received.
   std::unique_ptr<Authenticator::Registration> registration_;  // Destroyed before socket_.
   std::vector<std::byte> unsent_;
   std::vector<std::byte> partial_record_;

@@ -12,12 +12,18 @@
 #include "seqlink/config.h"
 #include "transport/aes_gcm.h"
 #include "transport/secret.h"
+#include "wire/fragment_placement.h"
 
 namespace seqlink::transport {
 
 inline constexpr std::size_t kRecordHeaderBytes = 4;
 inline constexpr std::size_t kMaxRecordBytes =
     kRecordHeaderBytes + wire::kMaxRecordFrameBytes + sizeof(AesGcm::Tag);
+
+struct OpenedRecord {
+  wire::Bytes frames;
+  wire::Bytes placed_fragment;  // The result of FragmentPlacement::confirm_or_undo.
+};
 
 class RecordCodec {
  public:
@@ -27,8 +33,9 @@ class RecordCodec {
   RecordCodec(Security security, const Secret& secret);
 
   // `buffer` holds `frame_size` bytes of frames at offset kRecordHeaderBytes, with room for the trailer.
-  // Returns the record, made in place.
-  [[nodiscard]] wire::Bytes seal_record(wire::MutableBytes buffer, std::size_t frame_size);
+  // `omitted` has the bytes that the frames lack. Returns the record, made in place.
+  [[nodiscard]] wire::Bytes seal_record(wire::MutableBytes buffer, std::size_t frame_size,
+                                        const wire::OmittedFragment& omitted = {});
 
   // Returns the size of the record that `input` starts, or 0 if its header is incomplete.
   [[nodiscard]] Result<std::size_t> get_record_size(wire::Bytes input, std::size_t max_frame_size) const;
@@ -37,7 +44,13 @@ class RecordCodec {
     return kRecordHeaderBytes + (is_encrypted(record_offset) ? sizeof(AesGcm::Tag) : sizeof(std::uint32_t));
   }
   // Checks one whole record, and returns its frames, decrypted in place.
-  [[nodiscard]] Result<wire::Bytes> open_record(wire::MutableBytes record);
+  [[nodiscard]] Result<wire::Bytes> open_record(wire::MutableBytes record) {
+    return open_record(record, {}).map([](const OpenedRecord& opened) { return opened.frames; });
+  }
+  // The same, except for a fragment that `placement` predicts. That destination can be overwritten in any
+  // case.
+  [[nodiscard]] Result<OpenedRecord> open_record(wire::MutableBytes record,
+                                                 const wire::FragmentPlacement& placement);
 
  private:
   [[nodiscard]] bool is_encrypted(std::size_t record_offset = 0) const {

@@ -250,10 +250,21 @@ template <typename... Arguments>
 // Decodes the frame at the start of `input` and removes it. The frame's spans point into `input`.
 [[nodiscard]] Result<Frame> decode_frame(Bytes& input);
 
+// From this size, the cipher reads a fragment from its payload, or writes it there.
+inline constexpr std::size_t kMinUncopiedFragmentBytes = std::size_t{16} << 10;
+
+// A fragment for which a FrameWriter has only left room.
+struct OmittedFragment {
+  Payload bytes;           // Contiguous.
+  std::size_t offset = 0;  // In the frames.
+};
+
 // Appends frames to a buffer that the caller has sized for them.
 class FrameWriter {
  public:
-  explicit FrameWriter(MutableBytes buffer) : buffer_(buffer) {}
+  // The first large fragment goes to `omitted`, unless that is null.
+  explicit FrameWriter(MutableBytes buffer, OmittedFragment* omitted = nullptr)
+      : buffer_(buffer), omitted_(omitted) {}
 
   template <typename FrameType>
   void write_frame(FrameType frame) {
@@ -268,7 +279,8 @@ class FrameWriter {
     size_ -= sizeof(std::uint32_t);
     write_field(static_cast<std::uint32_t>(size));
     SEQLINK_ASSERT(size <= get_free_size(), "size {} free {}", size, get_free_size());
-    source.copy_to(offset, buffer_.subspan(size_, size));
+    if (size < kMinUncopiedFragmentBytes || !try_omit_fragment(source.make_slice(offset, size)))
+      source.copy_to(offset, buffer_.subspan(size_, size));
     size_ += size;
   }
 
@@ -283,6 +295,12 @@ class FrameWriter {
   }
 
  private:
+  bool try_omit_fragment(Payload fragment) {
+    if (omitted_ == nullptr || !omitted_->bytes.empty() || fragment.is_gathered()) return false;
+    *omitted_ = {std::move(fragment), size_};
+    return true;
+  }
+
   void write_field(Bytes bytes) {
     write_field(static_cast<std::uint32_t>(bytes.size()));
     write_bytes(bytes);
@@ -294,6 +312,7 @@ class FrameWriter {
   }
 
   MutableBytes buffer_;
+  OmittedFragment* omitted_;
   std::size_t size_ = 0;
 };
 

@@ -45,6 +45,17 @@ std::size_t get_max_message_bytes(const Options& options, std::size_t node_index
   return options.max_message_bytes / (options.has_smaller_receiver && node_index == 0 ? 2 : 1);
 }
 
+// Does what a record's decryption does, and overwrites the bytes that it leaves undefined.
+void handle_frames_with_placement(Peer& peer, ConnectionId connection, wire::Bytes frames, TimePoint now) {
+  const wire::FragmentPlacement placement = peer.predict_placement(connection);
+  const wire::MutableBytes destination = placement.get_destination(frames.size());
+  if (destination.empty()) return peer.handle_frames(connection, frames, now);
+  std::vector<std::byte> record(frames.begin(), frames.end());
+  std::copy_n(&record[wire::FragmentPlacement::kOffset], destination.size(), destination.data());
+  std::fill_n(&record[wire::FragmentPlacement::kOffset], destination.size(), std::byte{0});
+  peer.handle_frames(connection, record, now, placement.confirm_or_undo(record));
+}
+
 // It is often exhausted.
 BufferPool create_small_pool() {
   constexpr std::size_t kBufferBytes = 16 << 10;
@@ -725,7 +736,7 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
     entry->second->last_prompt_record_at = world.scheduler.get_time();
   Checker::record_read_frames(*entry->second, frames);
   entry->second->update_peer(
-      [&](Peer& peer) { peer.handle_frames(socket.id, frames, world.scheduler.get_time()); });
+      [&](Peer& peer) { handle_frames_with_placement(peer, socket.id, frames, world.scheduler.get_time()); });
 }
 
 void Process::handle_partial_record(Socket& socket) {

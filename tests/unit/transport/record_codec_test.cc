@@ -84,6 +84,67 @@ TEST(AesGcmTest, DestructorErasesTheKeyAlsoAfterAMove) {
   EXPECT_FALSE(has_key());
 }
 
+TEST_P(RecordCodecTest, LargeFragmentArrivesWhetherOrNotItsPlacementIsPredicted) {
+  constexpr std::size_t kFragmentBytes = wire::kMinUncopiedFragmentBytes + 77;
+  std::string text(kFragmentBytes + 3, '\0');
+  std::iota(text.begin(), text.end(), 0);
+  const Payload source = Payload::copy_from(text);
+  struct Case {
+    bool starts_with_ack;
+    Channel predicted_channel;
+    std::size_t unfilled_size;
+    bool is_predicted;
+  };
+  for (const Case& test_case :
+       {Case{false, 2, kFragmentBytes, true}, Case{true, 2, kFragmentBytes, false},
+        Case{false, 1, kFragmentBytes, false}, Case{false, 2, kFragmentBytes - 1, false},
+        Case{false, 2, 2 * kFragmentBytes, false}}) {
+    std::vector<std::byte> record(kMaxRecordBytes);
+    wire::OmittedFragment omitted;
+    wire::FrameWriter writer(wire::MutableBytes(record).subspan(kRecordHeaderBytes), &omitted);
+    if (test_case.starts_with_ack) writer.write_frame(wire::Ack{2});
+    writer.write_frame(wire::Continuation{2}, source, 3, kFragmentBytes);
+    writer.write_frame(wire::Ping{42});
+    EXPECT_EQ(omitted.bytes.data(), source.data() + 3);
+    record.resize(make_codec().seal_record(record, writer.get_written_bytes().size(), omitted).size());
+
+    std::vector<std::byte> unfilled(test_case.unfilled_size);
+    const wire::FragmentPlacement placement{test_case.predicted_channel, unfilled};
+    std::vector<std::byte> damaged = record;
+    damaged[1000] ^= std::byte{1};
+    EXPECT_FALSE(make_codec().open_record(damaged, placement));
+
+    auto [frames, placed] = make_codec().open_record(record, placement).value();
+    EXPECT_EQ(placed.data() == unfilled.data(), test_case.is_predicted && GetParam() == Security::encrypted);
+    if (test_case.starts_with_ack) std::ignore = std::get<wire::Ack>(wire::decode_frame(frames).value());
+    const wire::Bytes fragment = std::get<wire::Continuation>(wire::decode_frame(frames).value()).fragment;
+    EXPECT_TRUE(std::ranges::equal(placed.empty() ? fragment : placed, source.get_bytes().subspan(3)));
+    EXPECT_EQ(std::get<wire::Ping>(wire::decode_frame(frames).value()).identifier, 42U);
+  }
+}
+
+TEST(AesGcmTest, PartsGiveTheSameBytesAsAWholeMessage) {
+  for (const AesGcm::Library library : {AesGcm::Library::openssl, AesGcm::get_fastest_library()}) {
+    AesGcm cipher({9, 8, 7}, library);
+    for (std::size_t offset = 0; offset < 1100; ++offset) {
+      const std::vector<std::byte> plaintext(offset + offset * 37 % 2000, std::byte{0x5a});
+      std::vector<std::byte> expected = plaintext;
+      const AesGcm::Tag tag = cipher.encrypt_bytes({1}, {}, expected);
+      std::vector<std::byte> output(plaintext.size());
+      const auto split_input = [&](wire::Bytes input) {
+        const std::size_t end_offset = offset + (input.size() - offset) * 7 / 8;
+        return std::array<AesGcm::Part, 3>{{{input.first(offset), output.data()},
+                                            {input.first(end_offset).subspan(offset), output.data() + offset},
+                                            {input.subspan(end_offset), output.data() + end_offset}}};
+      };
+      ASSERT_EQ(cipher.encrypt_parts({1}, {}, split_input(plaintext)), tag) << offset;
+      ASSERT_TRUE(output == expected) << offset;
+      ASSERT_TRUE(cipher.decrypt_parts({1}, {}, split_input(expected), tag)) << offset;
+      ASSERT_TRUE(output == plaintext) << offset;
+    }
+  }
+}
+
 TEST(AesGcmTest, BothImplementationsAgreeAtEveryBlockBoundary) {
   const AesGcm::Key key{9, 8, 7};
   const AesGcm::Nonce nonce{1, 2, 3};
