@@ -74,6 +74,7 @@ seqlink_add_library(monitor
     server/server.cc
     server/server_config.cc
     server/successor_check.cc
+    server/update_sender.cc
     server/verification_thread.cc
     storage/data_directory.cc
     storage/flat_layout.cc

@@ -20,6 +20,7 @@
 #include "consensus/history.h"
 #include "monitor/storage/read_pacer.h"
 #include "monitor/storage/write_marker.h"
+#include "seqlink/cluster_map.h"
 #include "seqlink/error.h"
 #include "seqlink/log.h"
 #include "seqlink/message.h"
@@ -103,6 +104,11 @@ class Environment {
   [[nodiscard]] virtual bool try_send_to_client(const std::string& client_name, Message message) {
     send_to_client(client_name, std::move(message));
     return true;
+  }
+  // See map::MapHost::send_map_update, and Node::handle_refused_map_update.
+  [[nodiscard]] virtual bool send_map_update(const std::string& client_name, Message update,
+                                             MapEpoch /*known_epoch*/) {
+    return try_send_to_client(client_name, std::move(update));
   }
   // The state of client::kReadChannel.
   [[nodiscard]] virtual ChannelState get_read_channel_state(const std::string& /*client_name*/) {

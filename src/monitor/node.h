@@ -77,6 +77,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
                : "";
   }
   void handle_client_reset(const std::string& client_name);
+  void handle_refused_map_update(const std::string& client_name, MapEpoch known_epoch) {
+    map_service_.handle_refused_update(client_name, known_epoch);
+  }
   void set_configured_addresses(const MemberDirectory::Addresses& addresses) {
     directory_->set_configured_addresses(addresses);
   }
@@ -153,6 +156,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   void handle_client_read_error(const Error& error) override;
   [[nodiscard]] bool is_disk_damaged() const override { return disk_repair_.is_store_damaged(); }
   bool send_map_message(const std::string& peer_name, const Message& message) override;
+  bool send_map_update(const std::string& peer_name, const Message& update, MapEpoch known_epoch) override {
+    return environment_.send_map_update(peer_name, update, known_epoch);
+  }
   void propose_map_command(std::string command) override;
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {
     return client_service_->is_key_revoked(key_fingerprint) || is_revocation_known(key_fingerprint);

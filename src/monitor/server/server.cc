@@ -18,6 +18,7 @@
 #include "monitor/server/priority_mutex.h"
 #include "monitor/server/session_refusals.h"
 #include "monitor/server/successor_check.h"
+#include "monitor/server/update_sender.h"
 #include "monitor/server/verification_thread.h"
 #include "monitor/storage/data_directory.h"
 #include "monitor/storage/write_marker_file.h"
@@ -93,6 +94,12 @@ class MessengerServer final : public Server, Environment {
     node_ = std::move(*node);
     for (std::size_t index = 0; index < kLaneCount; ++index) lanes_[index].emplace(kLaneNames[index]);
     verification_thread_.emplace();
+    update_sender_.emplace([this](const UpdateSender::Updates& refused_updates) {
+      run_node_input([&] {
+        for (const UpdateSender::Update& update : refused_updates)
+          node_->handle_refused_map_update(update.session.get_peer_name(), update.known_epoch);
+      });
+    });
     return start_messenger();
   }
 
@@ -190,6 +197,7 @@ class MessengerServer final : public Server, Environment {
     std::unique_lock lock(mutex_);
     is_stopping_ = true;
     lock.unlock();
+    update_sender_.reset();
     if (messenger_) messenger_->shutdown();
     verification_thread_.reset();
     for (std::optional<LaneThread>& lane : lanes_) lane.reset();
@@ -290,6 +298,7 @@ class MessengerServer final : public Server, Environment {
 
   void flush_node() {
     node_->flush();
+    update_sender_->flush_updates();
     if (node_->get_revoked_keys().size() != enforced_revocation_count_) enforce_revocations();
     // Until then, a higher incarnation is that of an earlier process, which the messenger overtakes at once.
     if (!has_joined_ && (has_heard_monitor_ || node_->is_stopped() ||
@@ -524,6 +533,13 @@ class MessengerServer final : public Server, Environment {
     return clients_.try_send_message(client_name, message);
   }
 
+  bool send_map_update(const std::string& client_name, Message update, MapEpoch known_epoch) override {
+    std::optional<Session> session = clients_.find_session(client_name);
+    if (!session) return false;
+    update_sender_->queue_update({std::move(*session), std::move(update), known_epoch});
+    return true;
+  }
+
   ChannelState get_read_channel_state(const std::string& client_name) override {
     return clients_.get_channel_state(client_name, client::kReadChannel);
   }
@@ -581,6 +597,7 @@ class MessengerServer final : public Server, Environment {
   std::unique_ptr<Node> node_;
   std::unordered_map<std::string, Outbox> monitors_;
   ClientSessions clients_;
+  std::optional<UpdateSender> update_sender_;
   // Its revocations apply from the start, although a crash can leave the store behind the log.
   client::ClusterDirectory saved_directory_{config_.process};
   std::size_t enforced_revocation_count_ = 0;
