@@ -7,8 +7,6 @@ namespace {
 
 using py::literals::operator""_a;
 
-// The longest pause of a peer that the guarantees cover.
-constexpr double kDefaultFlushTimeoutSeconds = 30;
 constexpr std::size_t kDefaultBatchCount = 256;
 
 Address parse_address_or_raise(const std::string& text) {

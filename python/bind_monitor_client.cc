@@ -2,6 +2,7 @@
 #include <deque>
 #include <mutex>
 
+#include "bind_map.h"
 #include "bind_transaction.h"
 #include "call_site.h"
 #include "closable_client.h"
@@ -196,6 +197,13 @@ void bind_results(py::module_& module) {
       .def_property_readonly("incarnation", [](const DaemonInfo& self) { return self.incarnation.value; })
       .def_property_readonly("state", &get_display_state)
       .def_property_readonly("cause", &get_display_cause)
+      .def_readonly("is_unresponsive", &DaemonInfo::is_unresponsive)
+      .def_property_readonly("unresponsive_cause",
+                             [](const DaemonInfo& self) {
+                               return self.is_unresponsive ? std::optional(to_string(self.unresponsive_cause))
+                                                           : std::nullopt;
+                             })
+      .def_property_readonly("is_available", &is_available)
       .def_readonly("is_held", &DaemonInfo::is_held)
       .def_readonly("version", &DaemonInfo::version)
       .def_property_readonly("client_address", [](const DaemonInfo& self) {
@@ -306,6 +314,7 @@ void bind_monitor_client(py::module_& module) {
   bind_key_value_calls(client);
   bind_lease_calls(module, client);
   bind_administration_calls(client);
+  bind_map(module, client);
 }
 
 }  // namespace seqlink::python

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "common/result.h"
 #include "receive_tickets.h"
 
 namespace seqlink::python {
@@ -78,13 +79,39 @@ QueueMessenger::QueueMessenger(MessengerConfig config, bool confirm_on_receive,
     : confirm_on_receive_(confirm_on_receive),
       flush_timeout_seconds_(flush_timeout_seconds),
       queue_(std::make_shared<EventQueue>(config)) {
-  if (flush_timeout_seconds) std::ignore = convert_seconds("flush_timeout", *flush_timeout_seconds);
+  start_messenger([&](Handlers handlers) -> Result<std::shared_ptr<Messenger>> {
+    auto messenger = Messenger::create(std::move(config), std::move(handlers));
+    SEQLINK_RETURN_IF_ERROR(messenger);
+    return std::shared_ptr<Messenger>(std::move(*messenger));
+  });
+}
+
+QueueMessenger::QueueMessenger(const ProcessConfig& config, bool confirm_on_receive,
+                               std::optional<double> flush_timeout_seconds)
+    : confirm_on_receive_(confirm_on_receive),
+      flush_timeout_seconds_(flush_timeout_seconds),
+      queue_(std::make_shared<EventQueue>(config.messenger)) {
+  start_messenger([&](Handlers handlers) -> Result<std::shared_ptr<Messenger>> {
+    auto client = ClusterClient::create(config, std::move(handlers));
+    SEQLINK_RETURN_IF_ERROR(client);
+    cluster_client_ = std::move(*client);
+    return std::shared_ptr<Messenger>(cluster_client_, &cluster_client_->get_messenger());
+  });
+}
+
+void QueueMessenger::start_messenger(
+    const std::function<Result<std::shared_ptr<Messenger>>(Handlers)>& create_messenger) {
+  if (flush_timeout_seconds_) std::ignore = convert_seconds("flush_timeout", *flush_timeout_seconds_);
   register_worker_exit_handler();
   set_owner_to_caller();
   Handlers handlers = make_handlers(queue_);
-  messenger_ = get_value_or_raise(
-      call_without_gil([&] { return Messenger::create(std::move(config), std::move(handlers)); }));
+  messenger_ = get_value_or_raise(call_without_gil([&] { return create_messenger(std::move(handlers)); }));
   get_existing_messengers().insert(this);
+}
+
+void QueueMessenger::shut_down_messenger() const {
+  if (cluster_client_) return cluster_client_->shutdown();
+  messenger_->shutdown();
 }
 
 QueueMessenger::~QueueMessenger() {
@@ -93,7 +120,7 @@ QueueMessenger::~QueueMessenger() {
     leak_object(std::move(queue_));
     return;
   }
-  messenger_->shutdown();
+  shut_down_messenger();
   if (has_exited_context_) return;
   if (const std::string losses = describe_losses(); !losses.empty()) emit_warning(losses);
 }
@@ -101,7 +128,7 @@ QueueMessenger::~QueueMessenger() {
 void QueueMessenger::close_remaining_messengers() {
   for (const QueueMessenger* self : get_existing_messengers()) {
     if (self->fork_detector_.is_in_child() || self->has_exited_context_) continue;
-    self->messenger_->shutdown();
+    self->shut_down_messenger();
     if (const std::string losses = self->describe_losses(); !losses.empty()) print_losses(losses);
   }
 }
@@ -307,7 +334,7 @@ void QueueMessenger::set_owner_to_caller() {
 void QueueMessenger::close() {
   if (fork_detector_.is_in_child()) return;
   const GilRelease release;
-  messenger_->shutdown();
+  shut_down_messenger();
   queue_->close();
 }
 

@@ -8,9 +8,13 @@
 #include "call_site.h"
 #include "common/fork.h"
 #include "event_queue.h"
+#include "seqlink/cluster_client.h"
 #include "support.h"
 
 namespace seqlink::python {
+
+// The longest pause of a peer that the guarantees cover.
+inline constexpr double kDefaultFlushTimeoutSeconds = 30;
 
 struct QueueMetrics : MessengerMetrics {
   std::uint64_t returned_bytes = 0;  // Of the messages in queued reset notices.
@@ -20,11 +24,16 @@ class QueueMessenger {
  public:
   QueueMessenger(MessengerConfig config, bool confirm_on_receive,
                  std::optional<double> flush_timeout_seconds);
+  // Its messenger is that of a ClusterClient.
+  QueueMessenger(const ProcessConfig& config, bool confirm_on_receive,
+                 std::optional<double> flush_timeout_seconds);
   QueueMessenger(const QueueMessenger&) = delete;
   QueueMessenger& operator=(const QueueMessenger&) = delete;
   ~QueueMessenger();
 
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
+  // Precondition: it was constructed from a ProcessConfig.
+  [[nodiscard]] ClusterClient& get_cluster_client() const { return *cluster_client_; }
   [[nodiscard]] QueueSession open_session(const std::string& peer_name);
   std::shared_ptr<Timer> start_timer(double delay);
   bool cancel_call(std::uint64_t call_id);
@@ -66,6 +75,9 @@ class QueueMessenger {
     std::shared_ptr<Tickets> tickets;  // Shared with the job's one callback.
   };
 
+  // `create_messenger` runs without the GIL.
+  void start_messenger(const std::function<Result<std::shared_ptr<Messenger>>(Handlers)>& create_messenger);
+  void shut_down_messenger() const;
   ReceiveTicket renew_ticket();
   void record_hold_owner(const CallSite& call_site, const Caller& caller, std::uint64_t call_id);
   py::list wait_for_events(const char* operation, std::size_t max_count, std::optional<double> timeout);
@@ -84,7 +96,9 @@ class QueueMessenger {
   std::vector<Event>* revocable_events_ = nullptr;  // See revoke_popped_events.
   ForkDetector fork_detector_;
   std::shared_ptr<EventQueue> queue_;
-  std::unique_ptr<Messenger> messenger_;  // Destroyed first, because its handlers use queue_.
+  // These two are destroyed first, because their handlers use queue_.
+  std::shared_ptr<ClusterClient> cluster_client_;  // If it is not null, it owns the messenger.
+  std::shared_ptr<Messenger> messenger_;
 };
 
 }  // namespace seqlink::python

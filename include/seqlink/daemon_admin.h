@@ -24,6 +24,9 @@ class DaemonAdmin {
   [[nodiscard]] Result<MapEpoch> hold_daemons(const std::vector<std::string>& names);
   // Lets held daemons be marked up again. Errors: not_found.
   [[nodiscard]] Result<MapEpoch> release_daemons(const std::vector<std::string>& names);
+  // Takes daemons that an administrator has retired out of every list. Peers keep refusing their old
+  // incarnations, and a name can boot again. Errors: not_found, invalid_argument (one is not retired).
+  [[nodiscard]] Result<MapEpoch> remove_daemons(const std::vector<std::string>& names);
 
   // Each key is a timer of ClusterSettings with the suffix "_s", such as "report_timeout_s". No value selects
   // the default. Errors: invalid_argument (an unknown name, or a value outside the timer's range).

@@ -248,6 +248,17 @@ struct BackupStatus {
 // backup.
 using BackupProgressHandler = std::function<bool(const BackupStatus&)>;
 
+// Each member that is set must hold.
+struct MapValueCondition {
+  std::optional<MapEpoch> map_epoch;    // The map is at this epoch, so the change gets the next one.
+  std::optional<MapEpoch> value_epoch;  // The key has this MapValue::epoch. 0: it must not exist.
+};
+
+struct MapValueResult {
+  MapEpoch epoch;           // The one that holds the change, or in which the condition failed.
+  bool is_applied = false;  // False if the condition failed.
+};
+
 struct MonitorClientOptions {
   Duration request_timeout = std::chrono::seconds(10);  // At most kMaxRequestTimeout.
   // A request that would take the pending requests past this size fails at once with would_block.
@@ -342,6 +353,17 @@ class MonitorClient {
   // the map epoch that holds the change.
   [[nodiscard]] Result<MapEpoch> mark_daemons_down(const std::vector<std::string>& names);
   [[nodiscard]] Result<MapEpoch> retire_daemons(const std::vector<std::string>& names);
+
+  // Sets a MapValue, or deletes it if `value` is nullopt. It needs a write grant that covers "map:" followed
+  // by `key`. While a monitor runs a release before 0.5.0, it fails at once with unavailable.
+  [[nodiscard]] Result<MapValueResult> set_map_value(std::string key, std::optional<std::string> value,
+                                                     MapValueCondition condition = {});
+  // Empty if the key does not exist. list_daemons without names returns all values.
+  [[nodiscard]] Result<std::optional<MapValue>> get_map_value(std::string key);
+  // Every epoch after `after_epoch`, by default all that the monitors keep. Errors: not_found (it is over
+  // kMapHistoryEpochCount epochs old), invalid_argument (it is in the future).
+  [[nodiscard]] Result<std::vector<MapChange>> list_map_changes(
+      std::optional<MapEpoch> after_epoch = std::nullopt);
 
  private:
   friend class DaemonAdmin;

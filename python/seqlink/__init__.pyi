@@ -443,10 +443,57 @@ class DaemonInfo:
     incarnation: int
     state: Literal["up", "stalled", "down", "retired"]
     cause: str
+    is_unresponsive: bool
+    unresponsive_cause: Literal["unanswered_probes", "connecting"] | None
+    is_available: bool
+    """It is up and not unresponsive, so it should get work."""
     is_held: bool
     version: str
     labels: dict[str, str]
     client_address: str | None
+
+class MapValue:
+    key: str
+    value: bytes | None
+    """None in a change that deletes the key."""
+    epoch: int
+    """The map epoch of its latest change."""
+
+class MapValueResult:
+    """True if is_applied."""
+
+    epoch: int
+    is_applied: bool
+    def __bool__(self) -> bool: ...
+
+class ClusterMap:
+    epoch: int
+    daemons: list[DaemonInfo]
+    values: list[MapValue]
+
+class MapChange:
+    """All that one epoch has changed."""
+
+    epoch: int
+    daemons: list[DaemonInfo]
+    removed_daemons: list[str]
+    values: list[MapValue]
+
+class ClusterClient(Messenger):
+    """A Messenger that follows the cluster map, and so reaches each daemon by its name."""
+
+    def __init__(
+        self, config_path: StrPath, *, confirm_on_receive: bool = True, flush_timeout: float | None = 30.0
+    ) -> None: ...
+    def wait_for_map(self, timeout: float | None = None, *, min_epoch: int = 0) -> None:
+        """Waits until the client has a map with at least `min_epoch`. Raises TimeoutError."""
+    def get_map_epoch(self) -> int: ...
+    def get_map(self) -> ClusterMap:
+        """Copies the daemons and the values of one epoch."""
+    def find_daemon(self, name: str) -> DaemonInfo | None: ...
+    def find_map_value(self, key: str) -> MapValue | None: ...
+    def list_map_changes(self, after_epoch: int, timeout: float = 10.0) -> list[MapChange]:
+        """Asks a monitor for every epoch after `after_epoch`, which must be among the last 500."""
 
 class MonitorClient:
     """Finds the leader and retries across failovers. A retried write is applied once."""
@@ -502,6 +549,21 @@ class MonitorClient:
         """
     def get_map_epoch(self) -> int: ...
     def list_daemons(self) -> list[DaemonInfo]: ...
+    def get_map(self) -> ClusterMap: ...
+    def get_map_value(self, key: str) -> MapValue | None: ...
+    def set_map_value(
+        self,
+        key: str,
+        value: _Text | None,
+        *,
+        expected_map_epoch: int | None = None,
+        expected_value_epoch: int | None = None,
+    ) -> MapValueResult:
+        """None deletes the value. expected_value_epoch=0 requires that it does not exist."""
+    def list_map_changes(self, after_epoch: int | None = None) -> list[MapChange]:
+        """Returns every epoch after `after_epoch`. By default, the last 500, which the monitors keep."""
+    def remove_daemons(self, names: Sequence[str]) -> int:
+        """Removes retired daemons, and returns the map epoch that holds the change."""
     def mark_daemons_down(self, names: Sequence[str]) -> int:
         """Returns the map epoch that holds the change."""
     def retire_daemons(self, names: Sequence[str]) -> int:

@@ -39,6 +39,10 @@ Result<MapEpoch> DaemonAdmin::release_daemons(const std::vector<std::string>& na
   return send_request(encode_request(AdminRequest::RELEASE, names)).map(get_epoch);
 }
 
+Result<MapEpoch> DaemonAdmin::remove_daemons(const std::vector<std::string>& names) {
+  return send_request(encode_request(AdminRequest::REMOVE, names)).map(get_epoch);
+}
+
 Result<ClusterSettings> DaemonAdmin::set_timers(
     const std::map<std::string, std::optional<Duration>>& timers) {
   using std::chrono::milliseconds;

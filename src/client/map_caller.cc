@@ -1,6 +1,7 @@
 #include "client/map_caller.h"
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "client/monitor_client_state.h"
@@ -39,6 +40,12 @@ Result<AdminReply> MapCaller::change_map(proto::Request request, TimePoint deadl
   if (!reply || !reply->is_prepared()) return reply;
   change.set_prepared_epoch(reply->epoch());
   reply = send_request(request, deadline);
+  // The map or a grant has changed since the first request. No epoch records this refusal, so another copy of
+  // the request may have applied, or still apply.
+  constexpr std::array kRefusalCodes{ErrorCode::invalid_argument, ErrorCode::not_found,
+                                     ErrorCode::permission_denied};
+  if (!reply && std::ranges::count(kRefusalCodes, reply.error().code) > 0)
+    reply = make_error(ErrorCode::outcome_unknown, "the last attempt was refused: " + reply.error().message);
 
   const std::lock_guard lock(mutex_);
   if (reply) {

@@ -8,6 +8,7 @@
 #include "client/revoked_keys_file.h"
 #include "common/allocation.h"
 #include "common/result.h"
+#include "map/admin_operations.h"
 #include "messenger/memory_fit.h"
 
 namespace seqlink::client {
@@ -272,6 +273,7 @@ Result<void> validate_request(const proto::Request& request) {
                           fmt::format("the request names {} daemons, expected at most {}",
                                       request.admin().names_size(), kMaxAdminNameCount));
       }
+      SEQLINK_RETURN_IF_ERROR(validate_size("key", request.admin().key().size(), kMaxKeyBytes));
       return validate_size("map request", request.admin().ByteSizeLong(), kMaxAdminRequestBytes);
     case proto::Request::kChangeAccess:
       return validate_access_change(request.change_access());
@@ -321,8 +323,7 @@ bool has_side_effect(const proto::Request& request) {
     case proto::Request::kListLeases:
       return false;
     case proto::Request::kAdmin:
-      return request.admin().operation() != map::proto::AdminRequest::LIST &&
-             request.admin().operation() != map::proto::AdminRequest::READ_EPOCH;
+      return !map::is_read_request(request.admin());
     default:
       return true;
   }
@@ -330,7 +331,8 @@ bool has_side_effect(const proto::Request& request) {
 
 Result<void> authorize_request(const proto::Request& request, std::string_view peer_name) {
   const bool needs_admin = request.has_get_access() || request.has_backup() ||
-                           (has_side_effect(request) && !is_key_write(request) && !request.has_membership());
+                           (has_side_effect(request) && !is_key_write(request) && !request.has_membership() &&
+                            !is_map_value_change(request));
   if (!needs_admin || get_peer_role(peer_name) == PeerRole::admin) return {};
   return make_error(
       ErrorCode::permission_denied,
@@ -351,9 +353,8 @@ Result<void> check_response_size(const proto::Request& request, std::size_t size
 
 std::string describe_disabled_transactions(const std::vector<std::string>& monitor_names) {
   return fmt::format(
-      "leases and transactions are disabled until every monitor has run release 0.5.0 or later; upgrade, "
-      "start or "
-      "remove {}",
+      "map values and history, the removal of daemons, leases and transactions are disabled until every "
+      "monitor has run release 0.5.0 or later; upgrade, start or remove {}",
       fmt::join(monitor_names, ", "));
 }
 

@@ -86,10 +86,14 @@ enum class MessageType : std::uint8_t {
 }
 // Whether the request fails while a monitor runs release 0.4.0.
 [[nodiscard]] inline bool needs_transactions(const proto::Request& request) {
-  return request.has_transaction() || request.has_renew_lease() || request.has_list_leases();
+  return request.has_transaction() || request.has_renew_lease() || request.has_list_leases() ||
+         request.admin().operation() >= map::proto::AdminRequest::REMOVE;
 }
 // Whether the request changes the store or the map.
 [[nodiscard]] bool has_side_effect(const proto::Request& request);
+[[nodiscard]] inline bool is_map_value_change(const proto::Request& request) {
+  return request.admin().operation() == map::proto::AdminRequest::CHANGE_VALUE;
+}
 // Checks the role: all but key-value operations, statuses and reads of the map need an admin.* name.
 [[nodiscard]] Result<void> authorize_request(const proto::Request& request, std::string_view peer_name);
 

@@ -1,4 +1,4 @@
-// seqlink daemon list|down|retire|hold|release
+// seqlink daemon list|down|retire|hold|release|remove
 #include <fmt/format.h>
 
 #include "cli/client_command.h"
@@ -46,6 +46,10 @@ void add_daemon_commands(CLI::App& app, int& exit_status) {
   add_change_command("release", "Let held daemons be marked up again", "released",
                      [](MonitorClient& client, const Names& targets) {
                        return DaemonAdmin(client).release_daemons(targets);
+                     });
+  add_change_command("remove", "Remove retired daemons from the map", "removed",
+                     [](MonitorClient& client, const Names& targets) {
+                       return DaemonAdmin(client).remove_daemons(targets);
                      });
 }
 

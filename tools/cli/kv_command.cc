@@ -7,16 +7,14 @@
 #include <algorithm>
 
 #include "cli/client_command.h"
+#include "cli/value_source.h"
 #include "common/result.h"
-#include "config/limited_file.h"
 
 namespace seqlink::cli {
 namespace {
 
-struct KeyValueArguments {
+struct KeyValueArguments : ValueSource {
   std::string key;
-  std::string value;
-  std::filesystem::path value_file;
   std::uint64_t expected_version = 0;
   std::string expected_value;
   LeaseId lease_id;
@@ -24,12 +22,6 @@ struct KeyValueArguments {
   std::optional<std::uint64_t> after_version;
   std::uint64_t max_entries = std::numeric_limits<std::uint64_t>::max();
 };
-
-Result<std::string> read_value(const KeyValueArguments& arguments) {
-  if (arguments.value_file.empty()) return arguments.value;
-  if (arguments.value_file != "-") return config::read_limited_file(arguments.value_file, kMaxValueBytes);
-  return config::read_limited_stream(STDIN_FILENO, "standard input", kMaxValueBytes);
-}
 
 Error make_missing_key_error(const std::string& key) {
   return {ErrorCode::not_found, fmt::format("key \"{}\" does not exist", key)};
@@ -143,19 +135,6 @@ CLI::App& add_key_command(CLI::App& parent, const char* name, const char* descri
   return command;
 }
 
-void add_value_options(CLI::App& command, KeyValueArguments& arguments) {
-  command.add_option("VALUE", arguments.value, "At most 16 MiB");
-  command.add_option("--file", arguments.value_file, "Read the value from a file, or - for standard input")
-      ->check(make_non_empty_validator())
-      ->excludes("VALUE");
-}
-
-Result<void> require_one_option(const CLI::App& command, const std::vector<std::string>& names) {
-  if (std::ranges::count_if(names, [&](const auto& name) { return command.count(name) > 0; }) == 1) return {};
-  return make_error(ErrorCode::invalid_argument,
-                    fmt::format("expected exactly one of {}", fmt::join(names, ", ")));
-}
-
 Result<Report> run_put(MonitorClient& client, const CLI::App& command, const KeyValueArguments& arguments) {
   SEQLINK_RETURN_IF_ERROR(require_one_option(command, {"VALUE", "--file"}));
   auto value = read_value(arguments);
@@ -193,7 +172,7 @@ void add_key_value_commands(CLI::App& app, int& exit_status) {
                     [=](const ClientContext& context) { return run_get(context, arguments->key); });
 
   CLI::App* put = &add_key_command(parent, "put", "Set a key", arguments->key);
-  add_value_options(*put, *arguments);
+  add_value_options(*put, *arguments, "At most 16 MiB");
   add_lease_option(*put, "--lease", arguments->lease_id, "Delete the key when this lease ends");
   set_client_action(*put, exit_status,
                     [=](const ClientContext& context) { return run_put(context.client, *put, *arguments); });
@@ -202,7 +181,7 @@ void add_key_value_commands(CLI::App& app, int& exit_status) {
                     [=](const ClientContext& context) { return run_delete(context.client, arguments->key); });
 
   CLI::App* cas = &add_key_command(parent, "cas", "Set or delete a key if a condition holds", arguments->key);
-  add_value_options(*cas, *arguments);
+  add_value_options(*cas, *arguments, "At most 16 MiB");
   cas->add_flag("--delete")->description("Delete the key instead of setting it");
   cas->add_option("--if-version", arguments->expected_version, "The key must have this version")
       ->transform(make_decimal_validator());

@@ -44,6 +44,10 @@ Request copy_identity(const Request& request) {
 // Copies what GrantTable::check_access reads.
 void copy_accessed_keys(const Request& request, Request& copy) {
   if (request.has_write()) copy.mutable_write()->set_key(request.write().key());
+  if (request.has_admin()) {
+    copy.mutable_admin()->set_operation(request.admin().operation());
+    copy.mutable_admin()->set_key(request.admin().key());
+  }
   const auto copy_item = [](const auto& item, auto* item_copy) {
     item_copy->set_kind(item.kind());
     item_copy->set_key(item.key());
@@ -262,8 +266,8 @@ bool ClientService::has_applied_policy() const {
 }
 
 bool ClientService::can_start_change(const Change& change) const {
-  if (has_applied_policy())
-    return !change.request.change_access().has_revoke_certificate() || service_call_count_ == 0;
+  // A map change that a certificate or a grant has allowed must not commit after their end.
+  if (has_applied_policy()) return !change.request.has_change_access() || service_call_count_ == 0;
   // check_policy_limits sees only the applied policy, so the grants must fit whatever the pending writes add.
   return is_grant_change(change.request) && !writes_.empty() && is_grant_change(writes_.back().identity) &&
          policy_->ByteSizeLong() + write_quota_.get_byte_count() + change.size_bytes <= kMaxGrantListBytes;
@@ -282,16 +286,22 @@ void ClientService::start_queued_changes() {
 void ClientService::start_change(Change change) {
   if (change.request.has_membership())
     return serve_membership_request(change.client_name, change.client_keys, change.request);
-  if (change.request.has_admin()) return serve_admin_request(change.client_name, change.request);
-  if (change.request.has_transaction()) return start_transaction(std::move(change));
-  propose_write(std::move(change));
+  if (client::needs_transactions(change.request)) {
+    if (const Result<void> checked = check_map_history(); !checked)
+      return send_error(change.client_name, change.request, checked.error());
+    if (host_.get_feature_gate().get_enabled_version() < kTransactionFeatureVersion)
+      return refuse_disabled_feature(change);
+  }
+  if (!change.request.has_admin()) return propose_write(std::move(change));
+  if (grants_.check_access(get_certificate_name(change.client_name), change.request))
+    return serve_admin_request(change.client_name, change.request);
+  // A deposed leader may lack the grant. See answer_from_memory.
+  Request identity = copy_identity(change.request);
+  copy_accessed_keys(change.request, identity);
+  reads_.add_read(change.client_name, std::move(change.client_keys), std::move(identity));
 }
 
-void ClientService::start_transaction(Change change) {
-  if (const Result<void> checked = check_map_history(); !checked)
-    return send_error(change.client_name, change.request, checked.error());
-  if (host_.get_feature_gate().get_enabled_version() >= kTransactionFeatureVersion)
-    return propose_write(std::move(change));
+void ClientService::refuse_disabled_feature(const Change& change) {
   const std::vector<std::string> names =
       host_.get_feature_gate().list_members_below(replica_.get_membership(), kTransactionFeatureVersion);
   if (names.empty())
@@ -396,7 +406,7 @@ Result<void> ClientService::check_access(const PendingRead& read) const {
 
 bool ClientService::answer_from_memory(const PendingRead& read) {
   const Request& request = read.request;
-  if (client::is_store_write(request)) {
+  if (client::has_side_effect(request)) {
     const Result<void> checked = check_policy_limits(request);
     send_error(read.client_name, request,
                checked ? Error{ErrorCode::would_block, "the access policy has changed during the request"}

@@ -132,7 +132,7 @@ class ClientService final : ReadQueueHost {
   [[nodiscard]] Result<void> check_policy_limits(const client::proto::Request& request) const;
   // Errors: unavailable.
   [[nodiscard]] Result<void> check_map_history() const;
-  void start_transaction(Change change);
+  void refuse_disabled_feature(const Change& change);
   void revoke_expired_leases();
   void answer_lease_request(const PendingRead& read);
   void propose_write(Change write);

@@ -23,13 +23,15 @@ pytestmark = pytest.mark.skipif(
 class Cluster:
     """A cluster that the previous release has formed. Its key `counter` counts the confirmed writes."""
 
-    def __init__(self, process_group, directory, monitor_count):
+    def __init__(self, process_group, directory, monitor_count, daemon_count=0):
         self.process_group = process_group
         self.directory = directory
         self.monitors = {}
         self.count = 0
         self.version = 0
-        self.run_json(PREVIOUS_DIRECTORY, "cluster", "init", f"--monitors={monitor_count}", "--daemons=0")
+        self.run_json(
+            PREVIOUS_DIRECTORY, "cluster", "init", f"--monitors={monitor_count}", f"--daemons={daemon_count}"
+        )
         for index in range(monitor_count):
             self.start_monitor(index, PREVIOUS_DIRECTORY)
         self.increment_counter()
@@ -165,3 +167,28 @@ def test_transactions_and_leases_wait_for_the_last_upgraded_monitor(process_grou
         cluster.start_monitor(index, BINARY_DIRECTORY)
         cluster.wait_for_health()
     assert cluster.run_json(BINARY_DIRECTORY, *arguments)["is_applied"]
+
+
+def test_daemons_of_both_releases_follow_the_map_and_values_wait_for_the_last_monitor(
+    process_group, tmp_path
+):
+    cluster = Cluster(process_group, tmp_path / "cluster", 3, daemon_count=2)
+    for index, directory in enumerate([PREVIOUS_DIRECTORY, BINARY_DIRECTORY]):
+        config_path = cluster.directory / f"daemon.{index}/seqlink.toml"
+        process_group.start_program(directory / "seqlink-load", "--config", config_path)
+
+    def mark_down_and_wait_for_recovery():
+        cluster.run_json(PREVIOUS_DIRECTORY, "status", "--wait=100", "--daemons=2")
+        cluster.run_json(PREVIOUS_DIRECTORY, "daemon", "down", "daemon.0", "daemon.1", "--timeout=100")
+        cluster.wait_for_health()
+
+    arguments = ["map", "set", "placement", "v" * 100_000]
+    command = [BINARY_DIRECTORY / "seqlink", *arguments, "-d", cluster.directory]
+    for index in range(3):
+        assert "are disabled until" in subprocess.run(command, capture_output=True, text=True).stderr
+        mark_down_and_wait_for_recovery()
+        cluster.start_monitor(index, BINARY_DIRECTORY)
+        cluster.wait_for_health()
+    assert cluster.run_json(BINARY_DIRECTORY, *arguments)["is_applied"]
+    mark_down_and_wait_for_recovery()
+    assert cluster.run_json(BINARY_DIRECTORY, "map", "history")["changes"][0]["epoch"] == 1

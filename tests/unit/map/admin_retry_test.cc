@@ -1,6 +1,7 @@
 // The two requests of an administrator's change, and their copies.
 #include <gtest/gtest.h>
 
+#include "map/map_history.h"
 #include "map/map_service.h"
 #include "map/map_store.h"
 
@@ -151,6 +152,29 @@ TEST_F(AdminRetryTest, CopyIsRefusedOnceItsEpochIsNotRetained) {
   const Result<AdminReply> reply = execute_request(start);
   ASSERT_FALSE(reply);
   EXPECT_EQ(reply.error().code, ErrorCode::timed_out);
+}
+
+TEST_F(AdminRetryTest, HistoryHasExactlyTheLastEpochsAfterARestart) {
+  AdminRequest change;
+  change.set_operation(AdminRequest::CHANGE_VALUE);
+  change.set_key("counter");
+  for (std::size_t epoch = 1; epoch <= kMapHistoryEpochCount + 2; ++epoch) {
+    change.set_value(std::to_string(epoch));
+    ASSERT_EQ(execute_request(change).value().epoch(), epoch);
+  }
+  start_leader();
+  const HistoryReader read_page = [this](std::optional<MapEpoch> after_epoch) {
+    AdminRequest request;
+    request.set_operation(AdminRequest::READ_HISTORY);
+    if (after_epoch) request.set_after_epoch(after_epoch->value);
+    return execute_request(request).value().history_page();
+  };
+  const std::vector<MapChange> changes = list_map_changes(MapEpoch{2}, read_page).value();
+  ASSERT_EQ(changes.size(), kMapHistoryEpochCount);
+  EXPECT_EQ(changes.front(), (MapChange{.epoch = {3}, .values = {{"counter", "3", {3}}}}));
+  EXPECT_EQ(list_map_changes(std::nullopt, read_page).value(), changes);
+  EXPECT_TRUE(list_map_changes(changes.back().epoch, read_page).value().empty());
+  EXPECT_EQ(list_map_changes(MapEpoch{1}, read_page).error().code, ErrorCode::not_found);
 }
 
 }  // namespace

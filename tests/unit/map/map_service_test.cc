@@ -281,6 +281,31 @@ TEST_F(MapServiceTest, AcceptsABootOnlyAboveTheHeldAndTheRetiredIncarnation) {
   EXPECT_EQ(service.get_summary().up_count, 1);
 }
 
+TEST_F(MapServiceTest, RemovedNameKeepsItsIncarnationForMonitorsAndForLaterSubscribers) {
+  boot_daemon("daemon.1", 10);
+  for (const auto operation : {AdminRequest::RETIRE, AdminRequest::REMOVE}) {
+    send_admin_request(operation, {"daemon.1"});
+    commit_proposals();
+  }
+  ASSERT_TRUE(load_store(service));
+  boot_daemon("daemon.1", 11);
+  EXPECT_EQ(service.get_summary().retired_count, 0);
+  EXPECT_EQ(service.get_summary().up_count, 0);
+
+  proto::MapMessage body;
+  body.mutable_subscription();
+  body.set_accepts_compact_records(true);
+  service.handle_client_message("client.0#1", encode_map_message(body), now);
+  DaemonMap map;
+  const MapChanges changes =
+      map.apply_update(decode_map_message(updates["client.0#1"].at(0).get_text())->update()).value();
+  EXPECT_EQ(changes.contact_changes.at(0)->incarnation.value, 10);
+  EXPECT_EQ(changes.contact_changes.at(0)->get_state(), DaemonState::retired);
+
+  boot_daemon("daemon.1", 12);
+  EXPECT_EQ(service.get_summary().up_count, 1);
+}
+
 TEST_F(MapServiceTest, MarkUpAppliesOnlyToAMarkDownThatTheDaemonHasSeen) {
   boot_daemon("daemon.1");
   send_admin_request(AdminRequest::MARK_DOWN, {"daemon.1"});
