@@ -406,7 +406,7 @@ Result<void> ClientService::check_access(const PendingRead& read) const {
 
 bool ClientService::answer_from_memory(const PendingRead& read) {
   const Request& request = read.request;
-  if (client::has_side_effect(request)) {
+  if (client::is_store_write(request) || client::is_map_value_change(request)) {
     const Result<void> checked = check_policy_limits(request);
     send_error(read.client_name, request,
                checked ? Error{ErrorCode::would_block, "the access policy has changed during the request"}
