@@ -46,8 +46,8 @@ LightPeer::LightPeer(const PeerConfig& config, const Credentials& credentials,
       context_{{config.get_name(), true, defaults_.handshake_timeout, defaults_.connection_timeout,
                 defaults_.session_timeout, &send_budget_, &inbox_budget_},
                {{1}, map::hash_name(config.get_name())},
-               test::unwrap_result(
-                   transport::Authenticator::create(config.get_name(), credentials, defaults_.security)),
+               test::unwrap_result(transport::Authenticator::create(config.get_name(), credentials,
+                                                                    defaults_.security, /*is_client=*/true)),
                &poller,
                poller_context} {
   std::mt19937_64 random(context_.identity.nonce);
@@ -118,6 +118,8 @@ void LightPeer::dispatch_events(MonitorLink& link, TimePoint now) {
       counters_.connection_count += event.connection.state == ConnectionState::connected ? 1 : 0;
       if (agent_) agent_->handle_connection_change(peer.get_name(), is_connected, now);
       if (subscriber_) subscriber_->handle_connection_change(peer.get_name(), is_connected, now);
+      if (event.kind != Kind::reset && event.connection.is_dial_refused && (agent_ || subscriber_))
+        (agent_ ? agent_->get_subscriber() : *subscriber_).handle_refused_dial(peer.get_name());
     }
   }
 }

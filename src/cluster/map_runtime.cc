@@ -245,7 +245,12 @@ std::vector<Address> MapRuntime::list_monitor_addresses() const {
 
 std::string MapRuntime::describe_monitor_sessions() const {
   std::string text;
-  for (const SessionStatus& session : monitor_messenger_->list_sessions()) {
+  std::unique_lock lock(mutex_);
+  std::map<std::string, SessionStatus> sessions = refused_monitor_sessions_;
+  lock.unlock();
+  for (const SessionStatus& session : monitor_messenger_->list_sessions())
+    sessions[session.peer_name] = session;
+  for (const auto& [name, session] : sessions) {
     const bool is_connected = session.connection.state != ConnectionState::disconnected;
     text += fmt::format("; {} is {}{}{}", session.peer_name,
                         is_connected ? "connected, so the monitors may have no quorum or another cluster_id"
@@ -277,7 +282,16 @@ void MapRuntime::handle_monitor_message(const Delivery& delivery) {
 void MapRuntime::handle_monitor_connection(const Session& session, bool is_connected) {
   const auto found = monitor_sessions_.find(session.get_peer_name());
   if (found == monitor_sessions_.end() || found->second != session) return;
+  const SessionStatus status = session.get_status();
   handle_connection_change(session.get_peer_name(), is_connected);
+  if (!is_connected && status.connection.is_dial_refused &&
+      status.last_connection_error_code == ErrorCode::connection_refused) {
+    {
+      const std::lock_guard lock(mutex_);
+      refused_monitor_sessions_[session.get_peer_name()] = status;
+    }
+    get_subscriber().handle_refused_dial(session.get_peer_name());
+  }
   run_protocol();
 }
 
@@ -300,7 +314,10 @@ void MapRuntime::send_to_monitor(const std::string& monitor_name, const Message&
     monitor_messenger_->schedule_task(Clock::now() + kFirstDialCheckDelay, [this, session = *session] {
       const SessionStatus status = session.get_status();
       check_monitor_refusal(status);
-      if (status.connection.connection_count == 0 && !status.last_connection_error.empty())
+      // The error can be that of an earlier session, and an unknown secret is no failure of the monitor.
+      const std::optional<ErrorCode> code = status.last_connection_error_code;
+      if (status.connection.connection_count == 0 && code && code != ErrorCode::connection_refused &&
+          code != ErrorCode::unavailable)
         handle_monitor_connection(session, false);
     });
   }

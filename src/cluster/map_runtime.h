@@ -103,6 +103,7 @@ class MapRuntime : public virtual SubscriberHost {
 
   // Guarded by mutex_.
   map::DaemonMap map_;
+  std::map<std::string, SessionStatus> refused_monitor_sessions_;  // The latest of each, which is closed.
   // What on_map_change receives next. The entries are copies, because map_ may be at a later epoch by then.
   map::DaemonMap::Entries unreported_changes_;
   map::ValuesByKey unreported_values_;

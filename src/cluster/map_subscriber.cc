@@ -101,6 +101,10 @@ void MapSubscriber::handle_connection_change(const std::string& monitor_name, bo
   selector_.handle_connection_change(monitor_name, is_connected, now);
 }
 
+void MapSubscriber::handle_refused_dial(const std::string& monitor_name) {
+  if (contacted_monitors_.erase(monitor_name) > 0) host_.close_monitor_session(monitor_name);
+}
+
 void MapSubscriber::await_answer(Duration timeout, TimePoint now) {
   if (answer_timeout_ != Duration::zero()) return;
   answer_timeout_ = timeout;

@@ -62,6 +62,10 @@ class MapSubscriber {
   [[nodiscard]] Event handle_message(const std::string& monitor_name, const Message& message, TimePoint now);
   // Also call it with is_connected = false when the session resets.
   void handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now);
+  // Call after handle_connection_change if the monitor's port has refused a dial. Closes that session:
+  // otherwise every subscriber would dial every monitor after an outage, and start five handshakes instead of
+  // one.
+  void handle_refused_dial(const std::string& monitor_name);
 
   // Precondition: `names` is not empty.
   void set_monitors(const std::vector<std::string>& names) { selector_.set_monitors(names); }

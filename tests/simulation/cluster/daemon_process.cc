@@ -132,6 +132,11 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
   const bool can_exchange = is_reachable && monitor.is_running() && !slot_.is_certificate_refused;
   if (!session.is_connected && now >= session.next_dial_time) {
     session.next_dial_time = now + environment_.draw_duration(kStep, kMaxDialBackoff);
+    // Otherwise the monitor's machine is off.
+    if (is_reachable && monitor.service == nullptr && environment_.draw_boolean()) {
+      agent_.handle_connection_change(monitor.name, false, get_local_time());
+      agent_.get_subscriber().handle_refused_dial(monitor.name);
+    }
     if (!can_exchange) return;
     if (session.is_reset) {
       monitor_sessions_.erase(monitor_index);

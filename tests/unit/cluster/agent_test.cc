@@ -32,14 +32,16 @@ class AgentStatusTest : public testing::Test, public AgentHost {
   map::DaemonMap daemon_map;
   std::vector<SessionStatus> sessions;
   map::proto::DaemonStatus last_status;
+  std::set<std::string> open_sessions;
   std::optional<Agent> agent;
 
  private:
   void send_to_monitor(const std::string& monitor_name, const Message& message) override {
     recipients_.push_back(monitor_name);
+    open_sessions.insert(monitor_name);
     last_status = map::decode_map_message(message.payload.get_text()).value().status();
   }
-  void close_monitor_session(const std::string& /*monitor_name*/) override {}
+  void close_monitor_session(const std::string& monitor_name) override { open_sessions.erase(monitor_name); }
   [[nodiscard]] const map::DaemonMap& get_map() const override { return daemon_map; }
   Result<MapChanges> apply_map_update(const map::proto::MapUpdate& /*update*/) override { return {}; }
   [[nodiscard]] std::vector<SessionStatus> list_sessions(bool /*include_round_trip_time*/) const override {
@@ -68,6 +70,16 @@ TEST_F(AgentStatusTest, SilentMonitorGetsStatusesUntilTheNextOneIsConnected) {
     EXPECT_THAT(list_next_status_recipients(), ElementsAre("monitor.0", next_name));
   agent->handle_connection_change("monitor.2", true, now);
   EXPECT_THAT(list_next_status_recipients(), ElementsAre("monitor.2"));
+}
+
+TEST_F(AgentStatusTest, DialsOneMonitorAtATimeWhileAllRefuse) {
+  for (const char* name : {"monitor.0", "monitor.1", "monitor.2", "monitor.0"}) {
+    ASSERT_THAT(list_next_status_recipients(), ElementsAre(name));
+    EXPECT_THAT(open_sessions, ElementsAre(name));
+    agent->handle_connection_change(name, false, now);
+    agent->get_subscriber().handle_refused_dial(name);
+  }
+  EXPECT_LT(now, TimePoint(std::chrono::seconds(1)));
 }
 
 TEST_F(AgentStatusTest, LateAnswerEndsTheChangeOfMonitor) {
