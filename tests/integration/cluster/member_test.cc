@@ -29,6 +29,8 @@ TEST_F(ClusterMemberTest, SendsToAPeerByNameAndIsMarkedDownAtShutdown) {
   EXPECT_EQ(receiver.message_count, 1);
   EXPECT_THAT(get_daemon(0).address.ip, ::testing::StartsWith("127."));
   wait_until("on_map_change", [&] { return receiver.reported_epoch >= get_daemon(0).state_epoch.value; });
+  wait_until("daemon.0 has connected",
+             [&] { return is_available(receiver.member->find_daemon("daemon.0").value()); });
   EXPECT_EQ(receiver.member->find_daemon("daemon.0"), get_daemon(0));
   EXPECT_EQ(receiver.member->list_daemons().daemons.size(), 2);
 
