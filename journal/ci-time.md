@@ -69,3 +69,38 @@ The next cuts are the precompiled header, and the 182 s for which `test_known_is
 
 **The target is missed.** With all adopted options, 3e10d6d took 1,951 s from an empty compiler cache: builds 623 s, `release` 538 s, the rest of `lint` 29 s, `tsan` 394 s,
 `asan` 331 s and `fuzz` 22 s. The linters now cost little wall time, so the builds and the three test runs are what remains to cut.
+
+## Less compiling, and no idle cores
+
+The run before these changes took 1,750 s: builds 599 s (16,517 CPU s), and tests 511 s in `release`, 323 s in `tsan` and 284 s in `asan`. The tests used a third of the cores.
+
+CPU seconds of one compilation:
+
+| File | g++ before | Precompiled header | And `-O1` | And `-Og` | And `-O0` | `asan` before | Precompiled header | And `-O0` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `session/handshake.cc` | 1.4 | 0.8 | | | | 1.7 | 0.7 | |
+| `cluster/agent.cc` | 5.3 | 4.2 | | | | 6.6 | 5.0 | |
+| `messenger/process_test.cc` | 7.1 | 5.8 | 4.6 | 3.8 | 4.2 | 9.5 | 7.1 | 3.1 |
+| `client/request_router_test.cc` | 16.2 | 14.5 | 11.3 | 9.5 | 10.2 | 21.9 | 18.4 | 8.6 |
+| `operations/history_test.cc` | 19.9 | 19.0 | 14.5 | 11.8 | 12.1 | 25.8 | 23.0 | 10.6 |
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| Precompiled headers | A constant 1 to 3 s for each file, so far less than the expected 24 to 40% on large ones | Adopted |
+| ccache with them | A second build directory had 28 hits of 28 with g++. With clang it had none until CMake's `-Xclang -include PATH` was removed, and then 19 of 19 | ccache hashes a checksum of the header's inputs |
+| `-Og` for unit and integration tests | See above. For clang it equals the present `-O1` | Adopted |
+| `-O0` for those tests under sanitizers | See above. The run time was not measured | Not adopted: slower test loops come closer to their timeouts |
+| Removing a heavy include | In `-ftime-trace` of 46 files, the costliest template, `basic_json`, took 2% | Nothing to remove |
+| Unity builds | Not tried | Names in anonymous namespaces would have to be unique in a target |
+| The later builds at idle priority beside the tests | The two serial tests had left 31 cores to the linters for 231 s. Not measured by itself | Adopted. The longer one runs first, so that few other tests overlap a build |
+| 52 CTest slots on 32 cores | With 32 tests at once on 16 cores, beside builds, no test of `tsan` or `asan` failed. Three of `tsan` were stopped unfinished after 131 to 145 s | Adopted. 2 cores keep 2 slots |
+
+### Intermittent failures
+
+| Test | Cause | Found by |
+| --- | --- | --- |
+| Three of `seqlink bench` | Its daemons run at nice 15, so other tests starved them. Each test now has its own session, and so its own autogroup. All 21 runs then passed beside 6 busy loops | 10 tests at once on one core: 5 failures |
+| The partition between two zones | Also a [bug in the replay](bug-365-replay-on-a-busy-core.md) | The same |
+| A backup whose monitor is killed | The monitor logs the transfer before the command has a chunk | The same: 1 failure |
+| Three that choose a port | They released it on 127.0.0.1 before the monitor bound it | Reading |
+| A sender's confirmation stall | It counted 500 ms from the first send, and needed them from the second | Reading |
