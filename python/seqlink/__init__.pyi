@@ -13,7 +13,8 @@ from _typeshed import ReadableBuffer, StrPath
 __version__: str
 
 _Text: TypeAlias = str | bytes | bytearray  # A str is encoded as UTF-8.
-_Payload: TypeAlias = ReadableBuffer | Delivery  # Type checkers older than PEP 688 ignore __buffer__.
+_Segment: TypeAlias = ReadableBuffer | Delivery  # Type checkers older than PEP 688 ignore __buffer__.
+_Payload: TypeAlias = _Segment | tuple[_Segment, ...]
 
 class Error(Exception):
     """The base class of this module's exceptions."""
@@ -111,7 +112,7 @@ class Session:
         channel: int = 0,
         timeout: float | None = None,
     ) -> int:
-        """Queues a copy of the message and returns its sequence number on `channel` (0 to 7).
+        """Queues the message and returns its sequence number on `channel` (0 to 7).
 
         Waits up to `timeout` for queue space. `header` has at most 64 bytes, and `metadata` 64 KiB.
         """

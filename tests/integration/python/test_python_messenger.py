@@ -99,6 +99,16 @@ def test_shares_only_immutable_buffers(server: seqlink.Messenger, client: seqlin
         session.flush(TIMEOUT_SECONDS)
 
 
+def test_sends_a_tuple_as_one_payload(server: seqlink.Messenger, client: seqlink.Messenger) -> None:
+    session = client.open_session("server")
+    session.send((b"first ", b"", bytearray(b"second")))
+    request = receive_delivery(server)
+    request.reply((b"got ", request))
+    assert receive_delivery(client).payload == b"got first second"
+    with pytest.raises(TypeError):
+        session.send((b"bytes", "text"))  # type: ignore[arg-type]
+
+
 def test_delivers_fields_and_reply(server: seqlink.Messenger, client: seqlink.Messenger) -> None:
     session = client.open_session("server")
     assert session.send(bytearray(b"\x00\xff"), header=b"header", channel=2) == 1
