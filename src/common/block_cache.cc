@@ -1,7 +1,7 @@
 #include "common/block_cache.h"
 
+#include <absl/base/config.h>
 #include <pthread.h>
-#include <sanitizer/asan_interface.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +12,13 @@
 
 #include "common/allocation.h"
 #include "common/fork_safe_static.h"
+
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+#include <sanitizer/asan_interface.h>
+#else
+#define ASAN_POISON_MEMORY_REGION(address, size)
+#define ASAN_UNPOISON_MEMORY_REGION(address, size)
+#endif
 
 namespace seqlink {
 namespace {
