@@ -7,6 +7,7 @@
 #include <map>
 
 #include "bench/run/progress.h"
+#include "bench/workload/failure_domain.h"
 #include "bench/workload/fault_plan.h"
 #include "bench/workload/topology.h"
 #include "check/manifest.h"
@@ -35,18 +36,23 @@ std::string derive_cluster_id(const CertificateAuthority& authority) {
   return fmt::format("bench-{:016x}", std::hash<std::string>{}(authority.certificate_pem));
 }
 
-// For each daemon, the first daemon of its machine that is the target of exactly the same faults.
+// For each daemon, the first daemon of its machine that is the target of exactly the same faults, and
+// on the same side of each cut link.
 std::vector<std::uint32_t> list_recorded_sources(const RunConfig& config) {
-  std::vector<std::vector<std::uint32_t>> fault_numbers(config.workload.cluster.daemon_count);
+  std::vector<std::vector<std::uint32_t>> fault_keys(config.workload.cluster.daemon_count);
   for (const FaultOccurrence& fault : list_fault_occurrences(config.workload)) {
-    for (const std::uint32_t daemon : fault.daemons) fault_numbers[daemon].push_back(fault.number);
+    for (const std::uint32_t daemon : fault.daemons) {
+      fault_keys[daemon].push_back(fault.number);
+      if (fault.spec.is_between_targets)
+        fault_keys[daemon].push_back(get_daemon_domain(config.workload.cluster, fault.spec.target, daemon));
+    }
   }
   std::map<std::pair<std::string, std::vector<std::uint32_t>>, std::uint32_t> first_daemons;
-  std::vector<std::uint32_t> sources(fault_numbers.size());
+  std::vector<std::uint32_t> sources(fault_keys.size());
   for (std::uint32_t daemon = 0; daemon < sources.size(); ++daemon) {
     const std::string machine =
         config.placement.is_multi_host ? config.placement.daemons[daemon].address.ip : "";
-    sources[daemon] = first_daemons.try_emplace({machine, fault_numbers[daemon]}, daemon).first->second;
+    sources[daemon] = first_daemons.try_emplace({machine, fault_keys[daemon]}, daemon).first->second;
   }
   return sources;
 }
