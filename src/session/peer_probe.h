@@ -4,6 +4,7 @@
 // Nothing else follows here. Guarded like its Peer.
 #pragma once
 
+#include "session/message_balance.h"
 #include "session/peer_context.h"
 #include "session/probe_timers.h"
 
@@ -16,15 +17,20 @@ class PeerProbe {
   PeerProbe& operator=(const PeerProbe&) = delete;
   ~PeerProbe() { stop_timer(); }
 
-  void record_received_message(Channel channel) { last_received_channel_ = channel; }
+  void record_received_message() { ++new_message_count_; }
   // A fragment of `message` is being written.
   void record_sent_message(const Message& message, TimePoint now) {
-    if (state_ == State::idle && expects_answer(message)) start_wait(now);
+    const bool is_ahead = balance_.record_send(context_.counters.messages_accepted, now);
+    if (state_ == State::idle &&
+        (is_plain_tag(message.call_tag) ? is_ahead : is_request_tag(message.call_tag)))
+      start_wait(now);
   }
   // Sends a Ping at once, unless one is unanswered. Precondition: the connection is streaming.
   void start_ping(TimePoint now);
-  // Any frame answers.
+  // Call after the frames of a record. Any frame answers.
   void record_answer(TimePoint now) {
+    if (new_message_count_ > 0)
+      balance_.record_receipt(std::exchange(new_message_count_, 0), context_.counters.messages_accepted, now);
     if (state_ != State::idle) handle_answer(now);
   }
   // The time of a reconnect is no evidence. A peer that is listed stays so.
@@ -44,11 +50,6 @@ class PeerProbe {
   // The timeout runs in ping_unwritten too, because a failed peer's socket can be full.
   enum class State : std::uint8_t { idle, waiting, ping_unwritten, ping_written, unanswered };
 
-  // By the channel rule, a plain message that answers another is on a higher channel.
-  [[nodiscard]] bool expects_answer(const Message& message) const {
-    return is_plain_tag(message.call_tag) ? message.channel <= last_received_channel_
-                                          : is_request_tag(message.call_tag);
-  }
   void start_wait(TimePoint now);
   void handle_answer(TimePoint now);
   // Returns false if this peer is not probed.
@@ -59,8 +60,9 @@ class PeerProbe {
   ProbeTimers* timers_ = nullptr;  // Those of the latest timer.
   TimePoint wait_start_time_;
   ProbeTimers::Timer timer_;
+  MessageBalance balance_;
+  std::uint32_t new_message_count_ = 0;  // In the current record.
   State state_ = State::idle;
-  Channel last_received_channel_ = kChannelCount - 1;
   bool is_one_way_ = false;  // The last wait outlasted kPingDelay.
 };
 

@@ -19,7 +19,7 @@ class ProbeTimeout {
   static constexpr Duration kMinTimeout = std::chrono::milliseconds(100);
   // Applies until traffic has been measured for kMinMeasurementTime.
   static constexpr Duration kInitialTimeout = std::chrono::milliseconds(600);
-  static constexpr Duration kMinMeasurementTime = std::chrono::seconds(2);
+  static constexpr Duration kMinMeasurementTime = std::chrono::seconds(4);
 
   // Messages have expected an answer since the last call.
   void record_traffic(TimePoint now) {

@@ -102,7 +102,7 @@ Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early
     SEQLINK_RETURN_IF_ERROR(
         receiver.handle_data(*data, get_deadline(frame, now), context_.settings.receive_buffers));
     ++context_.session->received_fragment_count;  // Not after a failure: the count shows progress.
-    liveness_.get_peer_probe().record_received_message(data->channel);
+    liveness_.get_peer_probe().record_received_message();
     return {};
   }
   if (const auto* ack = std::get_if<wire::Ack>(&frame)) {

@@ -24,7 +24,7 @@ class ProbeTest : public testing::Test {
     for (Duration time{}; time < duration; time += 100ms) {
       send_request();
       simulation.run_for(5ms);
-      peer.application.send_message(peer.get_link("daemon.0"), 1, 100);
+      peer.application.send_message(peer.get_link("daemon.0"), 0, 100);
       simulation.run_for(95ms);
     }
   }
@@ -49,8 +49,7 @@ class ProbeTest : public testing::Test {
     return was_unanswered;
   }
 
-  Simulation simulation{
-      1, {.has_probes = true, .send_interval = 1'000'000h, .channel_count = 2, .has_calls = true}};
+  Simulation simulation{1, {.has_probes = true, .send_interval = 1'000'000h, .has_calls = true}};
   Link& link = simulation.get_process(0).get_link("daemon.1");
 };
 
