@@ -63,9 +63,21 @@ bool ProbeReporter::has_urgent_change(const std::set<std::string>& peers) const 
   return std::ranges::any_of(peers, has_failed) || std::ranges::any_of(reported_peers_, has_answered);
 }
 
-void ProbeReporter::send_report(const Witness& witness, TimePoint now) {
+// The sessions of a daemon that has been down reconnect one by one, which says nothing about its peers.
+std::set<std::string> ProbeReporter::list_reportable_peers(const Witness& witness) {
   std::set<std::string> peers = host_.list_unanswered_peers();
-  std::erase_if(peers, [this](const std::string& name) { return find_peer(name) == nullptr; });
+  if (witness.entry != nullptr &&
+      std::exchange(state_epoch_, witness.entry->state_epoch) != witness.entry->state_epoch)
+    discarded_peers_ = peers;
+  std::erase_if(discarded_peers_, [&](const std::string& name) { return !peers.contains(name); });
+  std::erase_if(peers, [this](const std::string& name) {
+    return find_peer(name) == nullptr || discarded_peers_.contains(name);
+  });
+  return peers;
+}
+
+void ProbeReporter::send_report(const Witness& witness, TimePoint now) {
+  std::set<std::string> peers = list_reportable_peers(witness);
   const bool is_flagged =
       witness.entry != nullptr && witness.entry->is_unresponsive && !map::is_connecting(*witness.entry);
   const bool should_repeat = is_flagged || !peers.empty();

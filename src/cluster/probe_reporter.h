@@ -38,6 +38,7 @@ class ProbeReporter {
   void send_current_report(const Witness& witness, bool is_urgent, TimePoint now);
   // Returns null unless the daemon is up, and the leader can flag it.
   [[nodiscard]] const map::MapEntry* find_peer(const std::string& name) const;
+  [[nodiscard]] std::set<std::string> list_reportable_peers(const Witness& witness);
   [[nodiscard]] bool is_awaiting_verdict(const std::string& name) const;
   [[nodiscard]] bool has_urgent_change(const std::set<std::string>& peers) const;
 
@@ -45,6 +46,8 @@ class ProbeReporter {
   MapSubscriber& subscriber_;
   std::uint64_t sequence_ = 0;
   std::set<std::string> reported_peers_;
+  MapEpoch state_epoch_;                   // Of the witness.
+  std::set<std::string> discarded_peers_;  // They have been unanswered since before that.
   TimePoint check_time_ = TimePoint::max();
   TimePoint repeat_time_ = TimePoint::max();
   TimePoint last_change_time_;  // When a report last had an urgent change.

@@ -40,6 +40,10 @@ void log_change(const MapEntry& entry, std::string_view evidence) {
     SEQLINK_LOG(warning, "{}", describe_change());
     return;
   }
+  if (entry.is_unresponsive && !is_connecting(entry)) {
+    SEQLINK_LOG(warning, "{}", describe_change());
+    return;
+  }
   SEQLINK_LOG(info, "{}", describe_change());
 }
 
@@ -108,7 +112,7 @@ bool MapLeader::handle_tick(TimePoint now) {
 // A lost proposal must not flag a daemon, or mark it down, after the evidence against it has ended.
 bool MapLeader::are_proposed_verdicts_current() const {
   const auto is_proposed = [&](const FlagVerdict& verdict) {
-    return proposal_->flagged_entries.contains(verdict.entry);
+    return verdict.is_adverse() && proposal_->flagged_entries.contains(verdict.entry);
   };
   if (std::ranges::count_if(unresponsive_detector_.get_verdicts(), is_proposed) <
       std::ssize(proposal_->flagged_entries))
@@ -137,7 +141,7 @@ void MapLeader::advance_proposal(TimePoint now) {
   // Writes wait for these. The interval of the evaluations paces them, and each needs an earlier boot.
   const bool has_crash = std::ranges::count(verdicts_, StateCause::crash, &Verdict::cause) > 0;
   const bool has_new_flag =
-      std::ranges::any_of(flag_verdicts, &FlagVerdict::is_set) && now >= next_flag_time_;
+      std::ranges::any_of(flag_verdicts, &FlagVerdict::is_adverse) && now >= next_flag_time_;
   if (has_new_flag)
     next_flag_time_ = now + kUrgentEvaluationIntervalPerDaemon * std::ssize(map_.get_entries());
   if (has_crash || has_new_flag || (has_work && now >= next_proposal_time_)) start_proposal(now);
@@ -147,12 +151,15 @@ void MapLeader::add_flag_verdicts(const std::set<std::string_view>& admin_names,
   for (const FlagVerdict& verdict : unresponsive_detector_.get_verdicts()) {
     const std::string& name = verdict.entry->name;
     if (admin_names.contains(name) || proposal.changes.daemons.contains(name)) continue;
+    const MapEpoch epoch = map_.get_epoch().get_next();
     MapEntry entry = *verdict.entry;
-    set_unresponsive(entry,
-                     verdict.is_set ? std::optional(UnresponsiveCause::unanswered_probes) : std::nullopt);
-    entry.changed_epoch = map_.get_epoch().get_next();
+    entry.changed_epoch = epoch;
+    set_unresponsive(
+        entry, verdict.is_adverse() ? std::optional(UnresponsiveCause::unanswered_probes) : std::nullopt);
+    if (verdict.action == FlagVerdict::Action::mark_down)
+      entry = change_state(std::move(entry), DaemonState::down, StateCause::peer_reports, epoch);
     proposal.changes.daemons[name] = {std::move(entry), verdict.evidence};
-    if (verdict.is_set) proposal.flagged_entries.insert(verdict.entry);
+    if (verdict.is_adverse()) proposal.flagged_entries.insert(verdict.entry);
   }
 }
 

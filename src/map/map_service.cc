@@ -102,6 +102,11 @@ class MapService::State {
     return leader_ || (!leader_name_.empty() && now - leader_contact_time_ < kLeaderContactTimeout);
   }
 
+  // Also during an election. A monitor that stays without a leader is probably cut off from it.
+  [[nodiscard]] bool can_receive_verdict(TimePoint now) const {
+    return is_serving(now) || now - leader_contact_time_ < kLeaderContactTimeout / 2;
+  }
+
   void set_queries(const Queries& queries) {
     if (queries == queries_) return;
     queries_ = queries;
@@ -198,7 +203,8 @@ class MapService::State {
     const UpdateFormat format =
         body->accepts_compact_records() ? UpdateFormat::compact : UpdateFormat::records;
     if (body->has_probe_message())
-      return probe_relay_.handle_client_message(peer_name, body->probe_message(), now);
+      return probe_relay_.handle_client_message(peer_name, body->probe_message(), can_receive_verdict(now),
+                                                now);
     if (body->has_status()) {
       body->mutable_status()->mutable_key_fingerprints()->Assign(key_fingerprints.begin(),
                                                                  key_fingerprints.end());

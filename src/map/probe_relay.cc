@@ -22,13 +22,13 @@ Result<proto::ProbeMessage> decode_message(const std::string& encoded) {
 }  // namespace
 
 Result<void> ProbeRelay::handle_client_message(const std::string& peer_name, const std::string& encoded,
-                                               TimePoint now) {
+                                               bool may_ack, TimePoint now) {
   auto message = decode_message(encoded);
   SEQLINK_RETURN_IF_ERROR(message);
   const std::string& name = message->report().name();
   if (!message->has_report() || (!name.empty() && name != get_certificate_name(peer_name)))
     return make_error(ErrorCode::permission_denied, "expected the peer's own report in probe_message");
-  if (message->report().needs_ack()) {
+  if (may_ack && message->report().needs_ack()) {
     proto::ProbeMessage ack;
     ack.set_ack(true);
     host_.send_map_message(peer_name, make_map_message(ack.SerializeAsString()));

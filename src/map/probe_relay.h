@@ -26,9 +26,10 @@ class ProbeRelay {
   void add_daemon_session(const std::string& peer_name) { daemon_sessions_.insert(peer_name); }
   void remove_session(const std::string& peer_name) { daemon_sessions_.erase(peer_name); }
 
-  // Both take MapMessage::probe_message. Errors: corrupt_data, permission_denied.
+  // Both take MapMessage::probe_message. A peer that gets no ack changes its monitor.
+  // Errors: corrupt_data, permission_denied.
   [[nodiscard]] Result<void> handle_client_message(const std::string& peer_name, const std::string& encoded,
-                                                   TimePoint now);
+                                                   bool may_ack, TimePoint now);
   [[nodiscard]] Result<void> handle_monitor_message(const std::string& encoded, TimePoint now);
 
   void handle_leader_change();

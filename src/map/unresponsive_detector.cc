@@ -11,6 +11,7 @@ namespace seqlink::map {
 namespace {
 
 using std::chrono::milliseconds;
+using Action = FlagVerdict::Action;
 
 // Reports that arrive together share their queries, and many suspects do not fill the leader's thread.
 constexpr Duration kMinEvaluationInterval = milliseconds(2);
@@ -39,6 +40,7 @@ bool may_be_flagged(const MapEntry& entry) { return is_available(entry) && entry
 void UnresponsiveDetector::follow_map() {
   const MapEpoch previous_epoch = std::exchange(observed_epoch_, map_.get_epoch());
   if (previous_epoch == observed_epoch_) return;
+  verdicts_.clear();
   for (const MapEntry* entry : map_.list_changed_entries(previous_epoch)) {
     const std::uint64_t key = get_peer_key(entry->name);
     if (!peer_keys_.find_index(key)) {
@@ -68,7 +70,9 @@ void UnresponsiveDetector::follow_entry(DaemonIndex index) {
   }
   const auto set_domain = [&](Domain*& domain, Domains& domains, std::string_view name) {
     if (domain != nullptr) domain->daemons.erase(index);
-    domain = entry.state == DaemonState::up && !name.empty() ? &domains[std::string(name)] : nullptr;
+    domain = entry.state == DaemonState::up && !name.empty()
+                 ? &domains.try_emplace(std::string(name), std::string(name)).first->second
+                 : nullptr;
     if (domain != nullptr) domain->daemons.insert(index);
   };
   set_domain(daemon.host, hosts_, entry.host);
@@ -158,8 +162,6 @@ void UnresponsiveDetector::set_unanswered_peers(DaemonIndex reporter_index, std:
 }
 
 void UnresponsiveDetector::expire_reports() {
-  if (clock_ < expiry_check_time_) return;
-  expiry_check_time_ = clock_ + kEvaluationInterval;
   for (const DaemonIndex index : std::vector(reporters_.begin(), reporters_.end())) {
     if (clock_ - daemons_[index].report.arrival_time > kReportLifetime) set_unanswered_peers(index, {});
   }
@@ -310,6 +312,48 @@ void UnresponsiveDetector::judge_domain(const Domain& domain, Duration answer_ti
   }
 }
 
+void UnresponsiveDetector::check_zone_links() {
+  // A zone that has failed stops counting before its cut is judged.
+  const auto is_running = [this](const Daemon& daemon) {
+    return daemon.zone != nullptr && clock_ - daemon.report.arrival_time < kAttributionTime;
+  };
+  const auto make_end = [this](DaemonIndex index) {
+    return ZoneLinkDetector::PathEnd{index, daemons_[index].zone->name, daemons_[index].zone->daemons.size()};
+  };
+  std::vector<ZoneLinkDetector::BadPath> paths;
+  for (const DaemonIndex index : reporters_) {
+    if (!is_running(daemons_[index])) continue;
+    for (const DaemonIndex peer : daemons_[index].report.unanswered_peers) {
+      if (is_running(daemons_[peer]) && daemons_[peer].zone != daemons_[index].zone)
+        paths.push_back({make_end(index), make_end(peer)});
+    }
+  }
+  zone_links_.record_paths(paths, clock_);
+}
+
+const UnresponsiveDetector::Domain* UnresponsiveDetector::judge_zone_link() {
+  const std::optional<ZoneLinkDetector::Cut>& cut = zone_links_.get_cut();
+  if (!cut || clock_ - cut->start_time < kAttributionTime + std::max(kEvaluationInterval, median_timeout_))
+    return nullptr;
+  const Duration duration = clock_ - cut->start_time;
+  // Once a zone is flagged, every later leader chooses it too.
+  const auto count_available = [this](const Domain* zone) {
+    return std::ranges::count_if(zone->daemons, [this](DaemonIndex index) { return is_witness(index); });
+  };
+  const Domain* kept_zone = &zones_.at(cut->zones[0]);
+  const Domain* yielding_zone = &zones_.at(cut->zones[1]);
+  if (count_available(kept_zone) < count_available(yielding_zone)) std::swap(kept_zone, yielding_zone);
+  // By then the other zone reports its silent paths, which keeps this one down.
+  const bool is_lasting = duration >= map_.get_settings().report_timeout + kAttributionTime;
+  for (const DaemonIndex index : yielding_zone->daemons) {
+    if (!is_lasting && !may_be_flagged(*daemons_[index].entry)) continue;
+    verdicts_.push_back({daemons_[index].entry, is_lasting ? Action::mark_down : Action::set_flag,
+                         fmt::format("its zone {} has had no link to {} for {} ms", yielding_zone->name,
+                                     kept_zone->name, duration / milliseconds(1))});
+  }
+  return yielding_zone;
+}
+
 bool UnresponsiveDetector::has_recovered(const Daemon& daemon) const {
   if (clock_ - daemon.flag_time < daemon.min_flag_duration) return false;
   const Report& report = daemon.report;
@@ -330,7 +374,11 @@ void UnresponsiveDetector::evaluate_daemons(TimePoint now) {
   if (now - last_evaluation_time_ < interval) return;
   clock_ += std::min(now - std::exchange(last_evaluation_time_, now), interval + kMaxClockStep);
   follow_map();
-  expire_reports();
+  if (clock_ >= periodic_check_time_) {
+    periodic_check_time_ = clock_ + kEvaluationInterval;
+    expire_reports();
+    check_zone_links();
+  }
   open_inquiries();
   if (!inquiries_.empty()) update_median_timeout();
 
@@ -345,10 +393,13 @@ void UnresponsiveDetector::evaluate_daemons(TimePoint now) {
   verdicts_.clear();
   if (flagged_.size() + findings.reported.size() <= max_flag_count_) {
     for (auto& [index, evidence] : findings.evidence)
-      verdicts_.push_back({daemons_[index].entry, true, std::move(evidence)});
+      verdicts_.push_back({daemons_[index].entry, Action::set_flag, std::move(evidence)});
   }
+  const Domain* yielding_zone = judge_zone_link();
   for (const DaemonIndex index : flagged_) {
-    if (has_recovered(daemons_[index])) verdicts_.push_back({daemons_[index].entry, false});
+    const Daemon& daemon = daemons_[index];
+    if ((yielding_zone == nullptr || daemon.zone != yielding_zone) && has_recovered(daemon))
+      verdicts_.push_back({daemon.entry, Action::clear_flag});
   }
 }
 

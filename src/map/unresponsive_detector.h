@@ -10,6 +10,7 @@
 // Safety: a daemon that answers the leader is never flagged, whatever its peers report. The FailureDetector
 // judges such conflicts. Only a report that follows a recent query counts, so a delayed one flags nobody. No
 // flag is set while the flagged and the reported daemons together exceed a third of the cluster, or one zone.
+// The exception is a cut between two zones. The smaller one is flagged, and marked down if the cut lasts.
 //
 // It holds only what this leader has observed. Sans-I/O, and owned by the map service's thread.
 #pragma once
@@ -19,12 +20,17 @@
 
 #include "map/failure_detector.h"
 #include "map/probes.pb.h"
+#include "map/zone_link_detector.h"
 
 namespace seqlink::map {
 
 struct FlagVerdict {
+  enum class Action { set_flag, clear_flag, mark_down };
+
+  [[nodiscard]] bool is_adverse() const { return action != Action::clear_flag; }
+
   const MapEntry* entry = nullptr;
-  bool is_set = false;
+  Action action = Action::set_flag;
   std::string evidence;  // For the log.
 };
 
@@ -54,6 +60,7 @@ class UnresponsiveDetector {
 
   // A host, a rack or a zone.
   struct Domain {
+    std::string name;
     std::set<DaemonIndex> daemons;  // Those that are up.
   };
   using Domains = std::map<std::string, Domain>;
@@ -124,6 +131,9 @@ class UnresponsiveDetector {
   void ask_witnesses(DaemonIndex index, Inquiry& inquiry);
   void judge_daemon(DaemonIndex index, const Inquiry& inquiry, Findings& findings) const;
   void judge_domain(const Domain& domain, Duration answer_timeout, Findings& findings) const;
+  void check_zone_links();
+  // Returns the zone that must yield, or null.
+  const Domain* judge_zone_link();
   [[nodiscard]] bool has_recovered(const Daemon& daemon) const;
 
   const DaemonMap& map_;
@@ -131,7 +141,7 @@ class UnresponsiveDetector {
   const std::uint64_t term_;
   TimePoint last_evaluation_time_;
   Duration clock_{};  // Does not advance while this monitor is paused.
-  Duration expiry_check_time_{};
+  Duration periodic_check_time_{};
 
   MapEpoch observed_epoch_;
   std::vector<Daemon> daemons_;
@@ -139,6 +149,7 @@ class UnresponsiveDetector {
   Domains hosts_;
   Domains racks_;
   Domains zones_;
+  ZoneLinkDetector zone_links_;
   std::size_t up_host_count_ = 0;
   std::size_t max_flag_count_ = 0;
   std::set<DaemonIndex> flagged_;

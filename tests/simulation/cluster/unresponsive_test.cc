@@ -157,6 +157,69 @@ TEST_P(UnresponsiveTest, FlagEndsIfOnlyThePeersHearTheDaemonAgain) {
   EXPECT_EQ(count_mark_downs(), 0);
 }
 
+class ZoneLinkTest : public UnresponsiveTest {
+ protected:
+  static constexpr std::size_t kZoneSize = 8;
+
+  void start_zones(std::size_t zone_count) {
+    start_cluster({.host_count = 4 * zone_count, .daemons_per_host = 2, .hosts_per_zone = 4});
+  }
+  // For each of three zones, with the first two sorted.
+  std::array<std::size_t, 3> count_daemons(const std::function<bool(const DaemonInfo&)>& predicate) {
+    std::array<std::size_t, 3> counts{};
+    for (const std::size_t index : make_indexes(world->get_daemon_count()))
+      counts.at(index / kZoneSize) += predicate(world->get_entry(index)) ? 1 : 0;
+    std::sort(counts.begin(), counts.begin() + 2);
+    return counts;
+  }
+};
+
+TEST_P(ZoneLinkTest, OneOfTwoZonesWithoutALinkIsFlaggedAndThenStaysDown) {
+  for (const std::size_t zone_count : {2, 3}) {
+    SCOPED_TRACE(zone_count);
+    start_zones(zone_count);
+    const std::array<std::size_t, 3> expected_counts{0, kZoneSize, (zone_count - 2) * kZoneSize};
+    world->cut_zones_apart(0, 1, 90s);
+    world->run_for(5s);
+    EXPECT_EQ(count_daemons(is_available), expected_counts);
+    EXPECT_EQ(count_mark_downs(), 0);
+    world->run_for(10s);
+    EXPECT_EQ(list_down_daemons().size(), kZoneSize);
+    world->run_for(75s);
+    EXPECT_EQ(count_daemons(is_available), expected_counts);
+    world->require_convergence();
+    EXPECT_EQ(count_mark_downs(), kZoneSize);
+    EXPECT_EQ(world->count_changes(StateCause::down_timeout), 0);
+    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
+TEST_P(ZoneLinkTest, ShortCutMarksNobodyDown) {
+  start_zones(3);
+  world->cut_zones_apart(0, 1, 3s);
+  world->run_for(3s);
+  world->require_convergence();
+  world->run_for(10s);
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
+TEST_P(ZoneLinkTest, OneFaultyHostInEachZoneIsNoCut) {
+  start_zones(3);
+  world->add_host_fault({.host_index = 0, .other_hosts = {4, 5, 6, 7}}, 5s);
+  world->add_host_fault({.host_index = 4, .other_hosts = {0, 1, 2, 3}}, 5s);
+  world->run_for(5s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+}
+
+TEST_P(ZoneLinkTest, NoZoneYieldsIfEveryLinkFails) {
+  start_zones(3);
+  world->cut_host_group(4, 5s);
+  world->cut_host_group(8, 5s);
+  world->run_for(5s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ZoneLinkTest, testing::Range<std::uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnresponsiveTest, testing::Range<std::uint64_t>(1, 9));
 
 }  // namespace

@@ -65,6 +65,8 @@ class World {
   void cut_hosts_apart(std::size_t first_host, std::size_t second_host, Duration duration);
   // Cuts hosts 0 to host_count - 1 from the other hosts, and not from the monitors.
   void cut_host_group(std::size_t host_count, Duration duration);
+  // Monitor n is in zone n % 3.
+  void cut_zones_apart(std::size_t first_zone, std::size_t second_zone, Duration duration);
   void add_host_fault(const HostFault& fault, Duration duration);
   // Its connections also close, so that it has to dial. By itself, this justifies no mark-down.
   void reject_host_dials(std::size_t host_index, Duration duration);

@@ -166,6 +166,25 @@ void World::cut_host_group(std::size_t host_count, Duration duration) {
   }
 }
 
+void World::cut_zones_apart(std::size_t first_zone, std::size_t second_zone, Duration duration) {
+  const Machine machine_count = topology_.monitor_count + topology_.host_count;
+  const auto get_zone = [this](Machine machine) {
+    return machine < topology_.monitor_count ? machine % 3
+                                             : (machine - topology_.monitor_count) / topology_.hosts_per_zone;
+  };
+  for (Machine first = 0; first < machine_count; ++first) {
+    for (Machine second = 0; second < machine_count; ++second) {
+      if (get_zone(first) == first_zone && get_zone(second) == second_zone)
+        cut_machines(first, second, second + 1, duration, false);
+    }
+  }
+  record_monitor_fault(duration);
+  for (const DaemonSlot& slot : slots_) {
+    if (get_zone(slot.machine) == first_zone || get_zone(slot.machine) == second_zone)
+      record_daemon_fault(slot.index, duration);
+  }
+}
+
 void World::increment_for(int& fault_count, Duration duration) {
   ++fault_count;
   schedule_action(duration, [&fault_count] { --fault_count; });
