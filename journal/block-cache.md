@@ -20,4 +20,5 @@ The two changes were measured only together. One core with 200 peers on a shared
 | 0.4.0 | 107,000; 4.0; 5.3 | 80,000; 5.0; 7.4 | 0.75 |
 | Now | 103,000; 4.3; 4.8 | 99,000; 5.0; 5.1 | 0.96 |
 
-Another set of 5 runs had the ratios 0.77 and 1.05. The lists were also expected to speed up unaligned payloads. On one core they did not.
+A second set had 0.77 for 0.4.0. Three more sets of the new code had 1.05, 0.88 and 0.91. In the last, of 15 runs, alignment cost 6% more CPU time.
+The cause of that remainder is unknown. The lists were also expected to speed up unaligned payloads. On one core they did not.
