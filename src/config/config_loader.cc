@@ -90,6 +90,8 @@ void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
   if (const auto count = table.get_integer("dispatch_threads", 1, 256)) config.dispatch_threads = *count;
   if (const auto count = table.get_integer("max_requests_in_progress", 1, 1 << 30))
     config.max_requests_in_progress = static_cast<std::uint32_t>(*count);
+  if (const auto microseconds = table.get_integer("busy_poll_us", 0, 1'000'000))
+    config.busy_poll_time = std::chrono::microseconds(*microseconds);
   config.limit_wakeups = table.get_boolean("limit_wakeups").value_or(config.limit_wakeups);
   config.batch_scheduling = table.get_boolean("batch_scheduling").value_or(config.batch_scheduling);
   config.separate_handler_thread =

@@ -19,6 +19,19 @@ def test_hello_prints_the_reply(process_group: ProcessGroup, tmp_path: Path) -> 
     server.assert_exit_status(0)
 
 
+def test_epoll_server_handles_its_input_and_its_messages(process_group: ProcessGroup, tmp_path: Path) -> None:
+    run_program(SEQLINK, "credentials", tmp_path, "server", "client")
+    server = process_group.start_program(
+        BINARY_DIRECTORY / "epoll_server", tmp_path, "127.0.0.1:0", tmp_path / "data"
+    )
+    address = server.wait_for_listen_address()
+    server.write_input(b"welcome\n")
+    server.wait_for_output_size(len(b"greeting: welcome\n"))
+    assert run_program(BINARY_DIRECTORY / "hello", "client", tmp_path, address) == "welcome, world\n"
+    server.close_input()
+    server.assert_exit_status(0)
+
+
 def test_replicated_log_repairs_a_restarted_replica(process_group: ProcessGroup, tmp_path: Path) -> None:
     process_group.start_monitors(tmp_path / "cluster", daemon_count=3)
     # The second half of the log is four times this queue limit, so the primary meets backpressure.
