@@ -125,9 +125,12 @@ TEST_F(MapServiceTest, BootedDaemonIsUnresponsiveUntilItHasConnected) {
   EXPECT_EQ(get_entry("daemon.0").state, DaemonState::up);
   EXPECT_EQ(get_entry("daemon.0").unresponsive_cause, UnresponsiveCause::connecting);
   EXPECT_FALSE(is_available(get_entry("daemon.0")));
+  EXPECT_EQ(service.get_summary().connecting_count, 1);
+  EXPECT_EQ(service.get_summary().impaired_count, 0);
 
   status.set_is_connecting(false);
   commit_periodic_status(status);
+  EXPECT_EQ(service.get_summary().connecting_count, 0);
   EXPECT_TRUE(is_available(get_entry("daemon.0")));
 }
 
