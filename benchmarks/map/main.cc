@@ -2,6 +2,7 @@
 // map, and a restart of all monitors. The monitors get half of the CPUs, and the load the other half. Exits
 // with 1 if a live daemon is marked down.
 #include <fmt/core.h>
+#include <malloc.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -12,6 +13,7 @@
 
 #include "cli/deploy/local_processes.h"
 #include "load_processes.h"
+#include "seqlink/cluster_client.h"
 #include "seqlink/daemon_admin.h"
 #include "seqlink/log.h"
 #include "seqlink/monitor_client.h"
@@ -103,6 +105,7 @@ class MapBenchmark {
   }
 
   int run_phases() {
+    const double empty_client_bytes = measure_client_heap();
     fmt::print(
         "| Phase | Time, s | Busiest monitor, cores | All monitors, cores | Load, cores | Map traffic, MB "
         "| New connections | Write p50, ms | Write maximum, ms |\n"
@@ -115,6 +118,7 @@ class MapBenchmark {
       load_->start_clients();
       wait_until_ready(load_->get_clients());
     });
+    const double map_bytes = measure_client_heap() - empty_client_bytes;
     measure_phase("Idle", {}, [] { std::this_thread::sleep_for(4s); });
     measure_phase("A setting reaches every daemon and client", 1s, [&] {
       const MapEpoch epoch = unwrap_result(client_->list_daemons({get_daemon_name(0)})).epoch;
@@ -128,7 +132,10 @@ class MapBenchmark {
     for (const deploy::ChildProcess& monitor : monitors_)
       resident_mib = std::max(resident_mib, get_resident_mib(monitor.get_pid()));
     const std::uint64_t false_count = sum_counter(&PeerCounters::false_mark_down_count);
-    fmt::print("\n{} false mark-downs, largest monitor {} MiB resident\n", false_count, resident_mib);
+    fmt::print(
+        "\n{} false mark-downs, largest monitor {} MiB resident, {:.0f} bytes of a client's heap for each "
+        "daemon\n",
+        false_count, resident_mib, map_bytes / static_cast<double>(load_->get_daemons().size()));
     return false_count == 0 ? 0 : 1;
   }
 
@@ -140,6 +147,20 @@ class MapBenchmark {
       monitors_.push_back(unwrap_result(
           deploy::ChildProcess::start_supervised_program(arguments, layout_.get_log_path(name))));
     }
+  }
+
+  // The bytes that a real ClusterClient has allocated once it has the map.
+  [[nodiscard]] double measure_client_heap() const {
+    const auto read_heap_bytes = [] {
+      std::this_thread::sleep_for(200ms);  // Other threads free their temporary objects.
+      const struct mallinfo2 heap = ::mallinfo2();
+      return static_cast<double>(heap.uordblks + heap.hblkhd);
+    };
+    const double start_bytes = read_heap_bytes();
+    const auto client = unwrap_result(ClusterClient::create(
+        unwrap_result(load_process_config(layout_.get_config_path(deploy::kAdminName)))));
+    unwrap_result(client->wait_for_map(kPhaseTimeout));
+    return read_heap_bytes() - start_bytes;
   }
 
   void measure_mark_down(std::size_t first_index) {

@@ -33,6 +33,7 @@ namespace seqlink {
 
 namespace detail {
 class PauseHold;
+class PeerDirectory;
 class PendingDelivery;
 class PendingFlush;
 class ProbeAccess;
@@ -326,6 +327,8 @@ struct PeerInfo {
   std::optional<Address> address;  // Unchanged if empty, or if `incarnation` is outdated.
   Incarnation incarnation;         // Lower ones are refused, and a session with one is reset.
   bool is_retired = false;         // `incarnation` itself is refused too.
+
+  friend bool operator==(const PeerInfo&, const PeerInfo&) = default;
 };
 
 class Messenger {
@@ -424,6 +427,7 @@ class Messenger {
 
  private:
   friend class ApplicationLoop;
+  friend class detail::PeerDirectory;
   friend class detail::ProbeAccess;
   explicit Messenger(std::shared_ptr<detail::Runtime> runtime);
 

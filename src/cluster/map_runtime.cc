@@ -10,6 +10,7 @@
 #include "config/config_loader.h"
 #include "map/map_history.h"
 #include "map/timing.h"
+#include "messenger/peer_directory.h"
 #include "messenger/probe_access.h"
 
 namespace seqlink::cluster {
@@ -39,13 +40,17 @@ std::optional<DaemonInfo> MapRuntime::find_daemon(std::string_view name) const {
 
 DaemonList MapRuntime::list_daemons() const {
   if (fork_detector_.is_in_child()) return {};
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   DaemonList list{.epoch = map_.get_epoch(), .settings = map_.get_settings()};
+  for (const auto& [key, value] : map_.get_values().get_values_by_key()) list.values.push_back(value);
+  const std::vector<map::DaemonRow> copies(map_.get_table().get_rows().begin(),
+                                           map_.get_table().get_rows().end());
+  lock.unlock();  // Decoding takes far longer, and would delay a verdict.
   std::vector<const map::DaemonRow*> rows;
-  for (const map::DaemonRow& row : map_.get_table().get_rows()) rows.push_back(&row);
+  rows.reserve(copies.size());
+  for (const map::DaemonRow& row : copies) rows.push_back(&row);
   std::vector<std::string> removed_daemons;
   map::separate_removed_daemons(map::decode_rows(std::move(rows)), list.daemons, removed_daemons);
-  for (const auto& [key, value] : map_.get_values().get_values_by_key()) list.values.push_back(value);
   return list;
 }
 
@@ -138,6 +143,14 @@ Result<void> MapRuntime::start_application_messenger(MessengerConfig config, Han
   auto messenger = Messenger::create(std::move(config), std::move(handlers));
   SEQLINK_RETURN_IF_ERROR(messenger);
   messenger_ = std::move(*messenger);
+  detail::PeerDirectory::set_lookup(*messenger_, [this](std::string_view name) -> std::optional<PeerInfo> {
+    const bool is_client = process_config_.messenger.is_client;
+    const std::lock_guard lock(mutex_);
+    const map::DaemonRow* row = map_.get_table().find_row(name);
+    if (row == nullptr || (!is_client && name == process_config_.messenger.name)) return std::nullopt;
+    return PeerInfo{is_client ? row->get_address_for_clients() : row->get_address(), row->incarnation,
+                    row->get_state() == DaemonState::retired};
+  });
   return {};
 }
 

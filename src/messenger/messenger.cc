@@ -158,6 +158,10 @@ void detail::ProbeAccess::probe_peer(Messenger& messenger, std::string_view peer
   messenger.runtime_->probe_peer(peer_name);
 }
 
+void detail::PeerDirectory::set_lookup(Messenger& messenger, Lookup lookup) {
+  messenger.runtime_->set_peer_lookup(std::move(lookup));
+}
+
 void Messenger::abort_connections() {
   if (is_in_child(*runtime_)) return;
   const auto links = runtime_->get_links();

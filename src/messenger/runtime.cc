@@ -194,6 +194,7 @@ Result<std::shared_ptr<PeerLink>> Runtime::create_link(std::string_view peer_nam
   const DrivenShard& owner = shards_[group.first_shard_index + index % config_.dispatch_threads];
   if (group.first_shard_index != 0) SEQLINK_RETURN_IF_ERROR(owner.threads->start_threads());
   auto link = std::make_shared<PeerLink>(shared_from_this(), *owner.shard, std::string(peer_name), identity_);
+  if (const auto info = look_up_peer(peer_name)) apply_peer_info(*link, *info, Clock::now());
   const auto entry = address_book_.find(peer_name);
   if (entry != address_book_.end())
     apply_peer_info(*link, entry->second, entry->second.incarnation_learned_at);
@@ -258,12 +259,24 @@ Result<Session> Runtime::open_session(std::string_view peer_name) {
   return make_open_error(ErrorCode::not_found, "the client instance has no session");
 }
 
+void Runtime::set_peer_lookup(PeerDirectory::Lookup lookup) {
+  const MutexLock lock(table_mutex_);
+  peer_lookup_ = std::move(lookup);
+}
+
+std::optional<PeerInfo> Runtime::look_up_peer(std::string_view peer_name) const {
+  std::optional<PeerInfo> info = peer_lookup_ && !is_shutting_down_ ? peer_lookup_(peer_name) : std::nullopt;
+  if (info && info->incarnation > get_max_incarnation()) info.reset();
+  return info;
+}
+
 Incarnation Runtime::get_known_incarnation(std::string_view peer_name) const {
   const MutexLock lock(table_mutex_);
   if (const auto link = find_link(peer_name))
     return link->inspect_peer(std::mem_fn(&session::Peer::get_known_incarnation));
   const auto entry = address_book_.find(peer_name);
-  return entry != address_book_.end() ? entry->second.incarnation : Incarnation{};
+  return entry != address_book_.end() ? entry->second.incarnation
+                                      : look_up_peer(peer_name).value_or(PeerInfo()).incarnation;
 }
 
 void Runtime::update_peer(std::string_view peer_name, const PeerInfo& info) {
@@ -287,6 +300,7 @@ void Runtime::update_resolved_peer(std::string_view peer_name, const PeerInfo& i
     apply_peer_info(*link, info, Clock::now());
     return;
   }
+  if (!address_book_.contains(peer_name) && look_up_peer(peer_name) == info) return;
   AddressBookEntry& entry = address_book_[std::string(peer_name)];
   if (info.address) entry.address = info.address;
   if (std::tie(info.incarnation, info.is_retired) > std::tie(entry.incarnation, entry.is_retired)) {

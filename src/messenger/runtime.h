@@ -12,6 +12,7 @@
 #include "common/fork.h"
 #include "messenger/application_driver.h"
 #include "messenger/incarnation_file.h"
+#include "messenger/peer_directory.h"
 #include "messenger/peer_group_state.h"
 #include "messenger/peer_link.h"
 #include "messenger/peer_resolver.h"
@@ -34,6 +35,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   // runtime.cc
   [[nodiscard]] Result<Session> open_session(std::string_view peer_name);
+  void set_peer_lookup(PeerDirectory::Lookup lookup);
   void update_peer(std::string_view peer_name, const PeerInfo& info);
   void set_closely_observed(std::string_view peer_name, bool is_observed);
   void probe_peer(std::string_view peer_name);
@@ -90,6 +92,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] const std::shared_ptr<const Shard::Links>& get_links_snapshot() const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] std::shared_ptr<PeerLink> find_link(std::string_view peer_name) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
+  [[nodiscard]] std::optional<PeerInfo> look_up_peer(std::string_view peer_name) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] Result<std::shared_ptr<PeerLink>> create_link(std::string_view peer_name)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
@@ -154,7 +158,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   mutable std::shared_ptr<const Shard::Links> links_snapshot_
       ABSL_GUARDED_BY(table_mutex_);  // Null after a change.
   std::map<std::string, AddressBookEntry, std::less<>> address_book_
-      ABSL_GUARDED_BY(table_mutex_);  // Names without a link.
+      ABSL_GUARDED_BY(table_mutex_);  // Names without a link. An entry overrides peer_lookup_.
+  PeerDirectory::Lookup peer_lookup_ ABSL_GUARDED_BY(table_mutex_);
   std::uint64_t refused_peer_count_ ABSL_GUARDED_BY(table_mutex_) = 0;
   MessengerMetrics removed_link_metrics_ ABSL_GUARDED_BY(table_mutex_);
 
