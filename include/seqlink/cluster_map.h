@@ -57,7 +57,7 @@ enum class UnresponsiveCause {
 [[nodiscard]] std::string_view to_string(UnresponsiveCause cause);
 
 // At most 8. A key has 1 to 32 characters from A-Z, a-z, 0-9, '.', '_' and '-'. A value has 1 to 64 printable
-// ASCII characters. The failure detector uses the key "rack".
+// ASCII characters. The failure detector uses the keys "rack" and "zone".
 using DaemonLabels = std::map<std::string, std::string, std::less<>>;
 
 struct DaemonInfo {
@@ -79,6 +79,9 @@ struct DaemonInfo {
   // its data. Its sessions stay open.
   bool is_unresponsive = false;
   UnresponsiveCause unresponsive_cause{};  // Meaningful only if is_unresponsive.
+  // It is up, and answers its peers several times as slowly as other daemons do. Prefer another daemon where
+  // there is a choice. is_available ignores this.
+  bool is_slow = false;
 
   friend bool operator==(const DaemonInfo&, const DaemonInfo&) = default;
 };

@@ -2,6 +2,7 @@
 seqlink_add_library(cluster_agent
   SOURCES address_checker.cc agent.cc closed_session_checker.cc crash_checker.cc delivery_stall_tracker.cc
           map_subscriber.cc neighbor_checker.cc observer_selection.cc path_history.cc peer_observer.cc probe_reporter.cc
+          slow_peers.cc
   PUBLIC seqlink::client seqlink::map)
 
 seqlink_add_library(cluster

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/slow_peers.h"
 #include "common/log.h"
 #include "map/daemon_requests.h"
 #include "map/timing.h"
@@ -338,6 +339,7 @@ void Agent::measure_health(TimePoint now) {
   for (const auto& [peer, is_observed] : observer_.measure_paths(sessions, metrics.last_pause_end, now))
     host_.set_closely_observed(peer->name, is_observed);
 
+  measure_responses(sessions, now);
   const Duration delivery_stall = stall_tracker_.measure_stall(sessions, now);
   std::erase_if(queued_peers_, [&](const auto& peer) { return now - peer.second >= kQueuedPeerLifetime; });
   for (const SessionStatus& session : sessions) {
@@ -350,6 +352,19 @@ void Agent::measure_health(TimePoint now) {
   } else if (delivery_stall >= config_.stall_threshold) {
     stall_cause_ = map::proto::DELIVERY;
   }
+}
+
+void Agent::measure_responses(const std::vector<SessionStatus>& sessions, TimePoint now) {
+  // An early status would have too few samples.
+  if (now - response_sample_time_ < map::kStatusInterval * 3 / 4) return;
+  response_sample_time_ = now;
+  std::uint64_t count = 0;
+  for (const SessionStatus& session : sessions) count += session.messages_delivered;
+  // The end of a session lowers the sum.
+  const std::uint64_t previous_count = std::exchange(delivered_count_, count);
+  if (count != previous_count)
+    response_report_ =
+        make_response_report(host_.take_response_samples(), count - std::min(count, previous_count));
 }
 
 void Agent::send_probe_report(TimePoint now) {
@@ -368,6 +383,7 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
   if (state_ == MemberState::up || state_ == MemberState::down) {
     observer_.add_reports(status, now);
     peer_count_ = status.peer_count();
+    if (response_report_) *status.mutable_response_report() = *std::exchange(response_report_, std::nullopt);
     status.set_probe_timeout_ms(
         static_cast<std::uint32_t>(host_.get_probe_timeout() / std::chrono::milliseconds(1)));
     status.set_is_overloaded(overload_detector_.is_overloaded(now));

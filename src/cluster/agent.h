@@ -20,6 +20,7 @@
 #include "cluster/peer_observer.h"
 #include "cluster/probe_reporter.h"
 #include "seqlink/cluster.h"
+#include "session/response_sample.h"
 
 namespace seqlink::cluster {
 
@@ -28,6 +29,7 @@ class AgentHost : public virtual SubscriberHost {
   // These are the application's Messenger.
   [[nodiscard]] virtual std::vector<SessionStatus> list_sessions(bool include_round_trip_time) const = 0;
   [[nodiscard]] virtual MessengerMetrics get_thread_metrics() const = 0;
+  [[nodiscard]] virtual std::vector<session::PeerResponseSample> take_response_samples() { return {}; }
   virtual void set_closely_observed(const std::string& name, bool is_observed) = 0;
   virtual void update_peer(const std::string& name, const PeerInfo& info) = 0;
   virtual void mark_joined() = 0;
@@ -120,6 +122,7 @@ class Agent {
   void schedule_urgent_status(Duration min_interval, TimePoint now);
   [[nodiscard]] TimePoint get_urgent_status_time() const;
   void measure_health(TimePoint now);
+  void measure_responses(const std::vector<SessionStatus>& sessions, TimePoint now);
   void send_probe_report(TimePoint now);
   void send_status(bool is_urgent, TimePoint now);
 
@@ -150,6 +153,9 @@ class Agent {
   std::set<std::string, std::less<>> connected_monitors_;
   OverloadDetector overload_detector_;
   DeliveryStallTracker stall_tracker_;
+  TimePoint response_sample_time_;
+  std::uint64_t delivered_count_ = 0;                          // At that time.
+  std::optional<map::proto::ResponseReport> response_report_;  // For the next status.
 
   std::optional<Recovery> recovery_;
   Duration recovery_backoff_{};

@@ -9,6 +9,7 @@
 #include "common/log.h"
 #include "common/result.h"
 #include "map/session_query.h"
+#include "messenger/probe_access.h"
 #include "transport/socket_limits.h"
 
 namespace seqlink::cluster {
@@ -292,6 +293,10 @@ std::vector<SessionStatus> MemberRuntime::list_sessions(bool include_round_trip_
   for (SessionStatus& ended_session : messenger_->list_unfinished_sessions())
     sessions.emplace_back(std::move(ended_session)).peer_name.clear();
   return sessions;
+}
+
+std::vector<session::PeerResponseSample> MemberRuntime::take_response_samples() {
+  return detail::ProbeAccess::take_response_samples(*messenger_);
 }
 
 void MemberRuntime::warn_about_slow_boot(TimePoint now) {

@@ -76,6 +76,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override {
     return messenger_->get_thread_metrics();
   }
+  [[nodiscard]] std::vector<session::PeerResponseSample> take_response_samples() override;
   void set_closely_observed(const std::string& name, bool is_observed) override {
     messenger_->set_closely_observed(name, is_observed);
   }

@@ -105,6 +105,7 @@ MapEntry change_state(MapEntry entry, DaemonState state, StateCause cause, MapEp
   entry.stall_cause = {};
   entry.stalled_peers.clear();
   if (state != DaemonState::up) set_unresponsive(entry, std::nullopt);
+  entry.is_slow &= state == DaemonState::up;
   entry.changed_epoch = epoch;
   return entry;
 }

@@ -26,6 +26,7 @@ void visit_state_fields(Entry& entry, const Visitor& visit) {
   visit(entry.stall_cause, 3, proto::StallCause_MAX);
   visit(entry.is_held, 1, 1);
   visit(entry.is_removed, 1, 1);
+  visit(entry.is_slow, 1, 1);
 }
 
 StateBits pack_state(const MapEntry& entry) {

@@ -26,10 +26,11 @@ void log_change(const MapEntry& entry, std::string_view evidence) {
   const std::string flag =
       entry.is_unresponsive ? fmt::format(", unresponsive ({})", to_string(entry.unresponsive_cause)) : "";
   const auto describe_change = [&] {
-    return fmt::format("map epoch {}: {} (host {}, {}, incarnation {}) is {}, cause {}{}{}{}",
+    return fmt::format("map epoch {}: {} (host {}, {}, incarnation {}) is {}, cause {}{}{}{}{}",
                        entry.changed_epoch.value, entry.name, entry.host, to_string(entry.address),
                        entry.incarnation.value, entry.is_removed ? "removed" : get_display_state(entry),
-                       get_display_cause(entry), flag, evidence.empty() ? "" : ": ", evidence);
+                       get_display_cause(entry), flag, entry.is_slow ? ", slow" : "",
+                       evidence.empty() ? "" : ": ", evidence);
   };
   // Separate call sites have separate rate limits, so a storm of one kind does not hide the others.
   if (entry.state == DaemonState::retired) {
@@ -40,7 +41,7 @@ void log_change(const MapEntry& entry, std::string_view evidence) {
     SEQLINK_LOG(warning, "{}", describe_change());
     return;
   }
-  if (entry.is_unresponsive && !is_connecting(entry)) {
+  if (entry.is_slow || (entry.is_unresponsive && !is_connecting(entry))) {
     SEQLINK_LOG(warning, "{}", describe_change());
     return;
   }
@@ -69,6 +70,7 @@ void MapLeader::handle_status(const proto::DaemonStatus& status, TimePoint now) 
   if (has_revoked_key(status)) return;
   detector_.record_status(status, now);
   unresponsive_detector_.record_status(status);
+  slow_detector_.record_status(status, now);
   has_urgent_status_ |=
       is_urgent_status(status) || (detector_.is_awaiting_refusal() && !status.refusing_peers().empty());
   const BootOrder::Rank rank = boot_order_.record_status(map_, status, now);
@@ -104,6 +106,7 @@ bool MapLeader::handle_tick(TimePoint now) {
     last_evaluation_time_ = now;
     has_urgent_status_ = false;
     verdicts_ = detector_.evaluate_daemons(now);
+    slow_detector_.evaluate_daemons(now);
   }
   advance_proposal(now);
   return is_evaluation_due;
@@ -136,8 +139,8 @@ void MapLeader::advance_proposal(TimePoint now) {
     withdrawn_proposal_ = std::exchange(proposal_, std::nullopt);
   }
   const std::span<const FlagVerdict> flag_verdicts = unresponsive_detector_.get_verdicts();
-  const bool has_work =
-      !requests_.empty() || !flag_verdicts.empty() || !verdicts_.empty() || !admin_calls_.empty();
+  const bool has_work = !requests_.empty() || !flag_verdicts.empty() ||
+                        !slow_detector_.get_verdicts().empty() || !verdicts_.empty() || !admin_calls_.empty();
   // Writes wait for these. The interval of the evaluations paces them, and each needs an earlier boot.
   const bool has_crash = std::ranges::count(verdicts_, StateCause::crash, &Verdict::cause) > 0;
   const bool has_new_flag =
@@ -160,6 +163,13 @@ void MapLeader::add_flag_verdicts(const std::set<std::string_view>& admin_names,
       entry = change_state(std::move(entry), DaemonState::down, StateCause::peer_reports, epoch);
     proposal.changes.daemons[name] = {std::move(entry), verdict.evidence};
     if (verdict.is_adverse()) proposal.flagged_entries.insert(verdict.entry);
+  }
+  for (const SlowVerdict& verdict : slow_detector_.get_verdicts()) {
+    if (admin_names.contains(verdict.entry->name)) continue;
+    MapEntry entry = *verdict.entry;
+    entry.changed_epoch = map_.get_epoch().get_next();
+    entry.is_slow = verdict.is_slow;
+    proposal.changes.daemons.insert({verdict.entry->name, {std::move(entry), verdict.evidence}});
   }
 }
 

@@ -19,6 +19,7 @@
 #include "map/failure_detector.h"
 #include "map/map_service.h"
 #include "map/map_store.h"
+#include "map/slow_detector.h"
 #include "map/unresponsive_detector.h"
 
 namespace seqlink::map {
@@ -88,6 +89,7 @@ class MapLeader {
   MapHost& host_;
   FailureDetector detector_;
   UnresponsiveDetector unresponsive_detector_;
+  SlowDetector slow_detector_{map_};
   BootOrder boot_order_;
   TimePoint last_evaluation_time_;
   bool has_urgent_status_ = false;  // Since the last evaluation.

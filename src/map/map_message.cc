@@ -168,6 +168,7 @@ std::string encode_record(const MapEntry& entry) {
   record.set_is_held(entry.is_held);
   record.set_is_removed(entry.is_removed);
   record.set_supports_flags(entry.supports_flags);
+  record.set_is_slow(entry.is_slow);
   record.set_is_unresponsive(entry.is_unresponsive);
   record.set_unresponsive_cause(static_cast<proto::UnresponsiveCause>(entry.unresponsive_cause));
   record.mutable_stalled_peers()->Assign(entry.stalled_peers.begin(), entry.stalled_peers.end());
@@ -196,7 +197,8 @@ Result<MapEntry> decode_record(std::string_view encoded) {
                   .is_held = record.is_held(),
                   .stalled_peers = {record.stalled_peers().begin(), record.stalled_peers().end()},
                   .is_unresponsive = record.is_unresponsive(),
-                  .unresponsive_cause = static_cast<UnresponsiveCause>(record.unresponsive_cause())},
+                  .unresponsive_cause = static_cast<UnresponsiveCause>(record.unresponsive_cause()),
+                  .is_slow = record.is_slow()},
                  record.boot_nonce(),
                  MapEpoch{record.changed_epoch()}};
   entry.superseded_boots.assign(record.superseded_boots().begin(), record.superseded_boots().end());

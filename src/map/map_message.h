@@ -20,10 +20,11 @@ inline constexpr std::string_view kAdminPrefix = "admin.";
 
 struct MapSummary {
   MapEpoch epoch;
-  std::size_t up_count = 0;  // Includes the next six.
+  std::size_t up_count = 0;  // Includes the next seven.
   std::size_t stalled_count = 0;
   std::size_t unresponsive_count = 0;  // With UnresponsiveCause::unanswered_probes.
   std::size_t connecting_count = 0;
+  std::size_t slow_count = 0;
   std::size_t impaired_count = 0;    // In stalled_count, unresponsive_count or both.
   std::size_t unheard_count = 0;     // Up, not impaired, and without a recent status. At most 1,000.
   std::size_t unverified_count = 0;  // Likewise with an unverified address. 0 on a follower.

@@ -502,6 +502,7 @@ MapSummary MapService::get_summary() const {
     summary.up_count += entry.state == DaemonState::up ? 1 : 0;
     summary.stalled_count += entry.is_stalled ? 1 : 0;
     summary.unresponsive_count += has_verdict(entry) ? 1 : 0;
+    summary.slow_count += entry.is_slow ? 1 : 0;
     summary.connecting_count += is_connecting(entry) ? 1 : 0;
     summary.impaired_count += is_impaired(entry) ? 1 : 0;
     summary.down_count += entry.state == DaemonState::down ? 1 : 0;

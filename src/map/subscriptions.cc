@@ -60,7 +60,7 @@ Subscriptions::UrgentChanges Subscriptions::collect_urgent_changes(MapEpoch prev
     // No work fails over to avoid a stalled daemon, and overload stalls many.
     if (entry->is_stalled && !has_flag_changed) continue;
     changes.for_impaired_peers.push_back(hash);
-    if (has_flag_changed || has_process_started_or_ended(*entry, previous_epoch))
+    if (has_flag_changed || entry->is_slow || has_process_started_or_ended(*entry, previous_epoch))
       changes.for_all_peers.push_back(hash);
     // A peer_filter lacks the sessions that were opened after its status.
     changes.is_for_all_subscribers |= entry->is_unresponsive && !is_connecting(*entry);

@@ -22,6 +22,8 @@ constexpr Duration kMaxClockStep = milliseconds(20);
 // A suspect has at least this long to answer, and this multiple of the time that a witness has needed.
 constexpr Duration kMinAnswerTimeout = milliseconds(20);
 constexpr int kAnswerDelayMultiple = 3;
+// The delays that have raised a probe's timeout can also affect that answer.
+constexpr int kProbeTimeoutDivisor = 5;
 // A query can be lost, and a daemon that has answered can fail later.
 constexpr Duration kMinRepeatInterval = milliseconds(125);
 constexpr Duration kMaxRepeatInterval = kStatusInterval;
@@ -276,7 +278,8 @@ void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquir
   if (has_answered(index, inquiry)) return;
   const TimePoint oldest_query = std::max(inquiry.first_query, last_evaluation_time_ - kReportLifetime);
   const auto get_answer_timeout = [this](const Daemon& witness) {
-    return std::max({kMinAnswerTimeout, kAnswerDelayMultiple * witness.report.answer_delay,
+    return std::max({kMinAnswerTimeout, witness.probe_timeout / kProbeTimeoutDivisor,
+                     kAnswerDelayMultiple * witness.report.answer_delay,
                      median_timeout_ - witness.probe_timeout});
   };
   const std::vector<DaemonIndex> witnesses = list_witnesses([&](const Daemon& witness) {

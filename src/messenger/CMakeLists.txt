@@ -12,6 +12,7 @@ seqlink_add_library(messenger
     peer_link_transmit.cc
     peer_resolver.cc
     pending_flush.cc
+    probe_access.cc
     runtime.cc
     runtime_identity.cc
     send_batch.cc

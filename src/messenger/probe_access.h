@@ -3,6 +3,7 @@
 
 #include "seqlink/messenger.h"
 #include "session/probe_results.h"
+#include "session/response_sample.h"
 
 namespace seqlink::detail {
 
@@ -11,6 +12,8 @@ class ProbeAccess {
   [[nodiscard]] static session::ProbeResults& get_results(Messenger& messenger);
   // Has no effect without a connection to `peer_name`.
   static void probe_peer(Messenger& messenger, std::string_view peer_name);
+  // Of the sessions with servers that have had requests since the last call.
+  [[nodiscard]] static std::vector<session::PeerResponseSample> take_response_samples(Messenger& messenger);
 };
 
 }  // namespace seqlink::detail

@@ -25,6 +25,8 @@ class MessageBalance {
     received_count_ += message_count;
   }
 
+  [[nodiscard]] bool is_answered(std::uint64_t sent_count) const { return received_count_ >= sent_count; }
+
  private:
   // A message after these delays starts a new exchange. Both err toward expecting an answer.
   static constexpr Duration kMaxOwnAnswerDelay = std::chrono::milliseconds(50);

@@ -183,6 +183,9 @@ class Peer {
   void start_probe(TimePoint now) {
     if (connections_.is_streaming()) liveness_.get_peer_probe().start_ping(now);
   }
+  [[nodiscard]] ResponseSample take_response_sample() {
+    return liveness_.get_peer_probe().take_response_sample();
+  }
   // If so, the host reads the active connection before handle_wakeup: unread input is no silence.
   [[nodiscard]] bool is_probe_timer_expired() const { return liveness_.get_peer_probe().is_timer_expired(); }
   // The host ticks every get_current_tick_interval(). It calls handle_tick at its first tick at or after this

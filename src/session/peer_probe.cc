@@ -17,8 +17,19 @@ void PeerProbe::stop_timer() {
 }
 
 void PeerProbe::start_wait(TimePoint now) {
-  if (try_start_timer(is_one_way_ ? ProbeTimers::Kind::one_way_wait : ProbeTimers::Kind::wait, now))
-    state_ = State::waiting;
+  if (!try_start_timer(is_one_way_ ? ProbeTimers::Kind::one_way_wait : ProbeTimers::Kind::wait, now)) return;
+  state_ = State::waiting;
+  if (timed_request_ != 0) return;
+  timed_request_ = context_.counters.messages_accepted;
+  timed_request_time_ = now;
+}
+
+void PeerProbe::record_messages(TimePoint now) {
+  balance_.record_receipt(std::exchange(new_message_count_, 0), context_.counters.messages_accepted, now);
+  if (timed_request_ == 0 || !balance_.is_answered(timed_request_)) return;
+  timed_request_ = 0;
+  sample_.min_response_time = std::min(sample_.min_response_time, now - timed_request_time_);
+  ++sample_.response_count;
 }
 
 void PeerProbe::start_ping(TimePoint now) {
@@ -32,6 +43,7 @@ void PeerProbe::handle_expiry(TimePoint now) {
   if (state_ == State::waiting) return start_ping(now);
   stop_timer();
   state_ = State::unanswered;
+  timed_request_ = 0;  // An outage is no slowness.
   timers_->get_results().set_unanswered(context_.peer_name, true);
 }
 
@@ -42,6 +54,7 @@ void PeerProbe::handle_answer(TimePoint now) {
 }
 
 void PeerProbe::end_connection() {
+  timed_request_ = 0;
   if (state_ != State::unanswered) reset_state();
 }
 

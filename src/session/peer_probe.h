@@ -1,12 +1,13 @@
 // Finds out within a fraction of a second that a peer has stopped answering. A message that gets no frame in
 // return is followed by a Ping, which the peer's library threads answer whatever its handlers do. If that
 // stays unanswered, the peer is listed in the ProbeResults until its next frame, or the end of the session.
-// Nothing else follows here. Guarded like its Peer.
+// It also times one request at a time. Guarded like its Peer.
 #pragma once
 
 #include "session/message_balance.h"
 #include "session/peer_context.h"
 #include "session/probe_timers.h"
+#include "session/response_sample.h"
 
 namespace seqlink::session {
 
@@ -21,16 +22,17 @@ class PeerProbe {
   // A fragment of `message` is being written.
   void record_sent_message(const Message& message, TimePoint now) {
     const bool is_ahead = balance_.record_send(context_.counters.messages_accepted, now);
-    if (state_ == State::idle &&
-        (is_plain_tag(message.call_tag) ? is_ahead : is_request_tag(message.call_tag)))
+    if (is_plain_tag(message.call_tag) ? !is_ahead : is_reply_tag(message.call_tag)) {
+      sample_.has_answered_peer = true;
+    } else if (state_ == State::idle) {
       start_wait(now);
+    }
   }
   // Sends a Ping at once, unless one is unanswered. Precondition: the connection is streaming.
   void start_ping(TimePoint now);
   // Call after the frames of a record. Any frame answers.
   void record_answer(TimePoint now) {
-    if (new_message_count_ > 0)
-      balance_.record_receipt(std::exchange(new_message_count_, 0), context_.counters.messages_accepted, now);
+    if (new_message_count_ > 0) record_messages(now);
     if (state_ != State::idle) handle_answer(now);
   }
   // The time of a reconnect is no evidence. A peer that is listed stays so.
@@ -46,10 +48,14 @@ class PeerProbe {
     if (state_ == State::ping_unwritten) state_ = State::ping_written;
   }
 
+  // Covers the time since the last call.
+  [[nodiscard]] ResponseSample take_response_sample() { return std::exchange(sample_, {}); }
+
  private:
   // The timeout runs in ping_unwritten too, because a failed peer's socket can be full.
   enum class State : std::uint8_t { idle, waiting, ping_unwritten, ping_written, unanswered };
 
+  void record_messages(TimePoint now);
   void start_wait(TimePoint now);
   void handle_answer(TimePoint now);
   // Returns false if this peer is not probed.
@@ -61,6 +67,9 @@ class PeerProbe {
   TimePoint wait_start_time_;
   ProbeTimers::Timer timer_;
   MessageBalance balance_;
+  ResponseSample sample_;
+  std::uint64_t timed_request_ = 0;  // The count of sent messages with the one that is being timed, or 0.
+  TimePoint timed_request_time_;
   std::uint32_t new_message_count_ = 0;  // In the current record.
   State state_ = State::idle;
   bool is_one_way_ = false;  // The last wait outlasted kPingDelay.

@@ -17,6 +17,7 @@ std::string describe_details(const DaemonInfo& daemon, const ClusterSettings& se
   std::vector<std::string> parts;
   if (daemon.is_unresponsive)
     parts.push_back(fmt::format("unresponsive ({})", to_string(daemon.unresponsive_cause)));
+  if (daemon.is_slow) parts.emplace_back("slow");
   if (!daemon.stalled_peers.empty())
     parts.push_back(fmt::format("bad paths to {}", fmt::join(daemon.stalled_peers, " ")));
   if (daemon.is_held) parts.emplace_back("held");
@@ -50,10 +51,12 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
   DaemonList not_up{.epoch = daemons->epoch, .settings = daemons->settings};
   std::vector<std::string> unresponsive_names;
   std::vector<std::string> connecting_names;
+  std::vector<std::string> slow_names;
   for (const DaemonInfo& daemon : daemons->daemons) {
     const std::string state(get_display_state(daemon));
     counts[state] = counts[state].get<int>() + 1;
     if (!is_daemon_healthy(daemon)) not_up.daemons.push_back(daemon);
+    if (daemon.is_slow) slow_names.push_back(daemon.name);
     if (daemon.is_unresponsive)
       (map::is_connecting(daemon) ? connecting_names : unresponsive_names).push_back(daemon.name);
   }
@@ -75,6 +78,7 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
         "\n";
   };
   append_names(unresponsive_names, "unresponsive, so work fails over");
+  append_names(slow_names, "slow, so work may avoid them");
   append_names(connecting_names, "connecting to peers after a boot");
   append_names(daemons->unheard_daemons,
                fmt::format("up without a status for {} s",
@@ -87,6 +91,7 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
   counts["maintenance_hosts"] = settings.maintenance_hosts;
   counts["epoch"] = daemons->epoch.value;
   counts["unresponsive"] = unresponsive_names;
+  counts["slow"] = slow_names;
   counts["connecting"] = connecting_names;
   counts["unheard"] = daemons->unheard_daemons;
   counts["unverified"] = daemons->unverified_daemons;
@@ -114,6 +119,7 @@ Report make_daemon_report(DaemonList list) {
          {"labels", daemon.labels},
          {"is_unresponsive", daemon.is_unresponsive},
          {"unresponsive_cause", daemon.is_unresponsive ? Json(to_string(daemon.unresponsive_cause)) : Json()},
+         {"is_slow", daemon.is_slow},
          {"is_held", daemon.is_held},
          {"is_in_maintenance", is_in_maintenance(daemon, list.settings)}});
     rows.push_back({daemon.name, daemon.host, to_string(daemon.address),

@@ -88,6 +88,8 @@ std::vector<metrics::Metric> collect_metrics(const Node& node, std::uint64_t ref
   }
   add_gauge("seqlink_monitor_unresponsive_daemons",
             "Daemons that are up, and flagged because they answer no probes.", map.unresponsive_count);
+  add_gauge("seqlink_monitor_slow_daemons", "Daemons that are up, and flagged because they answer slowly.",
+            map.slow_count);
   add_gauge("seqlink_monitor_connecting_daemons",
             "Daemons that have booted, and get no work until they have connected.", map.connecting_count);
   add_gauge(

@@ -1,7 +1,9 @@
 """Faults of one process, host or address, on real sockets."""
 
+import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from host_network import (
@@ -15,6 +17,7 @@ from host_network import (
     list_daemons,
     list_states,
     poll_until,
+    read_json,
     remove_bridge_rules,
     run_ip,
 )
@@ -113,6 +116,26 @@ def check_crash_while_a_host_is_stopped():
     network.daemons[0].kill_process()
     poll_until(lambda: list_states()[0] == "down")
     assert list_causes() == ["crash", "boot", "shutdown"]
+
+
+def check_pause_sets_and_clears_is_unresponsive():
+    network = Network(3)
+    network.start_mesh(range(3))
+    for setting in ("status_timeout_s", "report_timeout_s", "progress_timeout_s"):
+        run_program(SEQLINK, "settings", "set", setting, "600")
+
+    # On a saturated machine, the timeout of the probes can exceed one pause.
+    def is_flagged_during_pause() -> bool:
+        network.daemons[0].child.send_signal(signal.SIGSTOP)
+        time.sleep(3)
+        is_flagged: bool = list_daemons()[0]["unresponsive_cause"] == "unanswered_probes"
+        network.daemons[0].child.send_signal(signal.SIGCONT)
+        return is_flagged
+
+    poll_until(is_flagged_during_pause)
+    poll_until(lambda: not list_daemons()[0]["is_unresponsive"])
+    assert list_causes() == ["boot"] * 3
+    assert not any(row["last_reset_reason"] for row in read_json("sessions", "daemon.0")["sessions"])
 
 
 def check_port_reused_after_a_crash():

@@ -45,7 +45,9 @@ struct DaemonSlot {
   bool is_certificate_refused = false;   // By the monitors and by the probes of its keys.
   bool ignores_crash_queries = false;    // As if each were lost.
   Duration probe_timeout = 100ms;
+  std::uint64_t load_factor = 1;  // Multiplies the messages that it receives.
   // Each counts overlapping faults.
+  int slowness_count = 0;       // Its answers take 20 times as long.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
   int mute_listener_count = 0;  // Its listeners accept, and never answer.
   int update_loss_count = 0;    // Its path from the monitors passes handshakes and no map update.
@@ -124,6 +126,8 @@ class DaemonProcess final : public AgentHost {
     bool is_observed = false;
     bool is_probe_requested = false;
     bool is_unanswered = false;
+    session::ResponseSample response_sample;
+    std::uint64_t delivered_count = 0;
     std::optional<Duration> ping_time;  // In running time, of the probe that is unanswered.
     // These three are in this process's running time, which excludes its pauses.
     Duration heard_time{};
@@ -183,6 +187,7 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time) const override;
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override;
   [[nodiscard]] Duration get_probe_timeout() const override { return slot_.probe_timeout; }
+  [[nodiscard]] std::vector<session::PeerResponseSample> take_response_samples() override;
   void probe_peer(const std::string& name) override;
   void set_closely_observed(const std::string& name, bool is_observed) override;
   void update_peer(const std::string& name, const PeerInfo& info) override;

@@ -185,6 +185,14 @@ void DaemonProcess::set_unanswered(Peer& peer, bool is_unanswered) {
     agent_.get_probe_reporter().handle_probe_result(get_local_time());
 }
 
+std::vector<session::PeerResponseSample> DaemonProcess::take_response_samples() {
+  std::vector<session::PeerResponseSample> samples;
+  samples.reserve(slot_.peer_indexes.size());
+  for (const std::size_t index : slot_.peer_indexes)
+    samples.push_back({std::exchange(peers_[index].response_sample, {}), slots_[index].name});
+  return samples;
+}
+
 // A model of session::PeerProbe.
 void DaemonProcess::run_peer_probe(std::size_t peer_index, bool can_answer) {
   Peer& peer = peers_[peer_index];
@@ -193,6 +201,13 @@ void DaemonProcess::run_peer_probe(std::size_t peer_index, bool can_answer) {
     peer.ping_time = running_time_;
   if (can_answer) {
     set_unanswered(peer, false);
+    session::ResponseSample& sample = peer.response_sample;
+    sample.has_answered_peer = peer.remote->has_traffic(slot_.index);
+    peer.delivered_count += sample.has_answered_peer || has_traffic(peer_index) ? slot_.load_factor : 0;
+    if (!has_traffic(peer_index)) return;
+    ++sample.response_count;
+    sample.min_response_time =
+        std::min<Duration>(sample.min_response_time, slots_[peer_index].slowness_count > 0 ? 20ms : 1ms);
   } else if (running_time_ - peer.ping_time.value_or(running_time_) >= slot_.probe_timeout) {
     set_unanswered(peer, true);
   }
@@ -282,6 +297,7 @@ void DaemonProcess::reset_session(std::size_t peer_index) {
           .lowest_accepted = peer.lowest_accepted,
           .is_open = peer.is_open,
           .is_observed = peer.is_observed,
+          .delivered_count = peer.delivered_count,
           .heard_time = running_time_,
           .probe_time = running_time_ + get_keepalive_interval(peer_index),
           .progress_time = running_time_,
@@ -340,6 +356,7 @@ std::vector<SessionStatus> DaemonProcess::list_sessions(bool include_round_trip_
     session.messages_accepted = peer.confirmed_count + session.queued_messages;
     session.payload_bytes_accepted = session.messages_accepted * kMessageBytes;
     session.handshakes = peer.handshake_count;
+    session.messages_delivered = peer.delivered_count;
     session.last_reset_reason = peer.last_reset_reason;
     session.silence = running_time_ - peer.heard_time;
     session.unanswered_probe_age = std::max(Duration(), running_time_ - peer.probe_time);

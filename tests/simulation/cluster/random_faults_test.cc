@@ -125,6 +125,7 @@ class RandomRun {
         start_daemon();
         break;
       case 3:
+        world_.slow_down_daemon(index, duration);
         process->set_handler_blocked(true);
         world_.schedule_action(duration, [process] { process->set_handler_blocked(false); });
         break;

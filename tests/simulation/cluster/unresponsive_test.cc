@@ -2,6 +2,8 @@
 // bounds here are longer than those of real processes.
 #include <gmock/gmock.h>
 
+#include "map/path_report.h"
+#include "map/probes.pb.h"
 #include "simulation/cluster/scenario_fixture.h"
 
 namespace seqlink::cluster::simulation {
@@ -34,6 +36,16 @@ class UnresponsiveTest : public ClusterScenarioTest {
   }
   void power_off_daemons(std::size_t count) {
     for (const std::size_t index : make_indexes(count)) world->kill_daemon(index, /*is_power_loss=*/true);
+  }
+  void send_report_as(const std::string& peer_name, const map::proto::ProbeReport& report) {
+    map::proto::ProbeMessage message;
+    *message.mutable_report() = report;
+    map::proto::MapMessage body;
+    body.set_probe_message(message.SerializeAsString());
+    world->get_monitors()
+        .get_monitor((get_leader() + 1) % 5)
+        .service->handle_client_message(peer_name, map::encode_map_message(body),
+                                        world->get_environment().get_time());
   }
   Machine get_leader() { return world->get_monitors().get_leader().value(); }
 };
@@ -76,6 +88,31 @@ TEST_P(UnresponsiveTest, OneReportMakesTheLeaderAskFurtherWitnesses) {
   world->run_for(10s);
   world->pause_daemon(0, 3s);
   EXPECT_TRUE(wait_until_flag(0, true));
+}
+
+TEST_P(UnresponsiveTest, ReportOfAClientFlagsOnlyADaemonThatFailsTheProbesOfOtherDaemons) {
+  start_cluster({.traffic_percent = 0});
+  world->pause_daemon(0, 3s);
+  map::proto::ProbeReport report;
+  for (const char* name : {"daemon.0", "daemon.5", "unknown"})
+    report.add_unanswered_peers(map::get_peer_key(name));
+  send_report_as("client.0#1", report);
+  world->run_for(kFlagBound);
+  EXPECT_THAT(list_flagged_daemons(), ElementsAre(0));
+}
+
+TEST_P(UnresponsiveTest, ReportUnderAnotherNameIsRefused) {
+  start_cluster();
+  world->pause_daemon(0, 1s);
+  ASSERT_TRUE(wait_until_flag(0, true));
+  // Its sequence would hide the reports that clear the flag.
+  map::proto::ProbeReport report;
+  report.set_name("daemon.0");
+  report.set_incarnation(world->get_entry(0).incarnation.value);
+  report.set_boot_nonce(world->get_entry(0).boot_nonce);
+  report.set_sequence(1'000'000);
+  send_report_as("daemon.1#1", report);
+  EXPECT_TRUE(wait_until_flag(0, false, 1s + kFlagBound));
 }
 
 TEST_P(UnresponsiveTest, SubscribersOfAFailedFollowerLearnTheVerdict) {

@@ -72,6 +72,7 @@ class World {
   void reject_host_dials(std::size_t host_index, Duration duration);
   // Like a pause, but the process is runnable.
   void starve_daemon(std::size_t index, Duration duration);
+  void slow_down_daemon(std::size_t index, Duration duration);
   void mute_listeners(std::size_t index, Duration duration);
   void make_address_wrong(std::size_t index, Duration duration);
   // Closes its connections with peers and monitors. By itself, this justifies no mark-down.
@@ -127,6 +128,7 @@ class World {
     TimePoint unreachable_time;  // When it last did not run, or a host could not connect to it.
     TimePoint unanswered_time;   // When a peer last listed it as unanswered.
     TimePoint mute_time;         // When it last could not answer the leader.
+    TimePoint slowness_end_time;
     TimePoint down_time;
     TimePoint up_time;
     std::array<TimePoint, 2> reachable_times;  // Of its address and its client address.

@@ -205,6 +205,12 @@ void World::make_address_wrong(std::size_t index, Duration duration) {
   increment_for(slots_[index].wrong_address_count, duration);
 }
 
+void World::slow_down_daemon(std::size_t index, Duration duration) {
+  TimePoint& end_time = records_[index].slowness_end_time;
+  end_time = std::max(end_time, environment_.get_time() + duration);
+  increment_for(slots_[index].slowness_count, duration);
+}
+
 void World::mute_listeners(std::size_t index, Duration duration) {
   record_daemon_fault(index, duration);
   increment_for(slots_[index].mute_listener_count, duration);

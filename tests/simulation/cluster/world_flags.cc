@@ -33,6 +33,10 @@ void World::check_flags(const map::DaemonMap& previous, const map::DaemonMap& cu
   std::size_t flagged_count = 0;
   const std::size_t previous_flag_count = flag_count_;
   for (const auto& [name, entry] : current.get_entries()) {
+    environment_.require_invariant(
+        !entry.is_slow || previous.find_entry(name)->is_slow ||
+            records_[parse_name_index(name)].slowness_end_time >= start - kLivenessBound,
+        "{} was flagged as slow without a cause", name);
     flagged_count += has_verdict(&entry) ? 1 : 0;
     if (!has_verdict(&entry) || has_verdict(previous.find_entry(name))) continue;
     ++flag_count_;

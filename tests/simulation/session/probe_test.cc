@@ -101,6 +101,28 @@ TEST_F(ProbeTest, RequestsAndRepliesCauseNoPing) {
   EXPECT_EQ(simulation.get_statistics().pings, ping_count);
 }
 
+TEST_F(ProbeTest, SampleHasTheShortestResponseTimeAndOmitsPongsAndOutages) {
+  const auto send_reply = [&] {
+    Process& peer = simulation.get_process(1);
+    peer.application.send_message(peer.get_link("daemon.0"), 0, 100);
+    simulation.run_for(100ms);
+  };
+  std::ignore = link.peer.take_response_sample();  // The first request has waited for the handshake.
+  exchange_messages(1s);
+  EXPECT_THAT(link.peer.take_response_sample().min_response_time, AllOf(Ge(5ms), Le(8ms)));
+  EXPECT_TRUE(simulation.get_process(1).get_link("daemon.0").peer.take_response_sample().has_answered_peer);
+  for (const Duration delay : {400ms, 300ms}) {
+    send_request();
+    simulation.run_for(delay);
+    send_reply();
+  }
+  EXPECT_TRUE(pause_peer_after_request(200ms));
+  send_reply();
+  const ResponseSample sample = link.peer.take_response_sample();
+  EXPECT_THAT(sample.min_response_time, AllOf(Ge(298ms), Le(305ms)));
+  EXPECT_EQ(sample.response_count, 2);
+}
+
 TEST_F(ProbeTest, OneWayTrafficCausesFewPingsAndStillShowsAFailure) {
   constexpr int kMessageCount = 3000;
   const std::uint64_t ping_count = simulation.get_statistics().pings;

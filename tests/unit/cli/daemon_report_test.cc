@@ -24,5 +24,14 @@ TEST(DaemonReportTest, NamesBothKindsOfFlagAndOnlyAVerdictIsUnhealthy) {
   EXPECT_THAT(report.text, testing::HasSubstr("1 connecting to peers after a boot: daemon.2\n"));
 }
 
+TEST(DaemonReportTest, NamesASlowDaemonWhichStaysHealthy) {
+  Report report;
+  append_daemon_summary(report,
+                        DaemonList{.daemons = {{.name = "daemon.0"}, {.name = "daemon.1", .is_slow = true}}});
+  EXPECT_EQ(report.json.at("daemons").at("slow"), Json::array({"daemon.1"}));
+  EXPECT_TRUE(report.json.at("daemons").at("unhealthy").empty());
+  EXPECT_THAT(report.text, testing::HasSubstr("1 slow, so work may avoid them: daemon.1\n"));
+}
+
 }  // namespace
 }  // namespace seqlink::cli

@@ -18,7 +18,7 @@ namespace {
 // scripts/build-baseline.sh also compiles it with the headers of release 0.4.0.
 bool should_fail_over_from(const auto& daemon) {
   if constexpr (requires { is_available(daemon); }) {
-    return !is_available(daemon);
+    return !is_available(daemon) || daemon.is_slow;
   } else {
     return daemon.state != DaemonState::up;
   }

@@ -1,0 +1,98 @@
+#include "map/slow_detector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "map/path_report.h"
+#include "map/timing.h"
+
+namespace seqlink::map {
+namespace {
+
+// Each witness counts with one period only, or those of a short stall would add up.
+constexpr Duration kResponseReportLifetime = kStatusInterval + 2 * kForwardInterval;
+constexpr std::uint64_t kMinResponseCount = 32;
+// A daemon is busy if it handles this multiple of the median daemon's messages.
+constexpr std::uint64_t kBusyMultiple = 3;
+constexpr std::size_t kMaxShareDivisor = 20;
+constexpr Duration kMinFlagDuration = std::chrono::seconds(15);
+constexpr Duration kMaxFlagDuration = std::chrono::minutes(4);
+
+}  // namespace
+
+void SlowDetector::record_status(const proto::DaemonStatus& status, TimePoint now) {
+  const MapEntry* entry = map_.find_entry(status.name());
+  if (entry == nullptr || !is_status_of_entry(status, *entry) || status.is_late() ||
+      (!status.has_response_report() && !entry->is_slow))
+    return;
+  Daemon& daemon = daemons_[get_peer_key(entry->name)];
+  daemon.entry = entry;
+  if (!status.has_response_report()) return;
+  daemon.report = status.response_report();
+  daemon.report_expiry = now + kResponseReportLifetime;
+}
+
+void SlowDetector::follow_flag(Daemon& daemon, TimePoint now) {
+  if (std::exchange(daemon.was_slow, daemon.entry->is_slow) || !daemon.entry->is_slow) return;
+  if (now - daemon.flag_end_time > kMaxFlagDuration) daemon.flag_duration = {};
+  daemon.flag_duration = std::clamp(2 * daemon.flag_duration, kMinFlagDuration, kMaxFlagDuration);
+  daemon.flag_end_time = now + daemon.flag_duration;
+}
+
+SlowDetector::Evaluation SlowDetector::collect_evidence(TimePoint now) const {
+  Evaluation evaluation;
+  std::vector<std::uint64_t> message_counts;
+  for (const auto& [key, witness] : daemons_) {
+    evaluation.has_several_hosts |= witness.entry->host != daemons_.begin()->second.entry->host;
+    if (now > witness.report_expiry || !is_available(*witness.entry)) continue;
+    message_counts.push_back(witness.report.message_count());
+    for (const proto::ResponseReport::SlowPeer& peer : witness.report.slow_peers()) {
+      Evidence& evidence = evaluation.evidence[peer.key()];
+      if (evidence.witness_count++ == 0) evidence.witness_host = witness.entry->host;
+      evidence.has_several_hosts |= evidence.witness_host != witness.entry->host;
+      evidence.response_count += peer.response_count();
+    }
+  }
+  if (message_counts.empty()) return evaluation;
+  const auto median = message_counts.begin() + std::ssize(message_counts) / 2;
+  std::ranges::nth_element(message_counts, median);
+  evaluation.median_message_count = *median;
+  return evaluation;
+}
+
+bool SlowDetector::is_slow(const Daemon& daemon, const Evidence& evidence, const Evaluation& evaluation) {
+  return (evidence.has_several_hosts || (!evaluation.has_several_hosts && evidence.witness_count > 1)) &&
+         3 * evidence.witness_count >= std::size_t{2} * daemon.report.requester_count() &&
+         evidence.response_count >= kMinResponseCount &&
+         daemon.report.message_count() <= kBusyMultiple * evaluation.median_message_count;
+}
+
+void SlowDetector::evaluate_daemons(TimePoint now) {
+  evaluated_epoch_ = map_.get_epoch();
+  verdicts_.clear();
+  const Evaluation evaluation = collect_evidence(now);
+  std::size_t slow_count = 0;
+  for (auto& [key, daemon] : daemons_) {
+    follow_flag(daemon, now);
+    const auto evidence = evaluation.evidence.find(key);
+    const bool has_evidence = evidence != evaluation.evidence.end() && now <= daemon.report_expiry &&
+                              is_available(*daemon.entry) && daemon.entry->supports_flags &&
+                              is_slow(daemon, evidence->second, evaluation);
+    slow_count += has_evidence || daemon.entry->is_slow ? 1 : 0;
+    if (has_evidence && !daemon.entry->is_slow) {
+      verdicts_.push_back({daemon.entry, true,
+                           fmt::format("it answers {} peers several times as slowly as their other peers do",
+                                       evidence->second.witness_count)});
+    } else if (!has_evidence && daemon.entry->is_slow && now >= daemon.flag_end_time) {
+      verdicts_.push_back({daemon.entry, false});
+    }
+  }
+  if (verdicts_.empty()) return;
+  const auto up_count = static_cast<std::size_t>(
+      std::ranges::count(map_.get_table().get_rows(), DaemonState::up, &DaemonRow::get_state));
+  if (slow_count > std::max<std::size_t>(up_count / kMaxShareDivisor, 1))
+    std::erase_if(verdicts_, [](const SlowVerdict& verdict) { return verdict.is_slow; });
+}
+
+}  // namespace seqlink::map

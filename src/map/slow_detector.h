@@ -1,0 +1,74 @@
+// Decides, on the leader, when to set and to clear DaemonInfo::is_slow.
+//
+// Each daemon reports the peers whose answers of the last second all took several times as long as its other
+// peers' did. A daemon is slow if most of those that sent it requests report that, from several hosts. One
+// that handles far more messages than the others is only busy. If over 5% of the daemons would be slow, the
+// cause is a wider one, and none is flagged.
+//
+// Applications avoid a slow daemon, which ends the evidence. So the flag ends after a time, which doubles for
+// a daemon that is flagged again. Sans-I/O, and owned by the map service's thread.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "map/daemon_map.h"
+
+namespace seqlink::map {
+
+struct SlowVerdict {
+  const MapEntry* entry = nullptr;
+  bool is_slow = false;
+  std::string evidence;  // For the log.
+};
+
+class SlowDetector {
+ public:
+  // `map` must outlive the detector.
+  explicit SlowDetector(const DaemonMap& map) : map_(map) {}
+
+  // Ignores the status of any process but the one in the map.
+  void record_status(const proto::DaemonStatus& status, TimePoint now);
+  // Takes time linear in the number of daemons and reports.
+  void evaluate_daemons(TimePoint now);
+  // Those of the last evaluation, unless the map has changed since.
+  [[nodiscard]] std::span<const SlowVerdict> get_verdicts() const {
+    return evaluated_epoch_ == map_.get_epoch() ? verdicts_ : std::span<const SlowVerdict>();
+  }
+
+ private:
+  struct Daemon {
+    const MapEntry* entry = nullptr;
+    proto::ResponseReport report;
+    TimePoint report_expiry;
+    bool was_slow = false;  // At the last evaluation.
+    Duration flag_duration{};
+    TimePoint flag_end_time;
+  };
+  struct Evidence {
+    std::size_t witness_count = 0;
+    std::uint64_t response_count = 0;
+    std::string_view witness_host;  // The first one.
+    bool has_several_hosts = false;
+  };
+  struct Evaluation {
+    std::unordered_map<std::uint64_t, Evidence> evidence;  // By get_peer_key.
+    std::uint64_t median_message_count = 0;
+    bool has_several_hosts = false;
+  };
+
+  [[nodiscard]] Evaluation collect_evidence(TimePoint now) const;
+  [[nodiscard]] static bool is_slow(const Daemon& daemon, const Evidence& evidence,
+                                    const Evaluation& evaluation);
+  static void follow_flag(Daemon& daemon, TimePoint now);
+
+  const DaemonMap& map_;
+  std::map<std::uint64_t, Daemon> daemons_;  // By get_peer_key. Only those that have had traffic or the flag.
+  MapEpoch evaluated_epoch_;
+  std::vector<SlowVerdict> verdicts_;
+};
+
+}  // namespace seqlink::map

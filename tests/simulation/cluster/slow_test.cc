@@ -1,0 +1,67 @@
+// The flag is_slow.
+#include <gmock/gmock.h>
+
+#include "simulation/cluster/scenario_fixture.h"
+
+namespace seqlink::cluster::simulation {
+namespace {
+
+constexpr Duration kSlowBound = 3s;
+
+class SlowDaemonTest : public ClusterScenarioTest {
+ protected:
+  bool wait_until_slow(bool is_slow, Duration timeout) {
+    return world->run_until([&] { return world->get_entry(0).is_slow == is_slow; }, timeout);
+  }
+};
+
+TEST_P(SlowDaemonTest, FlagLastsWhileTheDaemonIsSlowAndSurvivesAChangeOfLeader) {
+  start_cluster();
+  world->slow_down_daemon(0, 40s);
+  ASSERT_TRUE(wait_until_slow(true, kSlowBound));
+  world->restart_monitor(world->get_monitors().get_leader().value(), 5s);
+  EXPECT_FALSE(wait_until_slow(false, 37s));
+  EXPECT_TRUE(wait_until_slow(false, 2 * kSlowBound));
+  EXPECT_EQ(world->get_flag_count() + count_mark_downs(), 0);
+}
+
+TEST_P(SlowDaemonTest, DaemonThatIsSlowOnlyWhileItHasWorkStaysFlaggedForLongerEachTime) {
+  start_cluster({.daemons_per_host = 2});
+  for (const Duration duration : {15s, 30s, 60s}) {
+    world->slow_down_daemon(0, kSlowBound);
+    ASSERT_TRUE(wait_until_slow(true, kSlowBound));
+    EXPECT_FALSE(wait_until_slow(false, duration));
+    ASSERT_TRUE(wait_until_slow(false, 1s));
+  }
+}
+
+TEST_P(SlowDaemonTest, ShortStallsAreNoSlowness) {
+  start_cluster();
+  for (int count = 0; count < 10; ++count) {
+    world->slow_down_daemon(0, 700ms);
+    EXPECT_FALSE(wait_until_slow(true, 1100ms));
+  }
+}
+
+TEST_P(SlowDaemonTest, BusyDaemonIsNotFlagged) {
+  start_cluster();
+  world->get_slot(0).load_factor = 10;
+  world->run_for(2s);
+  world->slow_down_daemon(0, 10s);
+  EXPECT_FALSE(wait_until_slow(true, 10s));
+}
+
+TEST_P(SlowDaemonTest, FlagsCoverAtMostATwentiethOrOneDaemon) {
+  start_cluster();
+  world->slow_down_daemon(0, 10s);
+  world->slow_down_daemon(1, 10s);
+  world->slow_down_daemon(2, 10s);
+  world->run_for(10s);
+  // The evidence against one can be complete first.
+  EXPECT_LE(world->get_entry(0).is_slow + world->get_entry(1).is_slow + world->get_entry(2).is_slow, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowDaemonTest, testing::Range<std::uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace seqlink::cluster::simulation
