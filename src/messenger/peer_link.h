@@ -103,6 +103,10 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // Returns the status of `session`, or of the current session if it is null.
   [[nodiscard]] std::optional<SessionStatus> get_status(const SessionHandle* session,
                                                         bool include_round_trip_time = true) const;
+  [[nodiscard]] session::ResponseSample take_response_sample() {
+    const PeerLock lock(mutex_);
+    return peer_.take_response_sample();
+  }
   [[nodiscard]] std::vector<std::string> get_peer_key_fingerprints() const {
     const PeerLock lock(mutex_);
     return peer_key_fingerprints_;

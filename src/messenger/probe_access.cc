@@ -9,8 +9,7 @@ std::vector<session::PeerResponseSample> ProbeAccess::take_response_samples(Mess
   std::vector<session::PeerResponseSample> samples;
   visit_links(*messenger.runtime_->get_links(), [&](PeerLink& link) {
     if (get_certificate_name(link.get_name()) != link.get_name()) return;
-    session::ResponseSample sample;
-    link.update_peer([&](session::Peer& peer) { sample = peer.take_response_sample(); });
+    const session::ResponseSample sample = link.take_response_sample();
     if (sample.response_count > 0 || sample.has_answered_peer) samples.push_back({sample, link.get_name()});
   });
   return samples;

@@ -36,7 +36,9 @@ class ProbeTimeout {
   }
 
   [[nodiscard]] Duration get_timeout() const {
-    return std::clamp(kMultiple * std::ranges::max(max_delays_),
+    // A short history has probably missed the longest delays.
+    const int multiple = traffic_time_ < kPeriod ? kMultiple + 1 : kMultiple;
+    return std::clamp(multiple * std::ranges::max(max_delays_),
                       traffic_time_ < kMinMeasurementTime ? kInitialTimeout : kMinTimeout, kMaxTimeout);
   }
 
