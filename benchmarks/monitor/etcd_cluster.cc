@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <future>
+#include <list>
 #include <shared_mutex>
 #include <thread>
 
@@ -18,7 +19,7 @@ namespace {
 
 using test::unwrap_result;
 
-constexpr std::size_t kConnectionCount = 4;
+constexpr std::size_t kThreadCount = 4;
 constexpr auto kRequestTimeout = std::chrono::seconds(60);
 
 // Gets the encoded response, or nothing on an error.
@@ -43,20 +44,73 @@ void drain_queue(grpc::CompletionQueue& queue) {
   }
 }
 
+std::shared_ptr<grpc::Channel> create_channel(const Address& address) {
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);  // One TCP connection for each channel.
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 100);
+  return grpc::CreateCustomChannel("ipv4:" + to_string(address), grpc::InsecureChannelCredentials(),
+                                   arguments);
+}
+
+// One stream with several watches.
+class WatchingClient {
+ public:
+  WatchingClient(const Address& address, const std::string& key, std::size_t watch_count,
+                 StoreCluster::WatchCallback callback)
+      : stub_(create_channel(address)),
+        stream_(stub_.PrepareCall(&context_, "/etcdserverpb.Watch/Watch", &queue_)) {
+    stream_->StartCall(this);
+    bool is_ok = wait_for_operation();
+    etcd::WatchRequest request;
+    request.mutable_create_request()->set_key(key);
+    const grpc::Slice bytes(request.SerializeAsString());
+    for (std::size_t index = 0; is_ok && index < watch_count; ++index) {
+      stream_->Write(grpc::ByteBuffer(&bytes, 1), this);
+      is_ok = wait_for_operation() && read_response();
+    }
+    if (!is_ok) throw std::runtime_error("etcd refused a watch");
+    thread_ = std::jthread([this, callback = std::move(callback)] {
+      while (read_response()) {
+        for (const etcd::WatchEvent& event : response_.events())
+          callback(response_.watch_id(), event.kv().value());
+      }
+    });
+  }
+  ~WatchingClient() { context_.TryCancel(); }
+
+ private:
+  bool wait_for_operation() {
+    void* tag = nullptr;
+    bool is_ok = false;
+    return queue_.Next(&tag, &is_ok) && is_ok;
+  }
+
+  bool read_response() {
+    grpc::ByteBuffer buffer;
+    grpc::Slice bytes;
+    stream_->Read(&buffer, this);
+    return wait_for_operation() && buffer.DumpToSingleSlice(&bytes).ok() &&
+           response_.ParseFromArray(bytes.begin(), static_cast<int>(bytes.size()));
+  }
+
+  grpc::CompletionQueue queue_;
+  grpc::GenericStub stub_;
+  grpc::ClientContext context_;
+  std::unique_ptr<grpc::GenericClientAsyncReaderWriter> stream_;
+  etcd::WatchResponse response_;
+  std::jthread thread_;
+};
+
 class EtcdCluster : public StoreCluster {
  public:
-  explicit EtcdCluster(std::filesystem::path directory)
+  EtcdCluster(std::filesystem::path directory, std::size_t client_count)
       : directory_(std::move(directory)),
+        connection_count_(std::max(client_count, kThreadCount)),
         addresses_(unwrap_result(deploy::find_free_loopback_addresses(2 * kMemberCount))) {
-    grpc::ChannelArguments arguments;
-    arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);  // One TCP connection for each channel.
-    arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-    arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-    arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 100);
-    for (std::size_t index = 0; index < kMemberCount * kConnectionCount; ++index) {
-      stubs_.emplace_back(grpc::CreateCustomChannel("ipv4:" + to_string(addresses_[index / kConnectionCount]),
-                                                    grpc::InsecureChannelCredentials(), arguments));
-    }
+    for (std::size_t index = 0; index < kMemberCount * connection_count_; ++index)
+      stubs_.emplace_back(create_channel(addresses_[index / connection_count_]));
     for (grpc::CompletionQueue& queue : queues_) threads_.emplace_back(drain_queue, std::ref(queue));
   }
 
@@ -79,13 +133,23 @@ class EtcdCluster : public StoreCluster {
   void get_value(std::string key, std::function<void(std::optional<std::string>)> callback) override {
     etcd::KeyRequest request;
     request.set_key(std::move(key));
-    start_call(selected_index_, "KV/Range", request.SerializeAsString(), kRequestTimeout,
+    // Separate clients read from all members.
+    const std::size_t member_index = connection_count_ > kThreadCount
+                                         ? call_count_ % connection_count_ % kMemberCount
+                                         : selected_index_.load();
+    start_call(member_index, "KV/Range", request.SerializeAsString(), kRequestTimeout,
                [callback = std::move(callback)](const auto& encoded) {
                  etcd::RangeResponse response;
                  const bool has_value =
                      encoded && response.ParseFromString(*encoded) && response.kvs_size() == 1;
                  callback(has_value ? std::optional(response.kvs(0).value()) : std::nullopt);
                });
+  }
+
+  // The clients spread over the members, as those of seqlink do.
+  void add_watching_client(const std::string& key, std::size_t watch_count, WatchCallback callback) override {
+    watching_clients_.emplace_back(addresses_[watching_clients_.size() % kMemberCount], key, watch_count,
+                                   std::move(callback));
   }
 
   void select_member(std::size_t index) override { selected_index_ = index; }
@@ -153,15 +217,15 @@ class EtcdCluster : public StoreCluster {
                   std::chrono::milliseconds timeout, CallCompletion completion) {
     const std::shared_lock lock(shutdown_mutex_);
     if (is_shut_down_) return;
-    const std::size_t connection_index = call_count_++ % kConnectionCount;
+    const std::size_t connection_index = call_count_++ % connection_count_;
     auto* call = new Call{.completion = std::move(completion)};  // drain_queue deletes it.
     call->context.set_deadline(std::chrono::system_clock::now() + timeout);
     // A connection to a restarted member may still be in its backoff.
     call->context.set_wait_for_ready(true);
     const grpc::Slice bytes(request);
-    call->reader = stubs_[member_index * kConnectionCount + connection_index].PrepareUnaryCall(
+    call->reader = stubs_[member_index * connection_count_ + connection_index].PrepareUnaryCall(
         &call->context, fmt::format("/etcdserverpb.{}", method), grpc::ByteBuffer(&bytes, 1),
-        &queues_[connection_index]);
+        &queues_[connection_index % kThreadCount]);
     call->reader->StartCall();
     call->reader->Finish(&call->response, &call->status, call);
   }
@@ -175,6 +239,7 @@ class EtcdCluster : public StoreCluster {
   }
 
   const std::filesystem::path directory_;
+  const std::size_t connection_count_;    // To each member.
   const std::vector<Address> addresses_;  // The client addresses, then the peer addresses.
   std::array<std::uint64_t, kMemberCount> member_ids_{};
   bool has_replaced_member_ = false;
@@ -183,14 +248,16 @@ class EtcdCluster : public StoreCluster {
   std::shared_mutex shutdown_mutex_;
   bool is_shut_down_ = false;
   std::vector<grpc::GenericStub> stubs_;
-  std::array<grpc::CompletionQueue, kConnectionCount> queues_;
+  std::array<grpc::CompletionQueue, kThreadCount> queues_;
   std::vector<std::jthread> threads_;
+  std::list<WatchingClient> watching_clients_;
 };
 
 }  // namespace
 
-std::unique_ptr<StoreCluster> create_etcd_cluster(const std::filesystem::path& directory) {
-  return std::make_unique<EtcdCluster>(directory);
+std::unique_ptr<StoreCluster> create_etcd_cluster(const std::filesystem::path& directory,
+                                                  std::size_t client_count) {
+  return std::make_unique<EtcdCluster>(directory, client_count);
 }
 
 }  // namespace seqlink::benchmark

@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 const std::map<std::string, decltype(&measure_sync)> kScenarios{{"throughput", measure_throughput},
                                                                 {"failover", measure_failover},
                                                                 {"sync", measure_sync},
+                                                                {"fan-out", measure_fan_out},
                                                                 {"watches", measure_watches}};
 const std::map<std::string, decltype(&create_etcd_cluster)> kSystems{{"seqlink", create_seqlink_cluster},
                                                                      {"etcd", create_etcd_cluster}};
@@ -56,7 +57,7 @@ std::optional<Figures> run_scenario(const std::string& scenario, const std::stri
                                     const ScenarioOptions& options, const fs::path& directory) {
   try {
     fs::create_directories(directory);
-    Figures figures = kScenarios.at(scenario)(*kSystems.at(system)(directory), options);
+    Figures figures = kScenarios.at(scenario)(*kSystems.at(system)(directory, options.client_count), options);
     fs::remove_all(directory);
     return figures;
   } catch (const std::exception& error) {
@@ -114,7 +115,11 @@ int main(int argc, char** argv) {
   app.add_option("--kills", arguments.options.kill_count, "Leader kills in a failover run")
       ->check(CLI::PositiveNumber);
   app.add_option("--watches", arguments.options.watch_count,
-                 "For --scenario watches, which needs --system seqlink");
+                 "For the scenarios fan-out and watches. The latter needs --system seqlink");
+  app.add_option("--watching-clients", arguments.options.watching_client_count, "For --scenario fan-out")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--clients", arguments.options.client_count, "Clients that share the requests")
+      ->check(CLI::PositiveNumber);
   app.add_option("--watch-duration", arguments.options.watch_duration_s,
                  "Seconds for each rate of that scenario")
       ->check(CLI::Range(0.1, 3600.0));

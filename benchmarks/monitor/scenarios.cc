@@ -251,6 +251,58 @@ Figures measure_watches(StoreCluster& cluster, const ScenarioOptions& options) {
           {"writes_with_watches_percent", 100 * rate_with_watches / rate_without_watches}};
 }
 
+Figures measure_fan_out(StoreCluster& cluster, const ScenarioOptions& options) {
+  constexpr std::size_t kDistinctValueCount = 61;
+  struct Deliveries {
+    std::vector<std::string> values;
+    std::atomic<std::uint64_t> count = 0;
+    std::atomic<TimePoint> last_round_time;  // When each watch had one more.
+    std::atomic<bool> has_wrong_value = false;
+  };
+  start_members(cluster);
+  const auto deliveries = std::make_shared<Deliveries>();
+  while (deliveries->values.size() < kDistinctValueCount)
+    deliveries->values.push_back(make_value(deliveries->values.size(), options.value_bytes));
+  const std::size_t count_per_client =
+      std::max<std::size_t>(options.watch_count / options.watching_client_count, 1);
+  const std::size_t watch_count = count_per_client * options.watching_client_count;
+  for (std::size_t index = 0; index < options.watching_client_count; ++index) {
+    cluster.add_watching_client(
+        "watched", count_per_client,
+        [=, counts = std::vector<std::size_t>(count_per_client)](std::size_t watch_index,
+                                                                 const std::string& value) mutable {
+          if (value != deliveries->values[counts.at(watch_index)++ % kDistinctValueCount])
+            deliveries->has_wrong_value = true;
+          if (++deliveries->count % watch_count == 0) deliveries->last_round_time = Clock::now();
+        });
+  }
+  std::uint64_t write_count = 0;
+  const Operation write = [&](std::uint64_t, std::function<void(bool)> done) {
+    cluster.put_value("watched", deliveries->values[write_count++ % kDistinctValueCount], std::move(done));
+  };
+  const auto wait_for_deliveries = [&](TimePoint start_time) {
+    wait_until("every watch has every change", milliseconds(10),
+               [&] { return deliveries->count >= write_count * watch_count; });
+    std::this_thread::sleep_for(milliseconds(100));
+    if (deliveries->has_wrong_value || deliveries->count != write_count * watch_count)
+      throw std::runtime_error("a watch has lost, repeated or reordered a change");
+    return std::chrono::duration<double>(deliveries->last_round_time.load() - start_time).count();
+  };
+  std::vector<double> latencies_ms;
+  while (latencies_ms.size() < 20) {
+    const TimePoint start_time = Clock::now();
+    run_operation_count(write, 1, 1);
+    latencies_ms.push_back(wait_for_deliveries(start_time) * 1000);
+  }
+  const TimePoint start_time = Clock::now();
+  const std::size_t continuous_count =
+      ClosedLoop().run_operations(write, 1, UINT64_MAX, options.duration_s).size();
+  return {{"fan_out.last_delivery_p50_ms", compute_percentile(latencies_ms, 0.5)},
+          {"fan_out.last_delivery_max_ms", compute_percentile(latencies_ms, 1)},
+          {"fan_out.deliveries_per_s",
+           static_cast<double>(continuous_count * watch_count) / wait_for_deliveries(start_time)}};
+}
+
 Figures measure_failover(StoreCluster& cluster, const ScenarioOptions& options) {
   start_members(cluster);
   std::mt19937 generator(std::random_device{}());

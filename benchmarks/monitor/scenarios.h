@@ -20,6 +20,8 @@ struct ScenarioOptions {
   std::size_t preload_value_bytes = 65536;
   std::size_t kill_count = 3;
   std::size_t watch_count = 10000;
+  std::size_t watching_client_count = 100;
+  std::size_t client_count = 1;
   double watch_duration_s = 4;
 };
 
@@ -27,6 +29,9 @@ struct ScenarioOptions {
 Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options);
 // The write rate at 256 in flight beside watch_count watches on other prefixes, and before and after them.
 Figures measure_watches(StoreCluster& cluster, const ScenarioOptions& options);
+// From the start of a write until the last of watch_count watches has its value, and the rate of deliveries
+// while one write follows another.
+Figures measure_fan_out(StoreCluster& cluster, const ScenarioOptions& options);
 // From SIGKILL of the leader until a write that was issued afterwards commits.
 Figures measure_failover(StoreCluster& cluster, const ScenarioOptions& options);
 // From the start of an empty member until it has caught up, under 1,000 writes a second.

@@ -36,6 +36,10 @@ class StoreCluster {
   virtual void set_watch_count(std::size_t /*watch_count*/) {
     throw std::runtime_error("only seqlink has a watch client");
   }
+  // Adds a client with its own connections and thread, and `watch_count` watches of `key`.
+  using WatchCallback = std::function<void(std::size_t watch_index, const std::string& value)>;
+  virtual void add_watching_client(const std::string& key, std::size_t watch_count,
+                                   WatchCallback callback) = 0;
   // Sends later requests to this member, if the client does not find the leader by itself.
   virtual void select_member(std::size_t index) = 0;
   // Nothing for a member that does not serve.
@@ -50,8 +54,11 @@ class StoreCluster {
   std::array<deploy::ChildProcess, kMemberCount> processes_;
 };
 
-// Each lays out a cluster in the empty `directory`, and starts no member.
-[[nodiscard]] std::unique_ptr<StoreCluster> create_seqlink_cluster(const std::filesystem::path& directory);
-[[nodiscard]] std::unique_ptr<StoreCluster> create_etcd_cluster(const std::filesystem::path& directory);
+// Each lays out a cluster in the empty `directory`, and starts no member. The requests alternate between
+// `client_count` clients, or for etcd at least four connections.
+[[nodiscard]] std::unique_ptr<StoreCluster> create_seqlink_cluster(const std::filesystem::path& directory,
+                                                                   std::size_t client_count);
+[[nodiscard]] std::unique_ptr<StoreCluster> create_etcd_cluster(const std::filesystem::path& directory,
+                                                                std::size_t client_count);
 
 }  // namespace seqlink::benchmark

@@ -143,7 +143,7 @@ Result<std::unique_ptr<MonitorClient>> MonitorClient::create(const ProcessConfig
 void MonitorClient::get_value_async(std::string key, Callback<GetResult> callback) {
   Request request;
   request.mutable_get()->set_key(std::move(key));
-  state_->router->send_to_leader(std::move(request), make_completion(std::move(callback), to_get_result));
+  state_->router->send_read(std::move(request), make_completion(std::move(callback), to_get_result));
 }
 
 void MonitorClient::put_value_async(std::string key, std::string value, Callback<WriteResult> callback) {
@@ -173,7 +173,7 @@ void MonitorClient::list_keys_async(ListOptions options, Callback<ListPage> call
   request.mutable_list()->set_start_after(std::move(options.start_after));
   request.mutable_list()->set_limit(options.limit);
   request.mutable_list()->set_keys_only(options.keys_only);
-  state_->router->send_to_leader(std::move(request), make_completion(std::move(callback), to_list_page));
+  state_->router->send_read(std::move(request), make_completion(std::move(callback), to_list_page));
 }
 
 Result<GetResult> MonitorClient::get_value(std::string key) {

@@ -4,15 +4,18 @@
 #include <future>
 
 #include "client/map_caller.h"
-#include "client/request_router.h"
+#include "client/watch_stream.h"
 #include "common/result.h"
 
 struct seqlink::MonitorClient::State {
   explicit State(std::shared_ptr<client::RequestRouter> shared_router)
-      : router(std::move(shared_router)), map_caller(*router) {}
+      : router(std::move(shared_router)), map_caller(*router) {
+    router->set_stream_listener(watch_stream);
+  }
 
   std::shared_ptr<client::RequestRouter> router;  // Shared with each Watch.
   client::MapCaller map_caller;
+  std::shared_ptr<client::WatchStream> watch_stream = std::make_shared<client::WatchStream>(router);
 };
 
 namespace seqlink::client {

@@ -26,9 +26,11 @@ struct MonitorLink {
   // Whether the monitor, or the leader that has answered its last probe, runs release 0.4.0.
   bool lacks_transactions = false;
   bool leader_lacks_transactions = false;
-  std::string wait_reason;  // From its latest refusal.
-  std::string leader_name;  // Likewise.
-  TimePoint refusal_time;   // Likewise.
+  bool is_connected = false;
+  bool serves_local_reads = false;  // And watch streams. Known from its directory.
+  std::string wait_reason;          // From its latest refusal.
+  std::string leader_name;          // Likewise.
+  TimePoint refusal_time;           // Likewise.
 };
 
 using MonitorLinks = std::map<std::string, MonitorLink>;  // By monitor name.

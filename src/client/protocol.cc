@@ -243,7 +243,7 @@ Result<MessageType> get_message_type(const Message& message) {
     return make_error(ErrorCode::protocol_error,
                       fmt::format("client protocol version is {}, expected {}", version, kProtocolVersion));
   }
-  if (type == 0 || type > static_cast<std::uint8_t>(MessageType::watch_progress)) {
+  if (type == 0 || type > static_cast<std::uint8_t>(MessageType::watch_events)) {
     return make_error(ErrorCode::protocol_error, fmt::format("message type {} is unknown", type));
   }
   return static_cast<MessageType>(type);
@@ -275,6 +275,8 @@ Result<void> validate_request(const proto::Request& request) {
       }
       SEQLINK_RETURN_IF_ERROR(validate_size("key", request.admin().key().size(), kMaxKeyBytes));
       return validate_size("map request", request.admin().ByteSizeLong(), kMaxAdminRequestBytes);
+    case proto::Request::kStreamControl:
+      return validate_size("prefix", request.stream_control().prefix().size(), kMaxKeyBytes);
     case proto::Request::kChangeAccess:
       return validate_access_change(request.change_access());
     case proto::Request::kGet:
@@ -321,6 +323,7 @@ bool has_side_effect(const proto::Request& request) {
     case proto::Request::kBackup:
     case proto::Request::kRenewLease:
     case proto::Request::kListLeases:
+    case proto::Request::kStreamControl:
       return false;
     case proto::Request::kAdmin:
       return !map::is_read_request(request.admin());

@@ -25,6 +25,10 @@ inline constexpr std::size_t kMaxReadResponseBytes =
 inline constexpr std::size_t kBackupWindowChunks = 32;
 inline constexpr std::size_t kMaxResponseOverheadBytes = 128;  // The fields beside its entries.
 inline constexpr Duration kMaxWatchWait = std::chrono::seconds(5);
+// The limits of a watch stream: the changes in one message, and the messages that are not acknowledged.
+inline constexpr std::size_t kMaxStreamedChangeBytes = std::size_t{512} << 10;
+inline constexpr std::size_t kStreamWindowBytes = std::size_t{4} << 20;
+inline constexpr Duration kStreamHeartbeatInterval = std::chrono::milliseconds(500);
 // Monitors keep a client's retry records for at least this long after its last write.
 inline constexpr auto kRetryRecordLifetime = 2 * kMaxRequestTimeout;
 
@@ -55,6 +59,7 @@ enum class MessageType : std::uint8_t {
   response = 2,        // proto::Response
   directory = 3,       // proto::Directory
   watch_progress = 4,  // proto::WatchProgress
+  watch_events = 5,    // proto::WatchEvents
 };
 
 [[nodiscard]] Message make_message(MessageType type, Payload payload, Channel channel);

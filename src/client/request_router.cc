@@ -64,6 +64,7 @@ RequestRouter::RequestRouter(const ProcessConfig& config, MonitorClientOptions o
       directory_(config),
       selector_(directory_.list_monitor_names(), static_cast<unsigned char>(client_id_[0]),
                 kSelectorTimeouts),
+      followers_(static_cast<unsigned char>(client_id_[1])),
       window_(options.request_timeout) {}
 
 Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig& config,
@@ -84,19 +85,24 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
   messenger_config.is_client = true;
   messenger_config.data_directory.clear();
   messenger_config.dispatch_threads = 1;
-  Handlers handlers{
-      .on_message =
-          [=](Delivery& delivery) { router->run_locked([&] { router->handle_message(delivery); }); },
-      .on_reset = [=](const Session& session,
-                      ResetNotice&) { router->run_locked([&] { router->handle_reset(session); }); },
-      .on_writable = [=](const Session&) { router->run_locked([] {}); },
-      .on_connection_change =
-          [=](const Session& session, const ConnectionChange& change) {
-            router->run_locked([&] {
-              router->selector_.handle_connection_change(
-                  session.get_peer_name(), change.state != ConnectionState::disconnected, Clock::now());
-            });
-          }};
+  Handlers handlers{.on_message =
+                        [=](Delivery& delivery) {
+                          if (get_message_type(delivery.message) == MessageType::watch_events)
+                            return router->handle_watch_events(delivery);
+                          router->run_locked([&] { router->handle_message(delivery); });
+                        },
+                    .on_reset =
+                        [=](const Session& session, ResetNotice&) {
+                          router->run_locked([&] { router->handle_reset(session); });
+                          if (const auto listener = router->get_stream_listener())
+                            listener->handle_disconnect(session);
+                        },
+                    .on_writable = [=](const Session&) { router->run_locked([] {}); },
+                    .on_connection_change =
+                        [=](const Session& session, const ConnectionChange& change) {
+                          router->handle_connection_change(session,
+                                                           change.state != ConnectionState::disconnected);
+                        }};
   fit_channels_to_protocol(messenger_config);
   const std::lock_guard lock(router->mutex_);
   auto messenger = Messenger::create(std::move(messenger_config), std::move(handlers));
@@ -123,6 +129,7 @@ void RequestRouter::close_router() {
       }
     }
   });
+  if (const auto listener = get_stream_listener()) listener->handle_close();
 }
 
 void RequestRouter::send_to_leader(proto::Request request, Completion completion, WatchProgress progress) {
@@ -169,6 +176,8 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   if (is_store_write(pending.request)) pending.request.set_client_id(client_id_);
   if (!has_side_effect(pending.request) || pending.request.has_transaction())
     pending.request.set_max_response_bytes(messenger_->get_max_message_bytes(kReadChannel));
+  if (pending.request.has_local_read())
+    *pending.request.mutable_local_read()->mutable_seen_position() = get_highest_position();
   pending.size_bytes = pending.request.ByteSizeLong() + kMessageOverheadBytes;
   Result<void> admission = validate_request(pending.request);
   // Monitors reduce such a limit instead.
@@ -242,6 +251,7 @@ void RequestRouter::handle_message(const Delivery& delivery) {
       monitors_.at(name).lacks_transactions = !received.accepts_revoked_keys();
     const Result<bool> has_changed = directory_.apply_message(name, delivery.message);
     if (!has_changed) SEQLINK_LOG(warning, "message from {} ignored: {}", name, has_changed.error().message);
+    monitors_.at(name).serves_local_reads = has_changed && !monitors_.at(name).lacks_transactions;
     has_directory_ = has_directory_ || has_changed.has_value();
     if (has_changed.value_or(false)) apply_directory();
     if (!reported_keys_.empty()) report_revoked_keys(delivery);
@@ -415,7 +425,12 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
   if (code == proto::OK) {
     if (is_leader_request && entry->second.is_in_window) window_.handle_success(now);
     if (is_leader_request) quorum_time_ = now;
-    record_position(response);
+    if (is_leader_request) {
+      record_position(response);
+    } else {
+      record_follower_position(response.position());
+    }
+    if (response.is_leader_busy()) followers_.handle_busy_leader(now);
     return complete_request(number, std::move(response));
   }
   if (code == proto::INVALID_ARGUMENT && !response.has_known_operation() && is_leader_request &&
@@ -460,6 +475,17 @@ void RequestRouter::handle_failed_attempt(const std::string& name, PendingReques
   refused_watch_numbers_.insert(unsent_numbers_.extract(response.request_number()));
 }
 
+void RequestRouter::handle_connection_change(const Session& session, bool is_connected) {
+  run_locked([&] {
+    selector_.handle_connection_change(session.get_peer_name(), is_connected, Clock::now());
+    const auto monitor = monitors_.find(session.get_peer_name());
+    if (monitor != monitors_.end() && monitor->second.session == session)
+      monitor->second.is_connected = is_connected;
+  });
+  if (const auto listener = get_stream_listener(); listener && !is_connected)
+    listener->handle_disconnect(session);
+}
+
 void RequestRouter::handle_reset(const Session& session) {
   const std::string& name = session.get_peer_name();
   const auto monitor = monitors_.find(name);
@@ -496,9 +522,10 @@ void RequestRouter::advance_requests() {
   const TimePoint now = Clock::now();
   for (auto& [number, pending] : direct_requests_) {
     const Session& session = monitors_.at(pending.monitor_name).session;
+    if (pending.is_outstanding_on(session)) continue;
     pending.request.set_cluster_id(directory_.get_cluster_id());
     // After a refusal, the next tick tries again.
-    if (!pending.is_outstanding_on(session)) std::ignore = send_attempt(pending, session);
+    std::ignore = send_attempt(pending, session);
   }
   if (!leader_requests_.empty()) {
     if (selector_.poll_target_change(now)) {
@@ -593,7 +620,7 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
     probe.set_unreachable_leader(std::string(get_unreachable_leader(monitors_, link, now)));
   link.is_probe_forwarded = !probe.unreachable_leader().empty();
   proto::FindLeader& find_leader = *probe.mutable_find_leader();
-  *find_leader.mutable_seen_position() = seen_position_;
+  *find_leader.mutable_seen_position() = get_highest_position();
   *find_leader.mutable_seen_map_position() = seen_map_position_;
   link.probed_index = seen_position_.index();
   link.probed_epoch = seen_map_position_.epoch();

@@ -20,7 +20,7 @@
 #include <vector>
 
 #include "client/cluster_directory.h"
-#include "client/monitor_link.h"
+#include "client/follower_selector.h"
 #include "client/monitor_selector.h"
 #include "client/protocol.h"
 #include "client/send_window.h"
@@ -30,6 +30,18 @@ namespace seqlink::client {
 
 inline constexpr std::string_view kCertificateRefusal =
     "the certificate or the cluster_id belongs to another cluster, or the certificate is not valid now";
+
+// Gets what concerns the watch stream, with no lock of the router held.
+class StreamListener {
+ public:
+  virtual void handle_events(const Session& session, const proto::WatchEvents& events,
+                             std::size_t size_bytes) = 0;
+  virtual void handle_disconnect(const Session& session) = 0;
+  virtual void handle_close() = 0;
+
+ protected:
+  ~StreamListener() = default;
+};
 
 class RequestRouter {
  public:
@@ -52,6 +64,16 @@ class RequestRouter {
   // Sends `request`, which has no side effect, to one monitor whatever its state.
   void send_to_monitor(const std::string& name, proto::Request request, Duration timeout,
                        Completion completion);
+
+  // Like send_to_leader, for a Get or a List. While the leader is busy, it first tries a follower.
+  void send_read(proto::Request request, Completion completion);
+  // Sends a read to all monitors. `completion` gets the first response, or `error` if all fail.
+  void send_to_followers(proto::Request request, Error error, Completion completion);
+
+  void set_stream_listener(std::weak_ptr<StreamListener> listener);
+  // These two run no completion.
+  [[nodiscard]] std::optional<Session> choose_stream_monitor() const;
+  void avoid_follower(const std::string& name);
 
   // Runs `task` on the client's thread, unless the router closes first. It must not block.
   TaskHandle schedule_task(TimePoint time, std::function<void()> task) {
@@ -99,6 +121,12 @@ class RequestRouter {
   void run_locked(Action action);
 
   void handle_message(const Delivery& delivery);
+  void handle_watch_events(const Delivery& delivery);
+  void handle_connection_change(const Session& session, bool is_connected);
+  [[nodiscard]] std::shared_ptr<StreamListener> get_stream_listener() const;
+  [[nodiscard]] const MonitorLinks::value_type* choose_follower() const;
+  void record_follower_position(const proto::WritePosition& position);
+  [[nodiscard]] const proto::WritePosition& get_highest_position() const;
   void handle_probe_response(const std::string& name, const proto::Response& response);
   void handle_response(const std::string& name, proto::Response&& response);
   void handle_watch_progress(const Message& message);
@@ -140,6 +168,8 @@ class RequestRouter {
   ClusterDirectory directory_;
   MonitorLinks monitors_;
   MonitorSelector selector_;
+  FollowerSelector followers_;
+  std::weak_ptr<StreamListener> stream_listener_;
   bool is_target_leader_ = false;
   bool is_closed_ = false;
   // Only of an administrator. Never the keys of a Directory, whose sender may be revoked without this client
@@ -152,6 +182,8 @@ class RequestRouter {
   TimePoint next_probe_time_;
   SendWindow window_;
   proto::WritePosition seen_position_;
+  // The highest from a stream or a local read. A probe that had to cover later ones might never succeed.
+  proto::WritePosition follower_position_;
   proto::MapPosition seen_map_position_;
   std::uint64_t seen_index_ = 0;  // The highest log index in a response.
   std::uint64_t next_request_number_ = 1;

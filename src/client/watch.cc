@@ -1,5 +1,5 @@
-// A watch is a sequence of reads, each of which starts at the version where the previous one ended. Monitors
-// keep nothing between them, so a failover needs no special case.
+// A watch has one version, through which it has received every change. Both the client's stream and a poll of
+// the leader raise it, and neither needs a monitor to remember it, so a failover needs no special case.
 #include <fmt/core.h>
 
 #include <condition_variable>
@@ -12,6 +12,9 @@
 namespace seqlink {
 namespace {
 
+using client::RequestRouter;
+using client::WatchStream;
+using client::proto::Entry;
 using client::proto::Request;
 using client::proto::Response;
 
@@ -21,6 +24,10 @@ std::size_t get_charged_bytes(const KeyChange& change) {
   return sizeof(change) + change.key.size() + (change.value ? change.value->size() : 0);
 }
 
+std::string take_value(Entry& entry) { return std::move(*entry.mutable_value()); }
+// All watches of a prefix share a streamed entry.
+std::string take_value(const Entry& entry) { return entry.value(); }
+
 // Random, so that the requests of many watches do not arrive together.
 std::uint32_t draw_max_wait_ms(Duration request_timeout) {
   thread_local std::minstd_rand generator(std::random_device{}());
@@ -29,31 +36,42 @@ std::uint32_t draw_max_wait_ms(Duration request_timeout) {
   return std::uniform_int_distribution(limit_ms / 2, limit_ms)(generator);
 }
 
+// A new leader's log can start later than its followers' logs, for example after a sync.
+void send_poll(RequestRouter& router, Request request, RequestRouter::Completion completion,
+               const RequestRouter::WatchProgress& progress = {}) {
+  auto handle_response = [&router, request, progress,
+                          completion = std::move(completion)](Result<Response>&& response) mutable {
+    if (response || response.error().code != ErrorCode::not_found) return completion(std::move(response));
+    request.mutable_watch()->clear_max_wait_ms();
+    if (progress) request.mutable_watch()->set_after_version(*progress);
+    router.send_to_followers(std::move(request), response.error(), std::move(completion));
+  };
+  router.send_to_leader(std::move(request), std::move(handle_response), progress);
+}
+
 }  // namespace
 
-class Watch::State : public std::enable_shared_from_this<State> {
+class Watch::State final : public std::enable_shared_from_this<State>, WatchStream::Subscriber {
  public:
-  State(std::shared_ptr<client::RequestRouter> router, std::string prefix)
-      : router_(std::move(router)), prefix_(std::move(prefix)) {}
+  State(std::shared_ptr<WatchStream> stream, std::string prefix)
+      : stream_(std::move(stream)), prefix_(std::move(prefix)) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
-  ~State() { --router_->get_open_watch_count(); }
+  ~State() {
+    --router_.get_open_watch_count();
+    if (router_.get_fork_detector().is_in_child()) return;
+    const std::unique_lock lock = stream_->acquire_mutex();
+    set_subscribed(false);
+  }
 
   [[nodiscard]] bool is_within_limit() const { return is_within_limit_; }
 
   void handle_response(Result<Response> response) {
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = stream_->acquire_mutex();
     is_polling_ = false;
     if (response) {
-      is_change_waiting_ = stops_before_change_ && response->has_more();
-      for (client::proto::Entry& entry : *response->mutable_entries()) {
-        if (!changes_.empty() && changes_.back().version == entry.version())
-          changes_.back().is_last_in_batch = false;
-        changes_.push_back({.key = std::move(*entry.mutable_key()), .version = entry.version()});
-        if (!entry.is_deleted()) changes_.back().value = std::move(*entry.mutable_value());
-        buffered_bytes_ += get_charged_bytes(changes_.back());
-      }
-      *received_version_ = std::max(received_version_->load(), response->index());
+      add_changes(*response->mutable_entries(), response->index());
+      if (response->has_more()) next_change_version_ = response->index() + 1;
       outage_.reset();
     } else if (response.error().code == ErrorCode::unavailable) {
       outage_ = response.error();
@@ -62,13 +80,16 @@ class Watch::State : public std::enable_shared_from_this<State> {
       error_ = response.error();
     }
     has_result_.notify_all();
-    poll_if_needed(std::move(lock));
+    set_subscribed(needs_changes());
+    if (response) stream_->open_if_due();
+    poll_if_needed();
+    stream_->release_mutex(std::move(lock));
   }
 
   Result<std::optional<KeyChange>> wait_for_change(Duration timeout) {
-    SEQLINK_RETURN_IF_ERROR(router_->get_fork_detector().check_process("wait_for_change"));
+    SEQLINK_RETURN_IF_ERROR(router_.get_fork_detector().check_process("wait_for_change"));
     SEQLINK_RETURN_IF_ERROR(client::check_may_block());
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = stream_->acquire_mutex();
     has_result_.wait_for(lock, clamp_timeout(timeout),
                          [this] { return !changes_.empty() || error_ || (outage_ && !is_outage_reported_); });
     if (changes_.empty() && error_) return make_error(error_->code, error_->message);
@@ -81,59 +102,101 @@ class Watch::State : public std::enable_shared_from_this<State> {
     change = std::move(changes_.front());
     changes_.pop_front();
     buffered_bytes_ -= get_charged_bytes(*change);
-    poll_if_needed(std::move(lock));
+    poll_if_needed();
+    stream_->release_mutex(std::move(lock));
     return change;
   }
 
   // Returns the error that has ended the watch before its first change, if any.
   Result<void> wait_for_first_result(TimePoint deadline) {
-    std::unique_lock lock(mutex_);
+    std::unique_lock lock = stream_->acquire_mutex();
     has_result_.wait_until(lock, deadline, [this] { return !changes_.empty() || error_ || outage_; });
     if (changes_.empty() && error_) return tl::make_unexpected(*error_);
     return {};
   }
 
   [[nodiscard]] std::uint64_t get_version() {
-    const std::lock_guard lock(mutex_);
+    const std::unique_lock lock = stream_->acquire_mutex();
     return changes_.empty() ? received_version_->load() : changes_.front().version - 1;
   }
 
  private:
-  void poll_if_needed(std::unique_lock<std::mutex> lock) {
-    // With a full buffer, the watch still advances to its next change, so that other writes do not cancel it.
-    const bool is_full = buffered_bytes_ >= kMaxBufferedBytes;
-    if (error_ || (is_full && is_change_waiting_) || std::exchange(is_polling_, true)) return;
-    stops_before_change_ = is_full;
-    Request request;
-    request.mutable_watch()->set_stops_before_change(is_full);
-    request.mutable_watch()->set_prefix(prefix_);
-    request.mutable_watch()->set_accepts_progress(true);
-    // After an outage, the answer that ends it must not wait.
-    if (!outage_)
-      request.mutable_watch()->set_max_wait_ms(draw_max_wait_ms(router_->get_options().request_timeout));
-    lock.unlock();  // A closed router runs the completion in the call.
-    router_->send_to_leader(
-        std::move(request),
-        [weak_state = weak_from_this()](Result<Response> response) {
-          if (const auto state = weak_state.lock()) state->handle_response(std::move(response));
-        },
-        received_version_);
+  [[nodiscard]] bool is_full() const { return buffered_bytes_ >= kMaxBufferedBytes; }
+  [[nodiscard]] bool is_change_waiting() const { return next_change_version_ > *received_version_; }
+  // With a full buffer, the watch still advances to its next change, so that other writes do not cancel it.
+  [[nodiscard]] bool needs_changes() const { return !error_ && !(is_full() && is_change_waiting()); }
+
+  void set_subscribed(bool is_subscribed) {
+    if (std::exchange(is_subscribed_, is_subscribed) == is_subscribed) return;
+    if (is_subscribed) return stream_->add_subscriber(prefix_, *this);
+    stream_->remove_subscriber(prefix_, *this);
   }
 
-  const std::shared_ptr<client::RequestRouter> router_;
-  const std::string prefix_;
-  const bool is_within_limit_ = ++router_->get_open_watch_count() <= kMaxWatchesPerClient;
-  // Every change through it is in changes_ or was returned. The router raises it while a request is pending.
-  const client::RequestRouter::WatchProgress received_version_ =
-      std::make_shared<std::atomic<std::uint64_t>>(0);
+  // Precondition: `entries` include every change above received_version_ and through `index`.
+  void add_changes(auto& entries, std::uint64_t index) {
+    const std::uint64_t after_version = *received_version_;
+    for (auto& entry : entries) {
+      if (entry.version() <= after_version) continue;
+      if (!changes_.empty() && changes_.back().version == entry.version())
+        changes_.back().is_last_in_batch = false;
+      changes_.push_back({.key = entry.key(), .version = entry.version()});
+      if (!entry.is_deleted()) changes_.back().value = take_value(entry);
+      buffered_bytes_ += get_charged_bytes(changes_.back());
+    }
+    if (index > after_version) *received_version_ = index;
+  }
 
-  std::mutex mutex_;  // Guards everything below.
+  void add_streamed_changes(std::uint64_t after_version, const WatchStream::Entries& entries,
+                            std::uint64_t index) override {
+    const std::uint64_t version = *received_version_;
+    if (after_version > version || index <= version) return;
+    const auto next = std::partition_point(entries.begin(), entries.end(),
+                                           [&](const Entry& entry) { return entry.version() <= version; });
+    if (next != entries.end() && is_full()) {
+      next_change_version_ = next->version();
+      *received_version_ = next_change_version_ - 1;
+      return;
+    }
+    add_changes(entries, index);
+    if (next != entries.end()) has_result_.notify_all();
+  }
+
+  void poll_if_needed() override {
+    set_subscribed(needs_changes());
+    if (!is_subscribed_ || is_polling_) return;
+    const WatchStream::Coverage coverage = stream_->get_coverage(prefix_, *received_version_);
+    if (coverage == WatchStream::Coverage::complete && !outage_ && !is_change_waiting()) return;
+    is_polling_ = true;
+    Request request;
+    request.mutable_watch()->set_stops_before_change(is_full());
+    request.mutable_watch()->set_prefix(prefix_);
+    request.mutable_watch()->set_accepts_progress(true);
+    // An answer that ends an outage, or lets the watch reach the stream, must not wait.
+    if (coverage == WatchStream::Coverage::none && !outage_)
+      request.mutable_watch()->set_max_wait_ms(draw_max_wait_ms(router_.get_options().request_timeout));
+    const auto handle_result = [weak_state = weak_from_this()](Result<Response> response) {
+      if (const auto state = weak_state.lock()) state->handle_response(std::move(response));
+    };
+    // A closed router runs the completion in the call.
+    stream_->defer_action(
+        [&router = router_, request = std::move(request), handle_result, progress = received_version_] {
+          send_poll(router, request, handle_result, progress);
+        });
+  }
+
+  const std::shared_ptr<WatchStream> stream_;  // Its mutex guards the members that are not constant.
+  RequestRouter& router_ = stream_->get_router();
+  const std::string prefix_;
+  const bool is_within_limit_ = ++router_.get_open_watch_count() <= kMaxWatchesPerClient;
+  // Every change through it is in changes_ or was returned. The router raises it while a request is pending.
+  const RequestRouter::WatchProgress received_version_ = std::make_shared<std::atomic<std::uint64_t>>(0);
+
   std::condition_variable has_result_;
   std::deque<KeyChange> changes_;
   std::size_t buffered_bytes_ = 0;
+  std::uint64_t next_change_version_ = 0;  // Of the last change that was found and not fetched.
+  bool is_subscribed_ = false;
   bool is_polling_ = false;
-  bool stops_before_change_ = false;  // Of the latest request.
-  bool is_change_waiting_ = false;    // That request has found a change.
   std::optional<Error> error_;
   std::optional<Error> outage_;  // Why the latest request has timed out.
   bool is_outage_reported_ = false;
@@ -146,7 +209,7 @@ Result<std::optional<KeyChange>> Watch::wait_for_change(Duration timeout) const 
 std::uint64_t Watch::get_version() const { return state_->get_version(); }
 
 Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std::uint64_t> after_version) {
-  auto state = std::make_shared<Watch::State>(state_->router, prefix);
+  auto state = std::make_shared<Watch::State>(state_->watch_stream, prefix);
   if (!state->is_within_limit()) {
     return make_error(
         ErrorCode::resource_exhausted,
@@ -158,7 +221,8 @@ Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std:
   // The changes follow in a request of the watch, which can outlast the timeout of this call.
   request.mutable_watch()->set_stops_before_change(true);
   const TimePoint deadline = Clock::now() + state_->router->get_options().request_timeout;
-  Result<Response> response = client::call_leader(*state_->router, std::move(request));
+  Result<Response> response = client::wait_for_call<Response>(
+      [&](auto done) { send_poll(*state_->router, std::move(request), std::move(done)); });
   SEQLINK_RETURN_IF_ERROR(response);
   const bool has_change = response->has_more();
   state->handle_response(std::move(response));

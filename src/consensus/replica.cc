@@ -308,6 +308,7 @@ class RaftReplica final : public Replica {
             .base = state_.log.get_base(),
             .last_position = state_.log.get_last_position(),
             .commit_index = state_.get_commit_index(),
+            .durable_index = state_.log.get_durable_index(),
             .log_bytes = state_.log.get_bytes_after({}),
             .uncommitted_bytes = state_.log.get_bytes_after(state_.get_commit_index()),
             .log_identity = state_.get_log_identity()};

@@ -116,6 +116,7 @@ struct ReplicaStatus {
   Position base;
   Position last_position;
   LogIndex commit_index;
+  LogIndex durable_index;  // The disk holds this log's entries through it.
   std::uint64_t log_bytes = 0;
   std::uint64_t uncommitted_bytes = 0;
   LogIdentity log_identity;

@@ -39,8 +39,10 @@ seqlink_add_library(monitor_core
     service/forwarding.cc
     service/get_response.cc
     service/lease_table.cc
+    service/read_index_source.cc
     service/read_queue.cc
     service/recent_changes.cc
+    service/watch_streams.cc
     service/watch_table.cc
     state/access_policy.cc
     state/command.cc

@@ -200,6 +200,13 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
       return decode_forwarded_message(message).map([&](ForwardedMessage forwarded) {
         client_service_->handle_forwarded_response(name, std::move(forwarded));
       });
+    case PeerMessageKind::read_index_request:
+      if (!directory_->is_member(name)) return make_error(ErrorCode::permission_denied, "it is not a member");
+      return dispatch_proto<proto::ReadIndex>(
+          message, [&](const auto& body) { client_service_->handle_read_index_request(name, body); });
+    case PeerMessageKind::read_index_reply:
+      return dispatch_proto<proto::ReadIndex>(
+          message, [&](const auto& body) { client_service_->handle_read_index_reply(body); });
     case PeerMessageKind::revoked_keys_request:
       revocations_.handle_request(name);
       return {};
@@ -262,6 +269,7 @@ void Node::handle_client_message(const std::string& client_name, const Message& 
 
 void Node::handle_client_reset(const std::string& client_name) {
   map_service_.handle_session_reset(client_name);
+  client_service_->handle_client_reset(client_name);
 }
 
 void Node::handle_tick() {

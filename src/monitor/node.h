@@ -71,7 +71,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
     client_service_->handle_leader_transfer();
   }
   // "" unless this node follows a leader.
-  [[nodiscard]] std::string get_followed_leader() const {
+  [[nodiscard]] std::string get_followed_leader() const override {
     return handled_status_.leader && !is_leader() && !is_stopped()
                ? directory_->get_name(*handled_status_.leader)
                : "";

@@ -27,10 +27,12 @@ Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind, Pay
   header += encode_feature_version(kLatestFeatureVersion);
   return {.payload = std::move(payload),
           .header = MessageHeader(std::as_bytes(std::span(header))),
-          .channel = kind >= PeerMessageKind::forwarded_request ? kForwardingChannel
-                     : kind >= PeerMessageKind::peer_probe      ? kHeartbeatChannel
-                     : kind >= PeerMessageKind::sync_request    ? kSyncChannel
-                                                                : Channel{0}};
+          .channel = kind == PeerMessageKind::read_index_request || kind == PeerMessageKind::read_index_reply
+                         ? kHeartbeatChannel
+                     : kind >= PeerMessageKind::forwarded_request ? kForwardingChannel
+                     : kind >= PeerMessageKind::peer_probe        ? kHeartbeatChannel
+                     : kind >= PeerMessageKind::sync_request      ? kSyncChannel
+                                                                  : Channel{0}};
 }
 
 Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind,

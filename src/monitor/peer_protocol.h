@@ -28,6 +28,8 @@ enum class PeerMessageKind : std::uint8_t {
   forwarded_response = 11,
   revoked_keys_request = 12,  // Only to a monitor that has announced a digest. See revocation_exchange.h.
   revoked_keys = 13,
+  read_index_request = 14,  // See service/read_index_source.h.
+  read_index_reply = 15,
 };
 
 // Sync messages have their own channel, so that a consensus message waits for one fragment at most.

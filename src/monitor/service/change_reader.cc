@@ -38,7 +38,7 @@ Result<void> ChangeReader::scan_log(std::string_view prefix, const ChangePlan& p
   std::size_t scanned_bytes = 0;
   for (const consensus::IndexRange& range : plan.ranges) {
     // Followers can commit an entry before it is durable here.
-    const consensus::LogIndex last = std::min(range.last, metadata->last_index);
+    const consensus::LogIndex last = std::min({range.last, metadata->last_index, plan.max_readable_index});
     auto entry = entries_.lower_bound(range.first);
     for (consensus::LogIndex index = range.first; index <= range.last; index = index.get_next(), ++entry) {
       if (index > last || scanned_bytes >= kMaxScannedBytes) {

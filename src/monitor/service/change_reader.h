@@ -12,7 +12,7 @@ namespace seqlink::monitor {
 
 class ChangeReader {
  public:
-  // `snapshot` has applied the planned entries. The results are valid only if the monitor leads throughout.
+  // `snapshot` has applied the planned entries. The results are valid only if the role and the term stay.
   ChangeReader(LogStorage& log, const Snapshot& snapshot, std::uint64_t version_offset)
       : log_(log), snapshot_(snapshot), effects_(snapshot), version_offset_(version_offset) {}
 

@@ -87,6 +87,8 @@ Result<void> ClientService::load_state() {
   reads_.set_store_state(*state);
   store_state_ = *state;
   last_write_position_ = *position;
+  earlier_positions_.clear();
+  streams_.set_store_state(*state, *position);
   set_access_policy(std::make_shared<const AccessPolicy>(std::move(**policy)));
   return {};
 }
@@ -95,6 +97,7 @@ void ClientService::set_access_policy(std::shared_ptr<const AccessPolicy> policy
   grants_ = GrantTable(*policy);
   policy_ = std::move(policy);
   reads_.handle_policy_change();
+  streams_.handle_policy_change();
 }
 
 bool ClientService::is_key_revoked(const std::string& key_fingerprint) const {
@@ -132,15 +135,17 @@ void ClientService::handle_message(const std::string& client_name, const ClientK
   }
   if (refuse_revoked_client(client_name, client_keys, request)) return;
   if (request.has_backup()) return host_.handle_backup_request(client_name, client_keys, request);
-  if (!request.unreachable_leader().empty() && !is_forwarded_name(client_name) &&
-      host_.can_forward_to(request.unreachable_leader())) {
+  if (!request.unreachable_leader().empty() && !request.has_stream_control() &&
+      !is_forwarded_name(client_name) && host_.can_forward_to(request.unreachable_leader())) {
     const Result<void> forwarded =
         forwarder_.forward_request(request.unreachable_leader(), client_name, client_keys, request, message);
     if (!forwarded) send_error(client_name, request, forwarded.error());
     return;
   }
   request.clear_unreachable_leader();
-  if (!host_.is_leader()) {
+  const bool is_local_read = request.has_local_read() && read_indexes_.is_following() &&
+                             (request.has_get() || request.has_list() || request.has_watch());
+  if (!host_.is_leader() && !is_local_read && !request.has_stream_control()) {
     if (request.has_membership()) return serve_membership_request(client_name, client_keys, request);
     return send_error(client_name, request, {ErrorCode::unavailable, ""});
   }
@@ -149,6 +154,8 @@ void ClientService::handle_message(const std::string& client_name, const ClientK
     return send_error(client_name, request,
                       {ErrorCode::permission_denied, fmt::format("{} is not a member of the cluster", name)});
   }
+  if (request.has_stream_control())
+    return streams_.handle_request(client_name, client_keys, request.stream_control());
   if (request.has_find_leader()) return answer_probe(client_name, client_keys, std::move(request));
   if (request.has_renew_lease()) {
     leases_.extend_lease({request.renew_lease().lease_id()}, get_certificate_name(client_name),
@@ -176,6 +183,22 @@ bool ClientService::refuse_revoked_client(const std::string& client_name, const 
   return true;
 }
 
+void ClientService::set_last_write_position(WritePosition position) {
+  constexpr std::size_t kMaxEarlierPositionCount = 16;
+  const WritePosition previous = std::exchange(last_write_position_, position);
+  if (previous.leadership_id == position.leadership_id) return;
+  earlier_positions_.push_back(previous);
+  if (earlier_positions_.size() > kMaxEarlierPositionCount) earlier_positions_.pop_front();
+}
+
+bool ClientService::is_known_write(const client::proto::WritePosition& position) const {
+  const auto covers_position = [&](const WritePosition& last) {
+    return position.leadership_id() == last.leadership_id && position.index() <= last.index.value;
+  };
+  return position.index() == 0 || covers_position(last_write_position_) ||
+         std::ranges::any_of(earlier_positions_, covers_position);
+}
+
 bool ClientService::contains_seen_map(const Request& probe) const {
   const client::proto::MapPosition& seen = probe.find_leader().seen_map_position();
   return map_service_.contains_epoch({seen.epoch()}, seen.digest());
@@ -189,10 +212,8 @@ void ClientService::answer_probe(const std::string& client_name, const ClientKey
                                           request, {ErrorCode::unavailable,
                                                     "it leads, but no majority of the monitors answers it"}));
   }
-  const client::proto::WritePosition& seen = request.find_leader().seen_position();
-  const bool is_verified = seen.index() == 0 || (seen.leadership_id() == last_write_position_.leadership_id &&
-                                                 seen.index() <= last_write_position_.index.value);
-  if (!is_verified || !contains_seen_map(request) || !has_applied_current_term())
+  if (!is_known_write(request.find_leader().seen_position()) || !contains_seen_map(request) ||
+      !has_applied_current_term())
     return reads_.add_read(client_name, client_keys, std::move(request));
   send_response(client_name, make_applied_response(request));
 }
@@ -202,6 +223,24 @@ Response ClientService::make_applied_response(const Request& request) const {
   response.set_index(store_state_.get_version());
   last_write_position_.copy_to(response);
   return response;
+}
+
+void ClientService::handle_confirmed_reads(const consensus::ConfirmedReads& confirmed) {
+  read_indexes_.answer_followers(confirmed);
+  reads_.handle_confirmed_reads(confirmed);
+  streams_.handle_confirmed_reads(confirmed);
+}
+
+void ClientService::start_reads() {
+  streams_.send_messages();
+  read_indexes_.send_request_if_due();
+  reads_.start_reads();
+}
+
+std::vector<std::string> ClientService::advance_watches() {
+  std::vector<std::string> client_names = reads_.advance_watches();
+  std::ranges::move(streams_.flush_streams(), std::back_inserter(client_names));
+  return client_names;
 }
 
 void ClientService::handle_tick() {
@@ -363,13 +402,14 @@ void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entr
   const bool had_applied_policy = has_applied_policy();
   for (const AppliedEntry& entry : entries) {
     store_state_ = entry.state;
-    if (entry.leadership_id) last_write_position_ = {*entry.leadership_id, {store_state_.get_version()}};
+    if (entry.leadership_id) set_last_write_position({*entry.leadership_id, {store_state_.get_version()}});
     if (entry.access_policy) set_access_policy(entry.access_policy);
     if (!entry.lease_changes.empty()) leases_.apply_changes(entry.lease_changes, environment_.get_time());
     for (const auto& [id, record] : entry.lease_changes) {
       if (!record) environment_.report_lease_end(id.value, store_state_.get_version());
     }
     reads_.handle_applied_entry(entry);
+    streams_.handle_applied_entry(entry, last_write_position_);
     if (writes_.empty() || writes_.front().position != store_state_.applied) continue;
     confirm_write(writes_.front(), entry.result);
     writes_.pop_front();
@@ -413,6 +453,9 @@ bool ClientService::answer_from_memory(const PendingRead& read) {
                        : checked.error());
   } else if (request.has_admin()) {
     serve_admin_request(read.client_name, request);
+  } else if (!is_known_write(request.local_read().seen_position())) {
+    send_error(read.client_name, request,
+               {ErrorCode::unavailable, "it may lack a write that the client saw"});
   } else if (request.has_renew_lease() || request.has_list_leases()) {
     answer_lease_request(read);
   } else if (request.has_get_access()) {
@@ -489,6 +532,10 @@ void ClientService::fail_pending_requests() {
     send_error(change.client_name, change.request, {ErrorCode::unavailable, ""});
   }
   reads_.fail_pending_reads();
+  std::string leader_name = host_.get_followed_leader();
+  if (host_.get_feature_gate().get_peer_version(leader_name) < kReadIndexFeatureVersion) leader_name.clear();
+  read_indexes_.set_followed_leader(std::move(leader_name));
+  streams_.handle_role_change();
   forwarder_.expire_requests(TimePoint::max());
 }
 

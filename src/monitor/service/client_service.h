@@ -17,6 +17,7 @@
 #include "monitor/feature_gate.h"
 #include "monitor/service/lease_table.h"
 #include "monitor/service/read_queue.h"
+#include "monitor/service/watch_streams.h"
 #include "monitor/state/access_policy.h"
 #include "monitor/state/write_history.h"
 
@@ -27,6 +28,7 @@ class ClientServiceHost {
   virtual ~ClientServiceHost() = default;
 
   [[nodiscard]] virtual bool is_leader() const = 0;
+  [[nodiscard]] virtual std::string get_followed_leader() const = 0;  // Or "".
   [[nodiscard]] virtual bool is_member_name(std::string_view name) const = 0;
   // Whether this monitor follows `leader_name`, and that serves forwarded requests.
   [[nodiscard]] virtual bool can_forward_to(const std::string& leader_name) const = 0;
@@ -67,7 +69,8 @@ class ClientService final : ReadQueueHost {
         environment_(environment),
         host_(host),
         cluster_id_(volume.get_superblock().cluster_id()),
-        reads_(watch_config, replica, volume, environment, output_, *this) {}
+        reads_(watch_config, replica, read_indexes_, volume, environment, output_, *this),
+        streams_(watch_config.progress_bytes, grants_, read_indexes_, environment) {}
 
   // Call at the start, and after a sync has replaced the store.
   [[nodiscard]] Result<void> load_state();
@@ -80,14 +83,19 @@ class ClientService final : ReadQueueHost {
   // The responses to forwarded requests may be lost.
   void handle_leader_reset() { forwarder_.expire_requests(TimePoint::max()); }
   void handle_tick();
-  void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed) {
-    reads_.handle_confirmed_reads(confirmed);
+  void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed);
+  void handle_read_index_request(const std::string& follower_name, const proto::ReadIndex& request) {
+    read_indexes_.handle_request(follower_name, request);
   }
+  void handle_read_index_reply(const proto::ReadIndex& reply) {
+    if (const auto confirmed = read_indexes_.handle_reply(reply)) handle_confirmed_reads(*confirmed);
+  }
+  void handle_client_reset(const std::string& client_name) { streams_.remove_stream(client_name); }
   void handle_applied_entries(const std::vector<AppliedEntry>& entries);
   // Call when the role or the term changes, and when the monitor stops serving.
   void fail_pending_requests();
-  void start_reads() { reads_.start_reads(); }
-  [[nodiscard]] std::vector<std::string> advance_watches() { return reads_.advance_watches(); }
+  void start_reads();
+  [[nodiscard]] std::vector<std::string> advance_watches();
 
   // Each change of the policy creates a new object.
   [[nodiscard]] const std::shared_ptr<const client::proto::AccessPolicy>& get_access_policy() const {
@@ -96,6 +104,7 @@ class ClientService final : ReadQueueHost {
   // Also true if this leader has proposed the revocation.
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const;
   [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
+  [[nodiscard]] const WatchStreams& get_watch_streams() const { return streams_; }
   [[nodiscard]] const LeaseTable& get_lease_table() const { return leases_; }
 
  private:
@@ -116,6 +125,9 @@ class ClientService final : ReadQueueHost {
 
   [[nodiscard]] bool has_applied_current_term() const;
   void set_access_policy(std::shared_ptr<const client::proto::AccessPolicy> policy);
+  void set_last_write_position(WritePosition position);
+  // False also for an applied write of a leadership that memory does not hold.
+  [[nodiscard]] bool is_known_write(const client::proto::WritePosition& position) const;
   [[nodiscard]] bool contains_seen_map(const client::proto::Request& probe) const;
   void answer_probe(const std::string& client_name, const ClientKeys& client_keys,
                     client::proto::Request request);
@@ -167,6 +179,7 @@ class ClientService final : ReadQueueHost {
   WritePosition last_write_position_;
   std::shared_ptr<const client::proto::AccessPolicy> policy_;
   GrantTable grants_;
+  std::deque<WritePosition> earlier_positions_;  // The last write of each recent leadership.
 
   std::optional<std::uint64_t> leadership_id_;  // Drawn at the first write of each term.
   RequestQuota write_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
@@ -175,7 +188,9 @@ class ClientService final : ReadQueueHost {
   std::deque<Change> queued_changes_;
   // The requests that the map and membership services have not answered, except for member list queries.
   std::size_t service_call_count_ = 0;
+  ReadIndexSource read_indexes_{cluster_id_, replica_, environment_};
   ReadQueue reads_;
+  WatchStreams streams_;
   LeaseTable leases_;
   // The identity under which this process revokes expired leases. The ID is drawn at the first one.
   std::string expiry_client_id_;

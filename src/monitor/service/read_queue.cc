@@ -24,6 +24,11 @@ constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20;
 constexpr std::size_t kMaxBatchStepCount = 65536;
 constexpr std::size_t kStepsPerRead = 128;
 
+// A leader is busy above 10,000 changes of the reading client a second, which take about a third of a core.
+// Consecutive reads of one client share their system calls.
+constexpr Duration kLoadInterval = std::chrono::milliseconds(50);
+constexpr std::size_t kMaxReaderChangeCount = 500;
+
 constexpr Duration kWatchExpiryInterval = std::chrono::milliseconds(100);
 constexpr std::uint64_t kMaxTimeoutMs = UINT32_MAX;  // Prevents an overflow.
 
@@ -128,7 +133,9 @@ void ReadQueue::add_read(const std::string& client_name, ClientKeys client_keys,
   PendingRead read{
       .client_name = client_name, .request = std::move(request), .client_keys = std::move(client_keys)};
   if (!admit_read(read)) return;
-  if (max_wait.count() > 0) read.wait_deadline = environment_.get_time() + max_wait;
+  read.is_leader_busy = record_read_load(read);
+  if (max_wait.count() > 0 && !read_indexes_.is_following())
+    read.wait_deadline = environment_.get_time() + max_wait;
   if (read.request.has_timeout_ms()) {
     read.client_deadline = environment_.get_time() +
                            std::chrono::milliseconds(std::min(read.request.timeout_ms(), kMaxTimeoutMs));
@@ -136,8 +143,21 @@ void ReadQueue::add_read(const std::string& client_name, ClientKeys client_keys,
   request_read_index(std::move(read));
 }
 
+bool ReadQueue::record_read_load(const PendingRead& read) {
+  if (read.request.has_local_read() || !(read.request.has_get() || read.request.has_list())) return false;
+  if (const TimePoint now = environment_.get_time(); now >= load_interval_end_) {
+    load_interval_end_ = now + kLoadInterval;
+    reader_change_count_ = 0;
+  }
+  if (last_reader_name_ != read.client_name) {
+    last_reader_name_ = read.client_name;
+    ++reader_change_count_;
+  }
+  return reader_change_count_ > kMaxReaderChangeCount;
+}
+
 void ReadQueue::request_read_index(PendingRead read) {
-  const Result<consensus::ReadId> id = replica_.request_read();
+  const Result<consensus::ReadId> id = read_indexes_.request_read();
   if (!id) return fail_read(read);
   read.id = *id;
   unconfirmed_reads_.push_back(std::move(read));
@@ -205,6 +225,7 @@ std::vector<std::string> ReadQueue::advance_watches() {
 }
 
 void ReadQueue::start_reads() {
+  finish_held_batches();
   if (is_watch_progress_due_ || log_bytes_since_watch_progress_ >= config_.progress_bytes)
     send_watch_progress();
   for (auto client = blocked_reads_.begin(); client != blocked_reads_.end();) {
@@ -247,7 +268,7 @@ void ReadQueue::start_read(PendingRead read, Batch& batch) {
   if (const Result<void> access = host_.check_access(read); !access) return fail_read(read, access.error());
   if (host_.answer_from_memory(read)) return release_read(read);
   if (read.request.has_watch()) return start_watch(std::move(read), batch);
-  if (std::optional<Message> message = read_from_cache(read.request))
+  if (std::optional<Message> message = read_from_cache(read))
     return finish_read(std::move(read), {.message = std::move(message)}, /*may_wait=*/true);
   batch.reads.push_back(std::move(read));
 }
@@ -271,6 +292,10 @@ void ReadQueue::start_watch(PendingRead watch, Batch& batch) {
   }
   watch.plan = recent_changes_.plan_read(request.prefix(), {after_version - store_state_.version_offset});
   batch.step_count += watch.plan.step_count;
+  if (read_indexes_.is_following()) {
+    const consensus::ReplicaStatus status = replica_.get_status();
+    watch.plan.max_readable_index = std::min(status.durable_index, status.commit_index);
+  }
   if (!watch.plan.ranges.empty()) return batch.reads.push_back(std::move(watch));
   if (environment_.get_time() < watch.wait_deadline) return watches_.add_watch(std::move(watch));
   host_.send_response(watch.client_name, host_.make_applied_response(watch.request));
@@ -278,11 +303,13 @@ void ReadQueue::start_watch(PendingRead watch, Batch& batch) {
 }
 
 // Saves a Get of a recently written key two thread wake-ups.
-std::optional<Message> ReadQueue::read_from_cache(const Request& request) const {
+std::optional<Message> ReadQueue::read_from_cache(const PendingRead& read) const {
+  const Request& request = read.request;
   if (!request.has_get()) return std::nullopt;
+  Response response = host_.make_applied_response(request);
+  response.set_is_leader_busy(read.is_leader_busy);
   // The store runs ahead of handle_applied_entry, so the key may be newer than this response.
-  return execute_cached_get(*volume_.get_store(), store_state_.version_ranges, request.get().key(),
-                            host_.make_applied_response(request));
+  return execute_cached_get(*volume_.get_store(), store_state_.version_ranges, request.get().key(), response);
 }
 
 Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& volume,
@@ -298,8 +325,9 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
   std::size_t response_bytes = 0;
   for (const PendingRead& read : batch) {
     const Request& request = read.request;
-    auto& [response, message, damage] =
-        results.emplace_back(ExecutedRead{.response = client::make_response(request)});
+    auto& [response, message, damage, snapshot_index] = results.emplace_back(
+        ExecutedRead{.response = client::make_response(request), .snapshot_index = state->applied.index});
+    response.set_is_leader_busy(read.is_leader_busy);
     response.set_index(state->get_version());
     position->copy_to(response);
     const auto set_message = [&](std::optional<Message> found) { results.back().message = std::move(found); };
@@ -338,38 +366,53 @@ void ReadQueue::start_batch(std::size_t lane_index, std::vector<PendingRead> rea
   const auto batch = std::make_shared<std::vector<PendingRead>>(std::move(reads));
   batch_states_[lane_index] = BatchState::running;
   running_batches_[lane_index] = batch;
-  const auto finish_batch = [this, lane_index, batch](Result<std::vector<ExecutedRead>> results) {
-    const bool may_wait = std::exchange(batch_states_[lane_index], BatchState::none) == BatchState::running;
-    running_batches_[lane_index].reset();
-    const std::size_t served_count = results ? results->size() : 0;
-    // If the batch reached its byte limit, the clients that it served go to the end of the queue.
-    std::set<std::string> served_clients;
-    for (std::size_t index = 0; index < served_count; ++index) {
-      if (served_count < batch->size()) served_clients.insert((*batch)[index].client_name);
-      finish_read(std::move((*batch)[index]), std::move((*results)[index]), may_wait);
-    }
-    for (; batch->size() > served_count; batch->pop_back()) {
-      if (!may_wait) {
-        fail_read(batch->back());
-      } else if (!results && results.error().code == ErrorCode::corrupt_data) {
-        fail_read(batch->back(), results.error());
-      } else if (served_clients.contains(batch->back().client_name)) {
-        get_confirmed_queue(batch->back()).push_back(std::move(batch->back()));
-      } else {
-        get_confirmed_queue(batch->back()).push_front(std::move(batch->back()));
-      }
-    }
-    if (!results) host_.handle_client_read_error(results.error());
-  };
   environment_.run_task(
       kReadLanes[lane_index], [batch, &volume = volume_] { return execute_batch(volume, *batch); },
-      finish_batch);
+      [this, lane_index](Result<std::vector<ExecutedRead>> results) {
+        if (!read_indexes_.is_following() || !results || results->empty())
+          return finish_batch(lane_index, std::move(results));
+        held_results_[lane_index] = std::move(*results);
+        finish_held_batches();
+      });
+}
+
+void ReadQueue::finish_held_batches() {
+  for (std::size_t lane_index = 0; lane_index < kReadLanes.size(); ++lane_index) {
+    std::vector<ExecutedRead>& results = held_results_[lane_index];
+    if (results.empty()) continue;
+    if (batch_states_[lane_index] != BatchState::running ||
+        results.front().snapshot_index <= store_state_.applied.index)
+      finish_batch(lane_index, std::exchange(results, {}));
+  }
+}
+
+void ReadQueue::finish_batch(std::size_t lane_index, Result<std::vector<ExecutedRead>> results) {
+  const bool may_wait = std::exchange(batch_states_[lane_index], BatchState::none) == BatchState::running;
+  const auto batch = std::exchange(running_batches_[lane_index], nullptr);
+  const std::size_t served_count = results ? results->size() : 0;
+  // If the batch reached its byte limit, the clients that it served go to the end of the queue.
+  std::set<std::string> served_clients;
+  for (std::size_t index = 0; index < served_count; ++index) {
+    if (served_count < batch->size()) served_clients.insert((*batch)[index].client_name);
+    finish_read(std::move((*batch)[index]), std::move((*results)[index]), may_wait);
+  }
+  for (; batch->size() > served_count; batch->pop_back()) {
+    if (!may_wait) {
+      fail_read(batch->back());
+    } else if (!results && results.error().code == ErrorCode::corrupt_data) {
+      fail_read(batch->back(), results.error());
+    } else if (served_clients.contains(batch->back().client_name)) {
+      get_confirmed_queue(batch->back()).push_back(std::move(batch->back()));
+    } else {
+      get_confirmed_queue(batch->back()).push_front(std::move(batch->back()));
+    }
+  }
+  if (!results) host_.handle_client_read_error(results.error());
 }
 
 void ReadQueue::finish_read(PendingRead read, ExecutedRead result, bool may_wait) {
   if (result.damage) host_.handle_client_read_error(*result.damage);
-  // A follower can apply an entry before it has overwritten another with that index in its durable log.
-  // Its store can also be ahead of the access policy that it knows.
+  // A batch that a leader has started lacks a follower's limits on the log and on the snapshot.
   if (!may_wait) return fail_read(read);
   if (read.denial) return fail_read(read, *read.denial);
   if (result.damage) return fail_read(read, *result.damage);
@@ -407,7 +450,8 @@ void ReadQueue::fail_pending_reads() {
   // The next leader's log may start after the version that a waiting watch has last learned. If the replica
   // still leads, the node has failed, and its store may have diverged.
   if (replica_.get_status().role != consensus::Role::leader) send_watch_progress();
-  std::ranges::replace(batch_states_, BatchState::running, BatchState::running_after_lost_leadership);
+  std::ranges::replace(batch_states_, BatchState::running, BatchState::running_after_role_change);
+  finish_held_batches();
   for (auto* reads : {&confirmed_reads_, &confirmed_watches_, &unconfirmed_reads_}) {
     for (const PendingRead& read : std::exchange(*reads, {})) fail_read(read);
   }

@@ -1,4 +1,4 @@
-// The leader's linearizable reads. Each waits for a read index, and then for the store to reach it. It is
+// Linearizable reads. Each waits for a read index, and then for the store to reach it. It is
 // answered at once if memory holds the result, and otherwise in the background. Owned by the node's thread.
 //
 // Invariant: a response is either in the messenger's bounded send queue or does not exist. If that queue has
@@ -7,12 +7,14 @@
 // A batch takes its snapshot at some time between its start and its end, so each access policy in that
 // interval must permit its reads. The leader proposes no write between a change of the policy and its apply,
 // so a snapshot holds no value that follows a policy which the node's thread has not seen.
+// A follower's can, so it finishes a batch only once that thread has reached the snapshot.
 #pragma once
 
 #include <deque>
 
 #include "consensus/replica.h"
 #include "monitor/service/forwarding.h"
+#include "monitor/service/read_index_source.h"
 #include "monitor/service/watch_table.h"
 #include "monitor/state/state_machine.h"
 #include "monitor/storage/volume.h"
@@ -49,10 +51,11 @@ class ReadQueue {
   static constexpr std::size_t kMaxWatchCount = 65536;
   static constexpr std::size_t kMaxPendingBytes = std::size_t{16} << 20;  // Of reads, and again of watches.
 
-  ReadQueue(const WatchConfig& config, consensus::Replica& replica, Volume& volume, Environment& environment,
-            ClientOutput& output, ReadQueueHost& host)
+  ReadQueue(const WatchConfig& config, consensus::Replica& replica, ReadIndexSource& read_indexes,
+            Volume& volume, Environment& environment, ClientOutput& output, ReadQueueHost& host)
       : config_(config),
         replica_(replica),
+        read_indexes_(read_indexes),
         volume_(volume),
         environment_(environment),
         output_(output),
@@ -81,6 +84,7 @@ class ReadQueue {
     client::proto::Response response;  // Empty if `message` is set.
     std::optional<Message> message;    // The encoded response, if it has entries.
     std::optional<Error> damage;
+    consensus::LogIndex snapshot_index;
   };
 
   // The work of one lane.
@@ -97,11 +101,15 @@ class ReadQueue {
   void request_read_index(PendingRead read);
   void start_read(PendingRead read, Batch& batch);
   void start_watch(PendingRead watch, Batch& batch);
-  [[nodiscard]] std::optional<Message> read_from_cache(const client::proto::Request& request) const;
+  [[nodiscard]] std::optional<Message> read_from_cache(const PendingRead& read) const;
   [[nodiscard]] static Result<std::vector<ExecutedRead>> execute_batch(Volume& volume,
                                                                        const std::vector<PendingRead>& batch);
   [[nodiscard]] bool is_ready(const std::deque<PendingRead>& queue) const;
   void start_batch(std::size_t lane_index, std::vector<PendingRead> reads);
+  void finish_batch(std::size_t lane_index, Result<std::vector<ExecutedRead>> results);
+  void finish_held_batches();
+  // Counts the read, and returns whether its client should use a follower.
+  [[nodiscard]] bool record_read_load(const PendingRead& read);
   void finish_read(PendingRead read, ExecutedRead result, bool may_wait);
   void block_read(PendingRead read);
   void send_watch_progress();
@@ -110,6 +118,7 @@ class ReadQueue {
 
   const WatchConfig config_;
   consensus::Replica& replica_;
+  ReadIndexSource& read_indexes_;
   Volume& volume_;
   Environment& environment_;
   ClientOutput& output_;
@@ -129,9 +138,15 @@ class ReadQueue {
   std::uint64_t log_bytes_since_watch_progress_ = 0;
   bool is_watch_progress_due_ = false;  // A member list was applied after the last WatchProgress.
 
-  enum class BatchState { none, running, running_after_lost_leadership };
+  enum class BatchState { none, running, running_after_role_change };
   std::array<BatchState, kReadLanes.size()> batch_states_{};
   std::array<std::shared_ptr<std::vector<PendingRead>>, kReadLanes.size()> running_batches_;
+  // Empty, or the results of a running batch whose snapshot is ahead of store_state_.
+  std::array<std::vector<ExecutedRead>, kReadLanes.size()> held_results_;
+
+  TimePoint load_interval_end_;
+  std::string last_reader_name_;
+  std::size_t reader_change_count_ = 0;  // In the current interval.
 };
 
 }  // namespace seqlink::monitor

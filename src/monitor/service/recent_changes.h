@@ -15,6 +15,8 @@ namespace seqlink::monitor {
 struct ChangePlan {
   std::vector<consensus::IndexRange> ranges;  // Ascending.
   consensus::LogIndex last_index;
+  // A follower's disk can still hold replaced entries above this index.
+  consensus::LogIndex max_readable_index{UINT64_MAX};
   std::size_t step_count = 0;  // The work of computing the plan, in key comparisons.
 };
 

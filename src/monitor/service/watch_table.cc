@@ -1,6 +1,6 @@
 #include "monitor/service/watch_table.h"
 
-#include <algorithm>
+#include "monitor/service/prefix_search.h"
 
 namespace seqlink::monitor {
 
@@ -22,19 +22,10 @@ PendingRead WatchTable::take_watch(Entries::iterator entry) {
   return std::move(entries_by_prefix_.extract(entry).mapped().watch);
 }
 
-// Every prefix of `key` that sorts before the greatest entry up to `key` is also a prefix of that entry.
 std::vector<PendingRead> WatchTable::take_matching_watches(std::string_view key) {
   std::vector<PendingRead> watches;
-  for (auto end = entries_by_prefix_.upper_bound(key); end != entries_by_prefix_.begin();) {
-    const auto entry = std::prev(end);
-    if (key.starts_with(entry->first)) {
-      watches.push_back(take_watch(entry));
-    } else {
-      key = {key.begin(), std::ranges::mismatch(key, entry->first).in1};
-      if (key < entries_by_prefix_.begin()->first) break;
-      end = entries_by_prefix_.upper_bound(key);
-    }
-  }
+  for (const Entries::iterator entry : find_prefixes(entries_by_prefix_, key))
+    watches.push_back(take_watch(entry));
   return watches;
 }
 

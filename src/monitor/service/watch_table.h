@@ -31,6 +31,7 @@ struct PendingRead {
   std::optional<Error> denial;
   // Set if it reads the details of this committed transaction. `request` then has only its identity.
   std::optional<WriteResult> write_result;
+  bool is_leader_busy = false;  // For its response.
 };
 
 // The take functions remove and return watches.

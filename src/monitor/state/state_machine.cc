@@ -166,6 +166,7 @@ Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vect
     transaction->set_applied(committed.entry.get_position());
     outcome.state = transaction->get_state();
     outcome.log_bytes = get_charged_bytes(committed.entry);
+    if (!outcome.changed_keys.empty()) outcome.command = committed.entry.data;
   }
   SEQLINK_RETURN_IF_ERROR(std::move(*transaction).commit());
   return applied;

@@ -22,6 +22,7 @@ struct AppliedEntry {
       result;  // Of a write. The errors are the refusals of apply_once and apply_access_change.
   std::size_t log_bytes = 0;
   std::vector<std::string> changed_keys;
+  Payload command;  // The entry's data, if it has changed a key.
   LeaseChanges lease_changes;
   std::optional<std::uint64_t> leadership_id;                        // Of a request with a Proposal.
   std::shared_ptr<const client::proto::AccessPolicy> access_policy;  // Null if the entry left it unchanged.

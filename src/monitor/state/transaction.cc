@@ -281,6 +281,16 @@ Result<TransactionOutcome> execute_transaction(StoreTransaction& store, const Cl
   return outcome;
 }
 
+const std::string* find_written_value(const Transaction& transaction, std::string_view key) {
+  for (int index = transaction.operations_size() - 1; index >= 0; --index) {
+    const Operation& operation = transaction.operations(index);
+    if (operation.kind() == Operation::PUT && operation.key() == key) return &operation.value();
+    if (operation.kind() == Operation::DELETE && operation.key() == key) break;
+    if (operation.kind() == Operation::DELETE_PREFIX && key.starts_with(operation.key())) break;
+  }
+  return nullptr;
+}
+
 Result<std::vector<client::proto::Entry>> read_transaction_changes(const Snapshot& snapshot,
                                                                    const Transaction& transaction,
                                                                    std::uint64_t version) {

@@ -20,6 +20,10 @@ struct TransactionOutcome {
                                                              const ClientCommand& command,
                                                              std::uint64_t version);
 
+// Returns null for a deletion. Precondition: `transaction` has changed `key`.
+[[nodiscard]] const std::string* find_written_value(const client::proto::Transaction& transaction,
+                                                    std::string_view key);
+
 // One entry for each changed key, in key order. Precondition: `snapshot` has applied `transaction` at
 // `version`, and that has changed a key. Errors: those of read_deleted_keys.
 [[nodiscard]] Result<std::vector<client::proto::Entry>> read_transaction_changes(

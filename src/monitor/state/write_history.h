@@ -16,9 +16,9 @@ struct WritePosition {
   std::uint64_t leadership_id = 0;
   consensus::LogIndex index;  // 0 before the first write.
 
-  void copy_to(client::proto::Response& response) const {
-    response.mutable_position()->set_leadership_id(leadership_id);
-    response.mutable_position()->set_index(index.value);
+  void copy_to(auto& message) const {
+    message.mutable_position()->set_leadership_id(leadership_id);
+    message.mutable_position()->set_index(index.value);
   }
 };
 

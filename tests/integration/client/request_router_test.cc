@@ -106,6 +106,7 @@ TEST_F(RequestRouterTest, WatchAcceptsAResponseThatBlocksASlowLinkForLongerThanT
     if (request.watch().after_version() > 0) return;
     response.set_index(1);
     response.add_entries()->set_value(std::string(120'000, 'v'));
+    response.mutable_entries(0)->set_version(1);
     send_response(session, response);
   });
   TcpRelay relay(mock->get_listen_address());

@@ -44,6 +44,58 @@ TEST_F(WatchTest, DeliversEveryChangeOnceAndInOrderAcrossFailovers) {
   EXPECT_GE(watch.get_version(), delete_version);
 }
 
+// A large value is left to a poll, and so is each change while the stream's monitor is paused.
+TEST_F(WatchTest, NestedWatchesGetEveryChangeWhileEachMonitorPauses) {
+  start_cluster();
+  const auto watcher = create_client("admin.0");
+  std::vector<Watch> watches;
+  for (const char* prefix : {"", "watched/", "watched/", "watched/key"})
+    watches.push_back(unwrap_result(watcher->watch_prefix(prefix)));
+  for (const char* name : {"monitor.0", "monitor.1", "monitor.2"}) {
+    pause_process(name);
+    for (const std::size_t value_bytes : {1, 2, 600'000, 3}) {
+      const std::string value(value_bytes, 'v');
+      const std::uint64_t version = unwrap_result(get_client().put_value("watched/key", value)).index;
+      for (const Watch& watch : watches) {
+        const KeyChange change = unwrap_result(watch.wait_for_change(kTimeout)).value();
+        ASSERT_EQ(change.version, version);
+        ASSERT_TRUE(change.value == value);
+      }
+    }
+    resume_process(name);
+  }
+}
+
+TEST_F(WatchTest, ContinuesFromAFollowerIfTheLogOfTheLeaderStartsLater) {
+  start_cluster({.monitor_toml = "[monitor]\nretained_log_mib = 1"});
+  wait_until("every log is trimmed", [this] {
+    unwrap_result(get_client().put_value("bulk", std::string(1 << 20, 'v')));
+    return std::ranges::count(unwrap_result(get_client().get_monitor_statuses()), 0,
+                              &MonitorStatus::log_base_index) == 0;
+  });
+  const std::uint64_t version = unwrap_result(get_client().put_value("watched/key", "")).index;
+  wait_for_convergence();
+  wipe_disk("monitor.0");
+  start_process("monitor.0");
+  wait_until("monitor.0 leads", [this] {
+    wait_for_convergence();
+    const std::string leader = wait_for_leader();
+    if (leader == "monitor.0") return true;
+    kill_process(leader);
+    wait_for_leader();
+    start_process(leader);
+    return false;
+  });
+  ASSERT_GE(get_monitor_status("monitor.0").log_base_index, version);
+  // A follower that is slow to answer counts as one that lacks the change.
+  wait_until("a watch returns the change", [&] {
+    const auto change = get_client().watch_prefix("watched/", version - 1).and_then([](const Watch& watch) {
+      return watch.wait_for_change(kTimeout);
+    });
+    return change && change->value().version == version;
+  });
+}
+
 TEST_F(WatchTest, SlowWatcherIsCancelledWithoutAGap) {
   start_cluster({.monitor_count = 1, .monitor_toml = "[monitor]\nretained_log_mib = 1"});
   const Watch watch = unwrap_result(get_client().watch_prefix(""));

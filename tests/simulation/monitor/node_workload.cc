@@ -57,11 +57,21 @@ std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorI
       [this, &cluster, id](const std::string& client_name, const Message& message) {
         if (client_name.starts_with(kClientPrefix) && !cluster.has_old_disk(id))
           handle_response(cluster, message);
+        if (client_name == kStreamClientName && !cluster.has_old_disk(id))
+          handle_watch_events(cluster, id, message);
         if (client_name == "admin.backup" && !cluster.has_old_disk(id))
           handle_backup_response(cluster, message);
       });
   processes_.push_back(process.get());
   return process;
+}
+
+void NodeWorkload::send_to_monitor(Cluster& cluster, MonitorId id, const std::string& client_name,
+                                   const Message& message) {
+  if (!cluster.is_running(id)) return;
+  cluster.deliver_input(id, [this, id, client_name, message] {
+    processes_[id]->get_node().handle_client_message(client_name, message);
+  });
 }
 
 // A deposed leader is as likely a recipient as the current one.
@@ -70,10 +80,7 @@ void NodeWorkload::send_to_any_leader(Cluster& cluster, const std::string& clien
   const MonitorId first = cluster.scheduler.draw_below(cluster.get_machine_count());
   for (MonitorId offset = 0; offset < cluster.get_machine_count(); ++offset) {
     const MonitorId id = (first + offset) % cluster.get_machine_count();
-    if (!cluster.is_leading(id)) continue;
-    return cluster.deliver_input(id, [this, id, client_name, message] {
-      processes_[id]->get_node().handle_client_message(client_name, message);
-    });
+    if (cluster.is_leading(id)) return send_to_monitor(cluster, id, client_name, message);
   }
 }
 
@@ -89,6 +96,11 @@ void NodeWorkload::send_request(Cluster& cluster, std::size_t index) {
   if (has_suspended_client(index)) request.set_client_id(make_suspended_client_id(index));
   request.set_attempt(request.has_watch() ? request.watch().after_version() : request.first_seen_index());
   const std::string client_name = fmt::format("{}{}", kClientPrefix, client);
+  if (!client::has_side_effect(request) && !request.has_renew_lease() && cluster.scheduler.draw_chance(400)) {
+    request.mutable_local_read();
+    return send_to_monitor(cluster, cluster.scheduler.draw_below(cluster.get_machine_count()), client_name,
+                           client::encode_message(client::MessageType::request, request));
+  }
   // A client repeats an unanswered attempt only on a new session, which has a new name.
   if (is_client_cut_from_leader && client == kClientCount - 1)
     return send_through_any_follower(cluster, fmt::format("{}#{}", client_name, ++session_count_),
@@ -220,6 +232,7 @@ void NodeWorkload::forget_history() {
   suspended_indexes_.clear();
   disabled_indexes_.clear();
   version_owners_.clear();
+  streams_.clear();
 }
 
 void NodeWorkload::handle_response(Cluster& cluster, const Message& message) {
@@ -331,6 +344,7 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
     const MonitorId requester = (id + 1) % cluster.get_name_count();
     cluster.deliver_input(id, [this, id, requester] { processes_[id]->request_transfer(requester); });
   }
+  if (random.draw_chance(200)) toggle_subscription(cluster, id, random.draw_choice({"key", "key0", "key11"}));
   // A real client fails a disabled transaction at once, so that delays none of its other requests.
   if (send_times_.size() >= kMaxUnansweredCount + disabled_indexes_.size()) return;
 

@@ -38,6 +38,23 @@ class NodeWorkload final : public Workload {
 
  private:
   static constexpr std::size_t kClientCount = 3;
+  static constexpr const char* kStreamClientName = "admin.stream";
+  static constexpr Duration kHeartbeatTimeout = 2 * client::kStreamHeartbeatInterval;
+
+  struct WatchStream {
+    struct Subscription {
+      std::uint64_t id = 0;
+      std::optional<std::uint64_t> resume_version;
+    };
+    std::uint64_t id = 0;
+    TimePoint heartbeat_deadline;
+    std::map<std::string, Subscription> subscriptions;  // By prefix.
+  };
+
+  void toggle_subscription(Cluster& cluster, MonitorId id, const std::string& prefix);
+  void handle_watch_events(Cluster& cluster, MonitorId id, const Message& message);
+  void send_to_monitor(Cluster& cluster, MonitorId id, const std::string& client_name,
+                       const Message& message);
 
   [[nodiscard]] client::proto::Transaction draw_transaction(Scheduler& random);
   [[nodiscard]] std::uint64_t draw_recent_lease_id(Scheduler& random) const;
@@ -64,6 +81,8 @@ class NodeWorkload final : public Workload {
   std::set<std::size_t> disabled_indexes_;       // The operations whose last response was FEATURE_DISABLED.
   std::map<std::string, std::uint64_t> known_versions_;
   std::map<std::uint64_t, std::size_t> version_owners_;  // The operation of each confirmed write.
+  std::map<MonitorId, WatchStream> streams_;
+  std::uint64_t last_subscription_id_ = 0;
   std::uint64_t boot_count_ = 0;
   std::uint64_t lease_count_ = 0;  // Also the last ID.
   std::uint64_t session_count_ = 0;

@@ -37,6 +37,7 @@ void run_shard(const std::string& subject, std::uint64_t shard, std::uint64_t se
     EXPECT_GT(total.interrupted_recovery_count, 0);
   } else {
     EXPECT_GT(total.ended_lease_count, seed_count);
+    EXPECT_GT(total.streamed_change_count, seed_count);
   }
   EXPECT_GT(total.second_init_count, 0);
 }

@@ -32,6 +32,10 @@ class NodeCluster::Machine final : public Environment {
   }
   void send_to_client(const std::string& /*client_name*/, Message message) override {
     if (map::is_map_message(message)) return cluster_.client_map_messages.push_back(std::move(message));
+    if (client::get_message_type(message) == client::MessageType::watch_events) {
+      return require_value(client::decode_message(message, client::MessageType::watch_events,
+                                                  cluster_.watch_events_messages.emplace_back()));
+    }
     if (client::get_message_type(message) == client::MessageType::watch_progress) {
       return require_value(client::decode_message(message, client::MessageType::watch_progress,
                                                   cluster_.watch_progress_messages.emplace_back()));

@@ -62,6 +62,7 @@ class NodeCluster {
   std::set<std::pair<std::size_t, Lane>> stalled_lanes;  // The tasks of such a monitor and lane wait.
   std::vector<Message> client_map_messages;
   std::vector<client::proto::WatchProgress> watch_progress_messages;
+  std::vector<client::proto::WatchEvents> watch_events_messages;
   std::map<std::size_t, consensus::WallTime> wall_times;  // By monitor. They do not advance.
   std::set<std::string> closed_session_names;
   std::set<std::string> refusing_addresses;  // check_monitor_address fails for these.

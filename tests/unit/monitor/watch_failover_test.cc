@@ -1,6 +1,4 @@
 // Watches that continue on a leader which has synced or restarted.
-#include <gtest/gtest-spi.h>
-
 #include "client/membership.pb.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -78,6 +76,13 @@ class WatchFailoverTest : public testing::Test {
     return cluster.execute_request(id, make_watch(get_watch_version(), 0));
   }
 
+  // As a client does after NOT_FOUND from the leader.
+  Response resume_watch_on_third_monitor() {
+    Request request = make_watch(get_watch_version(), 0);
+    request.mutable_local_read();
+    return cluster.execute_request(3 - leader - follower, request);
+  }
+
   void depose_leader() {
     cluster.filter_packet = [this](NodeCluster::Packet& packet) { return packet.sender != leader; };
     cluster.run_until([this] { return !cluster.get_node(leader).is_leader(); });
@@ -119,15 +124,15 @@ TEST_F(WatchFailoverTest, WatchWithAnUndeliveredChangeDoesNotAdvance) {
   EXPECT_LT(get_watch_version(), write.index());
 }
 
-using WatchFailoverKnownIssueTest = WatchFailoverTest;
-
-TEST_F(WatchFailoverKnownIssueTest, IdleWatchContinuesOnAWipedMonitorAfterACrashOfTheLeader) {
+TEST_F(WatchFailoverTest, FollowerContinuesAWatchThatPrecedesTheSyncOfTheLeader) {
   trim_logs();
   start_waiting_watch();
   cluster.write_keys(3);
   sync_follower();
-  const Response response = resume_watch_on(follower);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response.error_message(), ""), "the watch is cancelled");
+  EXPECT_EQ(resume_watch_on(follower).code(), client::proto::NOT_FOUND);
+  const Response response = resume_watch_on_third_monitor();
+  EXPECT_EQ(response.error_message(), "");
+  EXPECT_GE(response.index(), cluster.get_node(follower).get_replica().get_status().base.index.value);
 }
 
 // The leader has applied a change of the watch, and another one that only its followers have logged.
@@ -147,8 +152,9 @@ class LaggingLogTest : public WatchFailoverTest {
     cluster.stalled_lanes.clear();
   }
 
-  void expect_both_changes() {
-    const Response response = resume_watch_on(leader);
+  void expect_both_changes() { expect_both_changes(resume_watch_on(leader)); }
+
+  static void expect_both_changes(const Response& response) {
     ASSERT_EQ(response.entries_size(), 2) << response.error_message();
     EXPECT_EQ(response.entries(0).key(), "watched/logged");
     EXPECT_EQ(response.entries(1).key(), "watched/unlogged");
@@ -172,15 +178,13 @@ TEST_F(LaggingLogTest, CleanStopOfADeposedLeaderKeepsItsLog) {
   expect_both_changes();
 }
 
-using LaggingLogKnownIssueTest = LaggingLogTest;
-
-TEST_F(LaggingLogKnownIssueTest, CrashAfterAStoreFlushKeepsTheLog) {
+TEST_F(LaggingLogTest, FollowerProvidesTheChangesThatACrashHasRemovedFromTheLog) {
   // Over half of retained_log_bytes, which starts a flush.
   ASSERT_TRUE(cluster.execute_request(leader, make_write(3, "other", std::string(2100, 'v'))).is_applied());
   cluster.run_for(50ms);
   restart_leader();
-  const std::uint64_t base_index = cluster.get_node(leader).get_replica().get_status().base.index.value;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(base_index, start_version), "base_index");
+  EXPECT_EQ(resume_watch_on(leader).code(), client::proto::NOT_FOUND);
+  expect_both_changes(resume_watch_on_third_monitor());
 }
 
 }  // namespace
