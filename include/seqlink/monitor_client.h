@@ -44,6 +44,11 @@ inline constexpr std::size_t kMaxPrefixDeleteKeyCount = 10000;
 inline constexpr std::size_t kMaxPrefixDeleteKeyBytes = std::size_t{4} << 20;
 inline constexpr std::size_t kMaxPrefixDeleteValueBytes = std::size_t{64} << 20;
 
+// What each certificate name besides admin.* may store, unless a Quota matches it. A write that would add to
+// its keys beyond that fails with resource_exhausted.
+inline constexpr std::uint64_t kDefaultQuotaBytes = std::uint64_t{128} << 20;
+inline constexpr std::size_t kStoredKeyOverheadBytes = 128;  // Counts for each key, with its value.
+
 struct KeyValue {
   std::string key;
   std::string value;
@@ -146,7 +151,7 @@ class Watch {
   // Returns the next change, or nothing after `timeout`. Errors follow all earlier changes.
   // unavailable: no quorum has answered for request_timeout, so changes may be outstanding. It replaces the
   // empty result until one answers, and ends a longer wait. The watch continues; every other error is final.
-  // not_found: the watch fell behind the leader's retained log, and was cancelled.
+  // not_found: the watch fell behind the monitors' retained logs, and was cancelled.
   [[nodiscard]] Result<std::optional<KeyChange>> wait_for_change(Duration timeout) const;
   // Every change up to this version has been returned, so another watch can continue from it.
   [[nodiscard]] std::uint64_t get_version() const;
@@ -160,6 +165,7 @@ class Watch {
 };
 
 // Without a grant, admin.* may access every key, and any other certificate NAME the keys under "NAME/".
+// A grant for exactly that name and prefix replaces this default.
 struct Grant {
   std::string name;  // A certificate name, or the start of one followed by "*".
   std::string prefix;
@@ -176,6 +182,23 @@ struct RevokedCertificate {
 struct AccessPolicy {
   std::vector<Grant> grants;
   std::vector<RevokedCertificate> revoked_certificates;
+};
+
+// Applies to each matching name separately. An exact name takes precedence, and then the longest pattern.
+struct Quota {
+  std::string name;  // As in a Grant.
+  std::uint64_t max_bytes = 0;
+};
+
+struct QuotaUsage {
+  std::string name;
+  std::uint64_t stored_bytes = 0;  // Of the keys that this name has written last.
+  std::uint64_t max_bytes = 0;
+};
+
+struct QuotaList {
+  std::vector<Quota> quotas;
+  std::vector<QuotaUsage> usages;
 };
 
 struct MonitorStatus {
@@ -334,6 +357,10 @@ class MonitorClient {
   [[nodiscard]] Result<void> remove_grant(const std::string& name, const std::string& prefix);
   [[nodiscard]] Result<void> revoke_certificate(const RevokedCertificate& certificate);
   [[nodiscard]] Result<AccessPolicy> get_access_policy();
+  [[nodiscard]] Result<void> set_quota(const Quota& quota);
+  [[nodiscard]] Result<void> remove_quota(const std::string& name);
+  // Without an admin.* certificate, it returns only the caller's usage.
+  [[nodiscard]] Result<QuotaList> list_quotas();
 
   // Replaces `path` by a backup with every write that was confirmed before the call. It needs an admin.*
   // certificate, and a quorum at its start. If its monitor fails or is silent for request_timeout, it starts

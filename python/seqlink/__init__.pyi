@@ -323,6 +323,11 @@ class WriteResult:
     def __bool__(self) -> bool:
         """Returns is_applied."""
 
+class QuotaUsage:
+    name: str
+    stored_bytes: int  # Of the keys that this certificate name has written last.
+    max_bytes: int
+
 class BackupStatus:
     monitor_name: str  # The monitor that provides the store.
     version: int  # The file holds exactly the writes up to this one. 0 until that monitor has answered.
@@ -540,6 +545,11 @@ class MonitorClient:
         self, key: _Text, *, after_token: int = 0, timeout: float | None = None
     ) -> ElectedLeader:
         """Returns the current leader, once its fencing token exceeds `after_token`."""
+    def set_quota(self, name: str, max_bytes: int) -> None:
+        """`name` is a certificate name, or the start of one followed by "*". Needs an admin.* certificate."""
+    def remove_quota(self, name: str) -> None: ...
+    def list_quota_usages(self) -> list[QuotaUsage]:
+        """Without an admin.* certificate, returns only the caller's."""
     def get_monitor_statuses(self) -> list[MonitorStatus]: ...
     def write_backup(
         self, path: StrPath, *, on_progress: Callable[[BackupStatus], object] | None = None

@@ -39,6 +39,37 @@ Result<void> MonitorClient::revoke_certificate(const RevokedCertificate& certifi
   return {};
 }
 
+Result<void> MonitorClient::set_quota(const Quota& quota) {
+  Request request;
+  client::proto::Quota& body = *request.mutable_change_access()->mutable_set_quota();
+  body.set_name(quota.name);
+  body.set_max_bytes(quota.max_bytes);
+  SEQLINK_RETURN_IF_ERROR(client::call_leader(*state_->router, std::move(request)));
+  return {};
+}
+
+Result<void> MonitorClient::remove_quota(const std::string& name) {
+  Request request;
+  request.mutable_change_access()->mutable_remove_quota()->set_name(name);
+  const Result<Response> response = client::call_leader(*state_->router, std::move(request));
+  SEQLINK_RETURN_IF_ERROR(response);
+  if (response->is_applied()) return {};
+  return make_error(ErrorCode::not_found, fmt::format("no quota is set for {}", name));
+}
+
+Result<QuotaList> MonitorClient::list_quotas() {
+  Request request;
+  request.mutable_list_quotas();
+  const Result<Response> response = client::call_leader(*state_->router, std::move(request));
+  SEQLINK_RETURN_IF_ERROR(response);
+  QuotaList list;
+  for (const auto& quota : response->access_policy().quotas())
+    list.quotas.push_back({quota.name(), quota.max_bytes()});
+  for (const auto& usage : response->quota_usages())
+    list.usages.push_back({usage.name(), usage.stored_bytes(), usage.max_bytes()});
+  return list;
+}
+
 Result<AccessPolicy> MonitorClient::get_access_policy() {
   Request request;
   request.mutable_get_access();

@@ -44,16 +44,22 @@ Result<void> validate_identity(const proto::Request& request) {
   return make_error(ErrorCode::invalid_argument, "only the leader may set the field proposal");
 }
 
+Result<void> validate_name_pattern(std::string_view pattern) {
+  if (pattern == "*") return {};
+  if (pattern.ends_with('*')) pattern.remove_suffix(1);
+  return validate_name(pattern);
+}
+
 Result<void> validate_grant(const proto::Grant& grant) {
-  std::string_view name = grant.name();
-  if (name.ends_with('*')) name.remove_suffix(1);
-  if (grant.name() != "*") SEQLINK_RETURN_IF_ERROR(validate_name(name));
+  SEQLINK_RETURN_IF_ERROR(validate_name_pattern(grant.name()));
   return validate_size("prefix", grant.prefix().size(), kMaxKeyBytes);
 }
 
 Result<void> validate_access_change(const proto::ChangeAccess& change) {
   if (change.has_add_grant()) return validate_grant(change.add_grant());
   if (change.has_remove_grant()) return validate_grant(change.remove_grant());
+  if (change.has_set_quota()) return validate_name_pattern(change.set_quota().name());
+  if (change.has_remove_quota()) return validate_name_pattern(change.remove_quota().name());
   const proto::Revocation& revocation = change.revoke_certificate();
   SEQLINK_RETURN_IF_ERROR(validate_key_fingerprint(revocation.key_fingerprint()));
   return revocation.name().empty() ? Result<void>() : validate_name(revocation.name());
@@ -323,6 +329,7 @@ bool has_side_effect(const proto::Request& request) {
     case proto::Request::kBackup:
     case proto::Request::kRenewLease:
     case proto::Request::kListLeases:
+    case proto::Request::kListQuotas:
     case proto::Request::kStreamControl:
       return false;
     case proto::Request::kAdmin:
@@ -356,7 +363,8 @@ Result<void> check_response_size(const proto::Request& request, std::size_t size
 
 std::string describe_disabled_transactions(const std::vector<std::string>& monitor_names) {
   return fmt::format(
-      "map values and history, the removal of daemons, leases and transactions are disabled until every "
+      "map values and history, the removal of daemons, quotas, leases and transactions are disabled until "
+      "every "
       "monitor has run release 0.5.0 or later; upgrade, start or remove {}",
       fmt::join(monitor_names, ", "));
 }

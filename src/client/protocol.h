@@ -89,9 +89,13 @@ enum class MessageType : std::uint8_t {
   return operation.kind() != proto::Transaction::Operation::GRANT_LEASE &&
          operation.kind() != proto::Transaction::Operation::REVOKE_LEASE;
 }
+[[nodiscard]] inline bool is_quota_change(const proto::ChangeAccess& change) {
+  return change.has_set_quota() || change.has_remove_quota();
+}
 // Whether the request fails while a monitor runs release 0.4.0.
 [[nodiscard]] inline bool needs_transactions(const proto::Request& request) {
   return request.has_transaction() || request.has_renew_lease() || request.has_list_leases() ||
+         request.has_list_quotas() || is_quota_change(request.change_access()) ||
          request.admin().operation() >= map::proto::AdminRequest::REMOVE;
 }
 // Whether the request changes the store or the map.

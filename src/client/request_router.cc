@@ -85,6 +85,8 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
   messenger_config.is_client = true;
   messenger_config.data_directory.clear();
   messenger_config.dispatch_threads = 1;
+  messenger_config.application_loops = false;
+  messenger_config.busy_poll_time = {};
   Handlers handlers{.on_message =
                         [=](Delivery& delivery) {
                           if (get_message_type(delivery.message) == MessageType::watch_events)
@@ -421,6 +423,10 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
       --entry->second.unrefused_attempt_count;
     fail_request(number, code, response.error_message());
   };
+  // A local read can be sent before the monitor's directory arrives.
+  if (!is_leader_request && direct_requests_.at(number).request.has_local_read() &&
+      directory_.find_conflict(name))
+    return fail_with(ErrorCode::unavailable);
   const proto::Code code = response.code();
   if (code == proto::OK) {
     if (is_leader_request && entry->second.is_in_window) window_.handle_success(now);
@@ -442,6 +448,8 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
   }
   if (code == proto::FEATURE_DISABLED) return fail_with(ErrorCode::unavailable);
   if (code == proto::INVALID_ARGUMENT) return fail_with(ErrorCode::invalid_argument);
+  if (response.transaction_result().exceeded_limit() == proto::TransactionResult::STORED_BYTES)
+    return fail_with(ErrorCode::resource_exhausted);
   if (code == proto::PERMISSION_DENIED || code == proto::WRONG_CLUSTER)
     return fail_with(ErrorCode::permission_denied);
   if (code == proto::NOT_FOUND) return fail_with(ErrorCode::not_found);

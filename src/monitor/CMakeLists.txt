@@ -52,6 +52,7 @@ seqlink_add_library(monitor_core
     state/log_replay.cc
     state/retry_records.cc
     state/state_machine.cc
+    state/stored_bytes.cc
     state/transaction.cc
     state/write_history.cc
     storage/digest.cc

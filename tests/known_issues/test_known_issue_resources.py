@@ -1,4 +1,4 @@
-"""Expected failures for memory and storage that nothing limits."""
+"""Expected failures for memory that nothing limits."""
 
 import re
 import sys
@@ -8,25 +8,7 @@ from pathlib import Path
 
 import seqlink
 from known_issues import check_promise, known_issue
-from processes import SEQLINK, TIMEOUT_SECONDS, ProcessGroup, run_program
-
-
-@known_issue
-def test_read_only_grant_limits_the_own_prefix_of_a_client(tmp_path: Path) -> None:
-    directory = tmp_path / "cluster"
-    group = ProcessGroup(tmp_path)
-    with ExitStack() as stack:
-        stack.callback(group.kill_processes)
-        group.start_monitors(directory)
-        run_program(SEQLINK, "status", "-d", directory, f"--wait={TIMEOUT_SECONDS}")
-        run_program(SEQLINK, "cluster", "issue", "-d", directory, "client.0")
-        run_program(SEQLINK, "auth", "grant", "-d", directory, "client.0", "read", "client.0/")
-        client = seqlink.MonitorClient(directory / "client.0/seqlink.toml", request_timeout=TIMEOUT_SECONDS)
-        try:
-            stack.enter_context(client).put_value("client.0/key", b"value")
-        except seqlink.Error as error:
-            assert error.code == "permission_denied"
-        check_promise(client.get_value("client.0/key") is None, "the write was applied")
+from processes import ProcessGroup
 
 
 def read_resident_mib() -> int:

@@ -37,6 +37,8 @@ std::string_view get_family_name(Family family) {
       return "map";
     case Family::membership:
       return "membership";
+    case Family::quota:
+      return "quota";
     case Family::retry:
       return "retry";
   }

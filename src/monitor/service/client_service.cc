@@ -95,6 +95,7 @@ Result<void> ClientService::load_state() {
 
 void ClientService::set_access_policy(std::shared_ptr<const AccessPolicy> policy) {
   grants_ = GrantTable(*policy);
+  quotas_ = QuotaTable(*policy);
   policy_ = std::move(policy);
   reads_.handle_policy_change();
   streams_.handle_policy_change();
@@ -359,10 +360,22 @@ Result<void> ClientService::check_policy_limits(const Request& request) const {
   return {};
 }
 
+void ClientService::fill_proposal(std::string_view certificate_name, Request& request) {
+  if (!leadership_id_) leadership_id_ = environment_.draw_random();
+  client::proto::Proposal& proposal = *request.mutable_proposal();
+  proposal.set_leadership_id(*leadership_id_);
+  proposal.set_needs_upgrade_grant(last_write_position_.index.value == 0 && !policy_->grants().empty());
+  if (get_peer_role(certificate_name) != PeerRole::admin &&
+      host_.get_feature_gate().get_enabled_version() >= kQuotaFeatureVersion)
+    proposal.set_quota_bytes(quotas_.get_quota_bytes(certificate_name));
+  if (request.has_transaction() || proposal.has_quota_bytes())
+    proposal.mutable_certificate_name()->assign(certificate_name);
+}
+
 void ClientService::propose_write(Change write) {
   auto& [client_name, client_keys, request, size_bytes] = write;
   Request identity = copy_identity(request);
-  if (request.has_transaction()) identity.set_client_id(request.client_id());
+  identity.set_client_id(request.client_id());
   if (request.has_change_access()) *identity.mutable_change_access() = request.change_access();
   if (!grants_.check_access(get_certificate_name(client_name), request) || !check_policy_limits(request)) {
     copy_accessed_keys(request, identity);
@@ -374,12 +387,7 @@ void ClientService::propose_write(Change write) {
         client_name, request,
         {ErrorCode::would_block, fmt::format("{} writes are pending", write_quota_.get_request_count())});
   }
-  if (!leadership_id_) leadership_id_ = environment_.draw_random();
-  client::proto::Proposal& proposal = *request.mutable_proposal();
-  proposal.set_leadership_id(*leadership_id_);
-  proposal.set_needs_upgrade_grant(last_write_position_.index.value == 0 && !policy_->grants().empty());
-  if (request.has_transaction())
-    proposal.set_certificate_name(std::string(get_certificate_name(client_name)));
+  fill_proposal(get_certificate_name(client_name), request);
   Payload command = encode_client_command(request);
   // Only a damaged disk is worth blocking reads on the node's thread.
   if (host_.is_disk_damaged()) {

@@ -120,7 +120,7 @@ class ClientService final : ReadQueueHost {
     std::string client_name;
     consensus::Position position;
     std::size_t size_bytes = 0;
-    client::proto::Request identity;  // The echoed fields, change_access, and a transaction's client_id.
+    client::proto::Request identity;  // The echoed fields, change_access, and client_id.
   };
 
   [[nodiscard]] bool has_applied_current_term() const;
@@ -147,6 +147,7 @@ class ClientService final : ReadQueueHost {
   void refuse_disabled_feature(const Change& change);
   void revoke_expired_leases();
   void answer_lease_request(const PendingRead& read);
+  void fill_proposal(std::string_view certificate_name, client::proto::Request& request);
   void propose_write(Change write);
   void confirm_write(const PendingWrite& write, const Result<WriteResult>& result);
   void serve_membership_request(const std::string& client_name, const ClientKeys& client_keys,
@@ -174,11 +175,12 @@ class ClientService final : ReadQueueHost {
   RequestForwarder forwarder_{cluster_id_, environment_};
   TimePoint next_forwarder_expiry_time_;
 
-  // These four describe the store after the same entry.
+  // These describe the store after the same entry.
   StoreState store_state_;
   WritePosition last_write_position_;
   std::shared_ptr<const client::proto::AccessPolicy> policy_;
   GrantTable grants_;
+  QuotaTable quotas_;
   std::deque<WritePosition> earlier_positions_;  // The last write of each recent leadership.
 
   std::optional<std::uint64_t> leadership_id_;  // Drawn at the first write of each term.

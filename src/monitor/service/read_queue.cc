@@ -9,6 +9,7 @@
 #include "common/result.h"
 #include "monitor/service/change_reader.h"
 #include "monitor/service/get_response.h"
+#include "monitor/state/stored_bytes.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -60,6 +61,13 @@ Result<void> read_write_result(const Snapshot& snapshot, const VersionRanges& ra
   SEQLINK_RETURN_IF_ERROR(details);
   response.set_index(read.write_result->index.value);
   response.set_is_applied(read.write_result->is_applied);
+  if (details->exceeded_limit() == client::proto::TransactionResult::STORED_BYTES) {
+    response.set_code(client::proto::PERMISSION_DENIED);
+    response.set_error_message(fmt::format(
+        "the write had no effect, because it would exceed the quota on the bytes that {0} stores; see "
+        "`seqlink quota list`, and delete keys or have an administrator run `seqlink quota set {0} MIB`",
+        get_certificate_name(read.client_name)));
+  }
   *response.mutable_transaction_result() = std::move(*details);
   return {};
 }
@@ -334,6 +342,8 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
     const Result<void> executed =
         request.has_watch() ? change_reader.read_changes(request.watch(), read.plan, response)
         : read.write_result ? read_write_result(*snapshot, state->version_ranges, read, response)
+        : request.has_list_quotas()
+            ? execute_list_quotas(*snapshot, get_certificate_name(read.client_name), response)
         : request.has_find_leader()
             ? verify_seen_position(*snapshot, request.find_leader().seen_position(), response)
         : request.has_list()
@@ -352,7 +362,8 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
     SEQLINK_RETURN_IF_ERROR(executed);
     if (const Result<void> fitted = fit_entries(request, response); !fitted)
       response = client::make_error_response(request, fitted.error());
-    if (!response.entries().empty() || !response.transaction_result().entries().empty()) {
+    if (!response.entries().empty() || !response.quota_usages().empty() ||
+        !response.transaction_result().entries().empty()) {
       message = client::encode_message(client::MessageType::response, std::exchange(response, {}),
                                        client::kReadChannel);
     }

@@ -15,6 +15,7 @@ namespace {
 using client::proto::AccessPolicy;
 using client::proto::ChangeAccess;
 using client::proto::Grant;
+using client::proto::Quota;
 using client::proto::Request;
 using client::proto::Revocation;
 
@@ -36,6 +37,22 @@ Result<bool> append_item(google::protobuf::RepeatedPtrField<Item>& list, const I
                       fmt::format("{} {} reach the limit of {} bytes", list.size(), list_name, max_bytes));
   }
   *list.Add() = item;
+  return true;
+}
+
+Result<bool> apply_quota_change(AccessPolicy& policy, const ChangeAccess& change) {
+  const Quota& quota = change.has_set_quota() ? change.set_quota() : change.remove_quota();
+  auto& quotas = *policy.mutable_quotas();
+  const auto existing = std::find_if(quotas.begin(), quotas.end(),
+                                     [&](const Quota& other) { return other.name() == quota.name(); });
+  if (existing == quotas.end())
+    return change.has_set_quota() ? append_item(quotas, quota, "quotas", kMaxQuotaListBytes)
+                                  : Result<bool>(false);
+  if (change.has_set_quota()) {
+    existing->set_max_bytes(quota.max_bytes());
+  } else {
+    quotas.erase(existing);
+  }
   return true;
 }
 
@@ -69,6 +86,7 @@ Result<void> write_access_policy(StoreTransaction& transaction, const AccessPoli
 }
 
 Result<bool> apply_access_change(AccessPolicy& policy, const ChangeAccess& change) {
+  if (client::is_quota_change(change)) return apply_quota_change(policy, change);
   if (change.has_revoke_certificate()) {
     const Revocation& revocation = change.revoke_certificate();
     const auto is_same = [&](const Revocation& other) {
@@ -97,6 +115,10 @@ Result<bool> apply_access_change(AccessPolicy& policy, const ChangeAccess& chang
 }
 
 std::string describe_access_change(const ChangeAccess& change) {
+  if (change.has_set_quota())
+    return fmt::format("set the quota of {} to {} bytes", change.set_quota().name(),
+                       change.set_quota().max_bytes());
+  if (change.has_remove_quota()) return "removed the quota of " + change.remove_quota().name();
   if (change.has_revoke_certificate()) {
     return "revoked the certificate with key fingerprint " + change.revoke_certificate().key_fingerprint();
   }
@@ -114,6 +136,24 @@ tl::unexpected<Error> make_revocation_error(const std::string& key_fingerprint) 
                     fmt::format("the certificate of this connection is revoked (key {})", key_fingerprint));
 }
 
+QuotaTable::QuotaTable(const AccessPolicy& policy) {
+  for (const Quota& quota : policy.quotas()) {
+    const std::string& name = quota.name();
+    (name.ends_with('*') ? bytes_by_name_prefix_[name.substr(0, name.size() - 1)] : bytes_by_name_[name]) =
+        quota.max_bytes();
+  }
+}
+
+std::uint64_t QuotaTable::get_quota_bytes(std::string_view certificate_name) const {
+  if (const auto exact = bytes_by_name_.find(certificate_name); exact != bytes_by_name_.end())
+    return exact->second;
+  for (std::size_t size = certificate_name.size() + 1; size > 0; --size) {
+    const auto match = bytes_by_name_prefix_.find(certificate_name.substr(0, size - 1));
+    if (match != bytes_by_name_prefix_.end()) return match->second;
+  }
+  return kDefaultQuotaBytes;
+}
+
 GrantTable::GrantTable(const AccessPolicy& policy) {
   for (const Revocation& revocation : policy.revocations())
     revoked_keys_.insert(revocation.key_fingerprint());
@@ -122,6 +162,7 @@ GrantTable::GrantTable(const AccessPolicy& policy) {
       wildcard_grants_.emplace_back(grant).mutable_name()->pop_back();
     } else {
       grants_by_name_.emplace(grant.name(), grant);
+      if (!grant.can_write() && grant.prefix() == grant.name() + '/') read_only_names_.insert(grant.name());
     }
   }
 }
@@ -157,7 +198,9 @@ Result<void> GrantTable::check_access(std::string_view certificate_name, const R
 
 Result<void> GrantTable::check_prefix(std::string_view certificate_name, const std::string& prefix,
                                       bool is_write) const {
-  if (prefix.starts_with(certificate_name) && prefix[certificate_name.size()] == '/') return {};
+  if (prefix.starts_with(certificate_name) && prefix[certificate_name.size()] == '/' &&
+      !(is_write && read_only_names_.contains(certificate_name)))
+    return {};
   const auto covers_request = [&](const Grant& grant) {
     return prefix.starts_with(grant.prefix()) && (grant.can_write() || !is_write);
   };

@@ -1,4 +1,5 @@
-// Grants and revoked certificates: one record of the replicated store, and the check of a request against it.
+// Grants, quotas and revoked certificates: one record of the replicated store, and the check of a request
+// against it.
 #pragma once
 
 #include <map>
@@ -12,6 +13,7 @@ namespace seqlink::monitor {
 // Each limits the encoded size of its list: about 25,000 typical grants, and 13,000 revocations.
 inline constexpr std::size_t kMaxGrantListBytes = std::size_t{1} << 20;
 inline constexpr std::size_t kMaxRevocationListBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kMaxQuotaListBytes = std::size_t{1} << 20;
 
 // The policy of a store that has no record yet. Release 0.1.0 let every certificate write every key, which
 // the upgrade grant preserves.
@@ -30,6 +32,18 @@ using ClientKeys = std::vector<std::string>;
 
 // Its code is unavailable, so that a client whose certificate was renewed retries on its next connection.
 [[nodiscard]] tl::unexpected<Error> make_revocation_error(const std::string& key_fingerprint);
+
+class QuotaTable {
+ public:
+  QuotaTable() = default;
+  explicit QuotaTable(const client::proto::AccessPolicy& policy);
+
+  [[nodiscard]] std::uint64_t get_quota_bytes(std::string_view certificate_name) const;
+
+ private:
+  std::map<std::string, std::uint64_t, std::less<>> bytes_by_name_;
+  std::map<std::string, std::uint64_t, std::less<>> bytes_by_name_prefix_;
+};
 
 class GrantTable {
  public:
@@ -51,6 +65,7 @@ class GrantTable {
   std::set<std::string> revoked_keys_;
   std::multimap<std::string, client::proto::Grant, std::less<>> grants_by_name_;
   std::vector<client::proto::Grant> wildcard_grants_;
+  std::set<std::string, std::less<>> read_only_names_;  // A read grant replaces their default for "NAME/".
 };
 
 }  // namespace seqlink::monitor

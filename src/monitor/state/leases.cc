@@ -63,10 +63,12 @@ Result<LeaseRecord> LeaseStore::read_existing_lease(LeaseId id) {
 
 Result<LeaseId> LeaseStore::read_key_lease(std::string_view key) {
   // A batch reads the count once, which saves each write a lookup while the cluster has no lease.
-  const Result<std::uint64_t> lease_count = read_integer(kCountPrefix);
+  const Result<std::uint64_t> lease_count = store_.read_integer(Family::lease, kCountPrefix);
   SEQLINK_RETURN_IF_ERROR(lease_count);
   if (*lease_count == 0) return LeaseId{};
-  return read_integer(concatenate(kKeyLeasePrefix, key)).map([](std::uint64_t id) { return LeaseId{id}; });
+  return store_.read_integer(Family::lease, concatenate(kKeyLeasePrefix, key)).map([](std::uint64_t id) {
+    return LeaseId{id};
+  });
 }
 
 Result<std::vector<std::string>> LeaseStore::list_attached_keys(LeaseId id) {
@@ -81,9 +83,10 @@ Result<std::vector<std::string>> LeaseStore::list_attached_keys(LeaseId id) {
 }
 
 Result<bool> LeaseStore::can_create_lease(std::string_view owner_name) {
-  const Result<std::uint64_t> owned_count = read_integer(concatenate(kCountPrefix, owner_name));
+  const Result<std::uint64_t> owned_count =
+      store_.read_integer(Family::lease, concatenate(kCountPrefix, owner_name));
   SEQLINK_RETURN_IF_ERROR(owned_count);
-  return read_integer(kCountPrefix).map([&](std::uint64_t total_count) {
+  return store_.read_integer(Family::lease, kCountPrefix).map([&](std::uint64_t total_count) {
     return *owned_count < kMaxLeasesPerName &&
            total_count < (*owned_count < kReservedLeasesPerName ? kMaxLeaseCount : kMaxLeaseCount / 2);
   });
@@ -105,7 +108,7 @@ Result<void> LeaseStore::move_key(std::string_view key, LeaseId old_id, LeaseId 
   if (old_id == new_id) return {};
   if (old_id != LeaseId{}) SEQLINK_RETURN_IF_ERROR(set_attachment(old_id, key, /*is_attached=*/false));
   if (new_id != LeaseId{}) SEQLINK_RETURN_IF_ERROR(set_attachment(new_id, key, /*is_attached=*/true));
-  return write_integer(concatenate(kKeyLeasePrefix, key), new_id.value);
+  return store_.write_integer(Family::lease, concatenate(kKeyLeasePrefix, key), new_id.value);
 }
 
 Result<void> LeaseStore::set_attachment(LeaseId id, std::string_view key, bool is_attached) {
@@ -118,29 +121,14 @@ Result<void> LeaseStore::set_attachment(LeaseId id, std::string_view key, bool i
 }
 
 Result<void> LeaseStore::add_to_lease_counts(std::string_view owner_name, int delta) {
-  for (const std::string& key : {std::string(kCountPrefix), concatenate(kCountPrefix, owner_name)}) {
-    SEQLINK_RETURN_IF_ERROR(
-        read_integer(key).and_then([&](std::uint64_t count) { return write_integer(key, count + delta); }));
-  }
-  return {};
+  SEQLINK_RETURN_IF_ERROR(store_.add_to_integer(Family::lease, kCountPrefix, delta));
+  return store_.add_to_integer(Family::lease, concatenate(kCountPrefix, owner_name), delta);
 }
 
 Result<void> LeaseStore::write_lease(LeaseId id, std::optional<LeaseRecord> record) {
   std::optional<std::string> encoded = record ? std::optional(encode_lease(*record)) : std::nullopt;
   changes_[id] = std::move(record);
   return store_.write_value(Family::lease, make_lease_key(id), std::move(encoded));
-}
-
-Result<std::uint64_t> LeaseStore::read_integer(std::string_view record_key) {
-  return store_.read_value(Family::lease, record_key).map([](const std::optional<std::string>* stored) {
-    std::string_view encoded = *stored ? **stored : std::string_view();
-    return consume_integer<std::uint64_t>(encoded).value_or(0);
-  });
-}
-
-Result<void> LeaseStore::write_integer(std::string_view record_key, std::uint64_t value) {
-  return store_.write_value(Family::lease, record_key,
-                            value != 0 ? std::optional(encode_integer(value)) : std::nullopt);
 }
 
 }  // namespace seqlink::monitor

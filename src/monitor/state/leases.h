@@ -47,9 +47,6 @@ class LeaseStore {
   [[nodiscard]] Result<void> move_key(std::string_view key, LeaseId old_id, LeaseId new_id);
 
  private:
-  [[nodiscard]] Result<std::uint64_t> read_integer(std::string_view record_key);
-  // 0 deletes the record.
-  [[nodiscard]] Result<void> write_integer(std::string_view record_key, std::uint64_t value);
   [[nodiscard]] Result<LeaseRecord> read_existing_lease(LeaseId id);
   [[nodiscard]] Result<void> write_lease(LeaseId id, std::optional<LeaseRecord> record);
   [[nodiscard]] Result<void> add_to_lease_counts(std::string_view owner_name, int delta);

@@ -31,7 +31,9 @@ Result<WriteResult> write_keys(StoreTransaction& store, const ClientCommand& com
   applied.changed_keys = std::move(outcome->changed_keys);
   applied.lease_changes = std::move(outcome->lease_changes);
   result.is_applied = request.has_write() ? !applied.changed_keys.empty() : outcome->is_applied;
-  result.has_details = !request.has_write() && outcome->result.ByteSizeLong() > 0;
+  result.has_details = request.has_write()
+                           ? outcome->result.exceeded_limit() != client::proto::TransactionResult::NONE
+                           : outcome->result.ByteSizeLong() > 0;
   if (result.has_details) SEQLINK_RETURN_IF_ERROR(write_result_details(store, identity, outcome->result));
   return result;
 }

@@ -7,6 +7,7 @@
 #include "common/result.h"
 #include "map/map_store.h"
 #include "monitor/state/key_values.h"
+#include "monitor/state/stored_bytes.h"
 #include "monitor/state/write_history.h"
 
 namespace seqlink::monitor {
@@ -236,6 +237,17 @@ class Execution {
   LeaseId revoked_id_;
 };
 
+// Returns false, and writes nothing, if the changes exceed the writer's quota.
+Result<bool> charge_stored_bytes(StoreTransaction& store, const client::proto::Proposal& proposal,
+                                 const Changes& changes) {
+  StoredBytesUpdate update(store, proposal);
+  for (const auto& [key, put] : changes)
+    SEQLINK_RETURN_IF_ERROR(update.add_change(key, put != nullptr ? &put->value() : nullptr));
+  Result<bool> is_within_quota = update.is_within_quota();
+  if (is_within_quota.value_or(false)) SEQLINK_RETURN_IF_ERROR(update.write_records());
+  return is_within_quota;
+}
+
 TransactionOutcome make_limit_outcome(TransactionResult::Limit limit, std::uint64_t lease_id = 0) {
   TransactionOutcome outcome;
   outcome.result.set_exceeded_limit(limit);
@@ -272,6 +284,9 @@ Result<TransactionOutcome> execute_transaction(StoreTransaction& store, const Cl
     return make_limit_outcome(TransactionResult::RESPONSE_BYTES);
 
   const Changes& changes = execution.get_changes();
+  const Result<bool> is_charged = charge_stored_bytes(store, request.proposal(), changes);
+  SEQLINK_RETURN_IF_ERROR(is_charged);
+  if (!*is_charged) return make_limit_outcome(TransactionResult::STORED_BYTES);
   SEQLINK_RETURN_IF_ERROR(execution.write_changes());
   for (const auto& [key, put] : changes) outcome.changed_keys.emplace_back(key);
   if (changes.empty() || has_certain_changes(transaction)) return outcome;

@@ -174,6 +174,20 @@ Result<void> StoreTransaction::write_value(Family family, std::string_view key,
   return {};
 }
 
+Result<std::uint64_t> StoreTransaction::read_integer(Family family, std::string_view key) {
+  return read_summary(family, key).map([](const RecordSummary& summary) { return summary.leading_integer; });
+}
+
+Result<void> StoreTransaction::write_integer(Family family, std::string_view key, std::uint64_t value) {
+  return write_value(family, key, value != 0 ? std::optional(encode_integer(value)) : std::nullopt);
+}
+
+Result<void> StoreTransaction::add_to_integer(Family family, std::string_view key, std::int64_t delta) {
+  return read_integer(family, key).and_then([&](std::uint64_t value) {
+    return write_integer(family, key, value + delta);
+  });
+}
+
 Result<void> StoreTransaction::commit() && {
   constexpr std::uint64_t kStoredRecordOverheadBytes = 16;
   WriteBatch batch{

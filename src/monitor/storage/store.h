@@ -22,6 +22,7 @@ enum class Family : char {
   lease = 'e',
   map = 'm',
   membership = 'c',
+  quota = 'q',
   retry = 'r'
 };
 
@@ -82,6 +83,10 @@ class StoreTransaction {
   // An empty `value` deletes the key.
   [[nodiscard]] Result<void> write_value(Family family, std::string_view key,
                                          std::optional<std::string> value);
+  // For a record that holds one u64, and is absent while that is 0.
+  [[nodiscard]] Result<std::uint64_t> read_integer(Family family, std::string_view key);
+  [[nodiscard]] Result<void> write_integer(Family family, std::string_view key, std::uint64_t value);
+  [[nodiscard]] Result<void> add_to_integer(Family family, std::string_view key, std::int64_t delta);
 
   // The next entry is a fork. Versions continue from `lowest_version` after `settled_index`.
   void start_history(consensus::LogIndex settled_index, std::uint64_t lowest_version) {

@@ -40,15 +40,18 @@ def test_paused_leader_commits_no_stale_write(process_group: ProcessGroup, tmp_p
     command = [sys.executable, "-c", CANDIDATE_PROGRAM, str(get_config_path(tmp_path))]
     candidates = {name.encode(): subprocess.Popen([*command, name]) for name in ("first", "second")}
 
+    def get_written_token() -> int:
+        state = client.get_value("manager/state")
+        return 0 if state is None else int(state.value)
+
     def pause_leader() -> None:
         leader = client.wait_for_leader("manager/leader", timeout=TIMEOUT_SECONDS)
-
-        def has_successor_written() -> bool:
-            state = client.get_value("manager/state")
-            return state is not None and int(state.value) > leader.fencing_token
-
+        wait_until(lambda: get_written_token() >= leader.fencing_token)
+        if get_written_token() > leader.fencing_token:
+            pause_leader()  # It was slow enough to lose the lock by itself.
+            return
         candidates[leader.name].send_signal(signal.SIGSTOP)
-        wait_until(has_successor_written)
+        wait_until(lambda: get_written_token() > leader.fencing_token)
         candidates[leader.name].send_signal(signal.SIGCONT)
         wait_until(lambda: client.get_value(f"refused/{leader.fencing_token}") is not None)
 

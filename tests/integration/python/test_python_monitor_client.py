@@ -37,6 +37,9 @@ def test_key_value_and_administration_calls(process_group: ProcessGroup, tmp_pat
 
         assert [status.name for status in client.get_monitor_statuses()] == [f"monitor.{n}" for n in range(3)]
         assert client.list_daemons() == []
+        client.set_quota("client.*", 1000)
+        client.remove_quota("client.*")
+        assert client.list_quota_usages() == []
         with pytest.raises(seqlink.Error, match=r"daemon\.9") as raised:
             client.retire_daemons(["daemon.9"])
         assert raised.value.code == "not_found"

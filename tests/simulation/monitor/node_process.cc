@@ -269,11 +269,35 @@ void NodeProcess::sample_store() {
     return true;
   };
   SEQLINK_ASSERT(monitor::scan_family(*snapshot, monitor::Family::key_value, "", add_record).has_value());
+  check_stored_bytes(*snapshot, sample);
   const auto add_epoch = [this](std::string_view key, std::string_view command) {
     history_.epoch_commands[std::stoull(std::string(key.substr(key.find('/') + 1)))].emplace(command);
     return true;
   };
   SEQLINK_ASSERT(monitor::scan_prefix(*snapshot, monitor::Family::map, "epoch/", "", add_epoch).has_value());
+}
+
+void NodeProcess::check_stored_bytes(const monitor::Snapshot& snapshot, const KeyValues& keys) {
+  std::map<std::string, std::uint64_t> expected_totals;
+  std::map<std::string, std::uint64_t> totals;
+  bool has_dangling_record = false;
+  const auto add_record = [&](std::string_view record_key, std::string_view value) {
+    const std::string key(record_key.substr(1));
+    if (record_key.starts_with('n')) {
+      totals[key] = monitor::consume_integer<std::uint64_t>(value).value();
+    } else if (keys.contains(key)) {
+      for (const std::string& name : {std::string(), std::string(value)})
+        expected_totals[name] += kStoredKeyOverheadBytes + key.size() + keys.at(key).value.size();
+    } else {
+      has_dangling_record = true;
+    }
+    return true;
+  };
+  SEQLINK_ASSERT(monitor::scan_family(snapshot, monitor::Family::quota, "", add_record).has_value());
+  cluster_.checker.coverage.charged_store_count += totals.empty() ? 0 : 1;
+  if (has_dangling_record || totals != expected_totals)
+    cluster_.scheduler.report_violation(
+        fmt::format("wrong_stored_bytes: the totals of monitor {} differ from its keys", id_));
 }
 
 void NodeProcess::report_lease_end(std::uint64_t lease_id, std::uint64_t version) {

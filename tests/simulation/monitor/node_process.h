@@ -117,6 +117,7 @@ class NodeProcess final : public Process, monitor::Environment {
     run_task(monitor::Lane::address_check, [work] { return work([] { return Result<void>{}; }); }, done);
   }
   void check_promotions();
+  void check_stored_bytes(const monitor::Snapshot& snapshot, const KeyValues& keys);
   void report_lease_end(std::uint64_t lease_id, std::uint64_t version) override;
   void write_log(LogLevel level, std::string_view text) override;
   void check_foreign_monitor(const Packet& packet);

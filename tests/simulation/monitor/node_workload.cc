@@ -20,6 +20,7 @@ constexpr std::size_t kMaxUnansweredCount = 12;
 constexpr std::size_t kKeyCount = 6;
 constexpr std::size_t kDaemonCount = 3;
 constexpr std::string_view kClientPrefix = "admin.client";
+constexpr std::string_view kTenantPrefix = "key";
 
 // Such an operation has a client of its own. After its first response, which counts as lost, the client is
 // suspended until its retry record has expired, and then it retries.
@@ -29,10 +30,10 @@ std::string make_suspended_client_id(std::size_t index) {
   return fmt::format("{:0{}}", index, client::kClientIdBytes);
 }
 
-// Pairs of keys share a prefix.
+// Pairs of keys share a prefix, which is that of a tenant.
 std::string draw_key(Scheduler& random) {
   const std::uint32_t number = random.draw_below(kKeyCount);
-  return fmt::format("key{}{}", number / 2, number % 2);
+  return fmt::format("key{}/{}", number / 2, number % 2);
 }
 
 bool has_put(const Request& request, const std::string& key, const std::string& value) {
@@ -55,7 +56,8 @@ std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorI
   auto process = std::make_unique<NodeProcess>(
       cluster, id, history_, rolling_upgrade,
       [this, &cluster, id](const std::string& client_name, const Message& message) {
-        if (client_name.starts_with(kClientPrefix) && !cluster.has_old_disk(id))
+        if ((client_name.starts_with(kClientPrefix) || client_name.starts_with(kTenantPrefix)) &&
+            !cluster.has_old_disk(id))
           handle_response(cluster, message);
         if (client_name == kStreamClientName && !cluster.has_old_disk(id))
           handle_watch_events(cluster, id, message);
@@ -68,7 +70,8 @@ std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorI
 
 void NodeWorkload::send_to_monitor(Cluster& cluster, MonitorId id, const std::string& client_name,
                                    const Message& message) {
-  if (!cluster.is_running(id)) return;
+  // A client's directory excludes a separately formed cluster.
+  if (cluster.is_foreign(id) && !cluster.is_leading(id)) return;
   cluster.deliver_input(id, [this, id, client_name, message] {
     processes_[id]->get_node().handle_client_message(client_name, message);
   });
@@ -95,8 +98,13 @@ void NodeWorkload::send_request(Cluster& cluster, std::size_t index) {
   request.set_first_pending_number(first_pending->first + 1);
   if (has_suspended_client(index)) request.set_client_id(make_suspended_client_id(index));
   request.set_attempt(request.has_watch() ? request.watch().after_version() : request.first_seen_index());
-  const std::string client_name = fmt::format("{}{}", kClientPrefix, client);
-  if (!client::has_side_effect(request) && !request.has_renew_lease() && cluster.scheduler.draw_chance(400)) {
+  const std::string& key = request.write().key();
+  const bool is_tenant =
+      index % 2 == 0 && key.starts_with(kTenantPrefix) && key.find('/') != std::string::npos;
+  const std::string client_name =
+      is_tenant ? key.substr(0, key.find('/')) : fmt::format("{}{}", kClientPrefix, client);
+  if (uses_followers && !client::has_side_effect(request) && !request.has_renew_lease() &&
+      cluster.scheduler.draw_chance(400)) {
     request.mutable_local_read();
     return send_to_monitor(cluster, cluster.scheduler.draw_below(cluster.get_machine_count()), client_name,
                            client::encode_message(client::MessageType::request, request));
@@ -344,7 +352,8 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
     const MonitorId requester = (id + 1) % cluster.get_name_count();
     cluster.deliver_input(id, [this, id, requester] { processes_[id]->request_transfer(requester); });
   }
-  if (random.draw_chance(200)) toggle_subscription(cluster, id, random.draw_choice({"key", "key0", "key11"}));
+  if (uses_followers && random.draw_chance(200))
+    toggle_subscription(cluster, id, random.draw_choice({"key", "key0", "key1/1"}));
   // A real client fails a disabled transaction at once, so that delays none of its other requests.
   if (send_times_.size() >= kMaxUnansweredCount + disabled_indexes_.size()) return;
 

@@ -16,7 +16,9 @@ RunResult run_seed(const std::string& subject, std::uint64_t seed) {
 
 void run_shard(const std::string& subject, std::uint64_t shard, std::uint64_t seed_count) {
   Coverage total;
-  for (std::uint64_t seed = shard * seed_count + 1; seed <= (shard + 1) * seed_count; ++seed) {
+  // Few runs have a conflict, so a shard without one continues into the next shard's seeds.
+  for (std::uint64_t seed = shard * seed_count + 1;
+       seed <= (shard + (total.conflict_count > 0 ? 1 : 2)) * seed_count; ++seed) {
     const RunResult result = run_seed(subject, seed);
     ASSERT_EQ(result.violation, "") << "replay: monitor_simulator --subject " << subject << " --first-seed "
                                     << seed << " --seed-count 1 --trace";
@@ -37,6 +39,7 @@ void run_shard(const std::string& subject, std::uint64_t shard, std::uint64_t se
     EXPECT_GT(total.interrupted_recovery_count, 0);
   } else {
     EXPECT_GT(total.ended_lease_count, seed_count);
+    EXPECT_GT(total.charged_store_count, seed_count);
     EXPECT_GT(total.streamed_change_count, seed_count);
   }
   EXPECT_GT(total.second_init_count, 0);

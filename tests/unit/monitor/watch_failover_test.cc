@@ -13,6 +13,8 @@ using client::proto::Response;
 class WatchFailoverTest : public testing::Test {
  protected:
   static constexpr std::uint64_t kWatchRequestNumber = 1000;
+  // Half of it also holds the entries of several elections.
+  static constexpr std::size_t kRetainedLogBytes = 16384;
 
   static Request make_watch(std::uint64_t after_version, std::uint32_t max_wait_ms) {
     Request request;
@@ -89,7 +91,7 @@ class WatchFailoverTest : public testing::Test {
     cluster.filter_packet = nullptr;
   }
 
-  NodeCluster cluster;
+  NodeCluster cluster{3, [](NodeConfig& config) { config.consensus.retained_log_bytes = kRetainedLogBytes; }};
   const std::size_t leader = cluster.wait_for_leader();
   const std::size_t follower = (leader + 1) % 3;
   std::uint64_t start_version = 0;
@@ -180,7 +182,8 @@ TEST_F(LaggingLogTest, CleanStopOfADeposedLeaderKeepsItsLog) {
 
 TEST_F(LaggingLogTest, FollowerProvidesTheChangesThatACrashHasRemovedFromTheLog) {
   // Over half of retained_log_bytes, which starts a flush.
-  ASSERT_TRUE(cluster.execute_request(leader, make_write(3, "other", std::string(2100, 'v'))).is_applied());
+  ASSERT_TRUE(cluster.execute_request(leader, make_write(3, "other", std::string(kRetainedLogBytes / 2, 'v')))
+                  .is_applied());
   cluster.run_for(50ms);
   restart_leader();
   EXPECT_EQ(resume_watch_on(leader).code(), client::proto::NOT_FOUND);

@@ -1,0 +1,42 @@
+// The bytes that each certificate name stores, in Family::quota. Deterministic; the functions block on
+// storage.
+//
+// A key is charged to the name that wrote it last, under any prefix. A write without Proposal.quota_bytes,
+// which is an administrator's or precedes kQuotaFeatureVersion, charges no one. So an upgrade needs no scan.
+//
+// Invariant: the total of a name is the sum over the keys whose writer record names it.
+#pragma once
+
+#include "client/protocol.pb.h"
+#include "monitor/storage/store.h"
+
+namespace seqlink::monitor {
+
+// The effect of one transaction.
+class StoredBytesUpdate {
+ public:
+  StoredBytesUpdate(StoreTransaction& store, const client::proto::Proposal& proposal)
+      : store_(store), proposal_(proposal) {}
+
+  // Call once for each key, before it is written. `key` must outlive this object. A null `value` deletes it.
+  [[nodiscard]] Result<void> add_change(std::string_view key, const std::string* value);
+  // False if the changes raise the writer's total above its quota.
+  [[nodiscard]] Result<bool> is_within_quota();
+  [[nodiscard]] Result<void> write_records();
+
+ private:
+  [[nodiscard]] Result<void> add_to_total(std::string_view name, std::int64_t byte_count);
+
+  StoreTransaction& store_;
+  const client::proto::Proposal& proposal_;
+  std::int64_t own_added_bytes_ = 0;
+  std::map<std::string, std::int64_t> released_bytes_;              // Of the other names.
+  std::vector<std::pair<std::string_view, bool>> changed_writers_;  // A key, and whether it is charged now.
+};
+
+// Adds the quotas, and the total of each name. For any other than an administrator, it adds only its own
+// total.
+[[nodiscard]] Result<void> execute_list_quotas(const Snapshot& snapshot, std::string_view certificate_name,
+                                               client::proto::Response& response);
+
+}  // namespace seqlink::monitor
