@@ -47,7 +47,7 @@ The whole `storm-overlap` at c0547ef, on three new seeds, alternating, on an oth
 All six runs failed: 0.2.0 with `stalled`, c0547ef with `slow_operation`. None had a false mark-down. c0547ef is below 0.2.0 in each pair and far above P3's 1 s, so this part of the bug is open.
 Both builds waited much longer than in the blocks above, and the cause of that difference is not isolated.
 
-## Where those writes wait (open)
+## Where those writes wait
 
 A copy with 64 daemons and one source on four saturated cores gave the same 16 to 20 s. A trace of each stage showed the wait in the **source's own inbox**. At a wait of 7.1 s, the generator was
 0.6 s late, no send had been refused, and about 23,000 replies of 128 bytes (9 MB) were undispatched. In another run, the dispatch thread ran for 14% of the time, mostly in the application's handlers, and waited for a CPU for 71%.
@@ -72,7 +72,7 @@ The tester of these fixes, a model, then found three regressions in plain use. A
 - Another peer's handlers of 450 ms stopped one-way sends for 1.2 to 1.8 s.
 
 Not tried: the same rule only for calls, whose replies are known. It would not help this workload, which uses plain messages.
-`LateDispatchKnownIssueTest` is the expected failure.
+The [admission window](admission.md) fixes this, and `LateDispatchTest` is its test.
 
 ## Other measurements
 

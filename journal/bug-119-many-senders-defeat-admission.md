@@ -1,4 +1,4 @@
-# Bug 119: with many senders, admission never acts (open)
+# Bug 119: with many senders, admission never acts
 
 Found by the tester of the network, a model: 20 senders to one slow handler kept a queueing delay of 16 s.
 
@@ -15,4 +15,4 @@ Found by the tester of the network, a model: 20 senders to one slow handler kept
 The floor of 8 MiB is 1.6 s at the script's rate. By reading, that delay then becomes the base, and the limit doubles every 2 s, faster than a sample can show it.
 A fix needs a sample for each message, and growth by the measured rate. It will also shorten the queue of `ProgressOfEarlierMessagesDoesNotRestartTheUnconfirmedAge`.
 
-**Test.** `BacklogKnownIssueTest`, an expected failure.
+**Fix.** Each sender has a [window](admission.md) that follows the delay. The test is `BacklogTest.AdmissionShortensTheQueuesOfManySendersToOneReceiver`.

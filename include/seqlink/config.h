@@ -125,6 +125,11 @@ struct MessengerConfig {
   // a channel on which the application uses reply. One that a worker has passed over does not count, and the
   // limit doubles for each 500 ms in which none is confirmed, so it cannot cause a deadlock.
   std::uint32_t max_requests_in_progress = 64;
+  // Under overload, a channel refuses new messages so that each one and its answer wait about this long for
+  // their dispatch, beyond the network's round trips. Bursts, replies and what message handlers send are not
+  // refused. 0 turns that off for both directions of each session, and also the fair sharing of workers among
+  // tenants.
+  Duration target_queueing_delay = std::chrono::milliseconds(150);
   // Busy channels share a connection and a dispatch thread in these proportions, from 1 to kMaxChannelWeight.
   std::array<std::uint32_t, kChannelCount> channel_weights{1, 1, 1, 1, 1, 1, 1, 1};
   // Each received payload of at least this size starts at a multiple of it: 512 or 4096 for O_DIRECT. A power

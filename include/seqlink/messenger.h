@@ -103,6 +103,11 @@ class Session {
   // session_reset, message_too_large, shutting_down, invalid_argument (message.channel >= kChannelCount).
   [[nodiscard]] SendResult send(const Message& message) const;
 
+  // Whether `channel` has refused a message because its queues exceed target_queueing_delay, and still has no
+  // room. A source that cannot slow down should then drop or redirect new work. Check each target of a
+  // fan-out before the first send. Precondition: channel < kChannelCount.
+  [[nodiscard]] bool is_overloaded(Channel channel = 0) const;
+
   // Like send, but waits for queue space. Adds the errors timed_out and called_in_handler.
   [[nodiscard]] SendResult send_wait(const Message& message, Duration timeout) const;
 

@@ -82,8 +82,8 @@ void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
   const auto read_size = [&](std::string_view key, std::size_t& bytes, std::int64_t max_mib = 1 << 20) {
     if (const auto mib = table.get_integer(key, 1, max_mib)) bytes = static_cast<std::size_t>(*mib) << 20;
   };
-  const auto read_duration = [&](std::string_view key, Duration& duration) {
-    if (const auto seconds = table.get_number(key, 0.1, 86400)) {
+  const auto read_duration = [&](std::string_view key, Duration& duration, double min_seconds = 0.1) {
+    if (const auto seconds = table.get_number(key, min_seconds, 86400)) {
       duration = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(*seconds));
     }
   };
@@ -112,6 +112,7 @@ void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
   std::ranges::transform(read_channel_values(table, "channel_weights", 1, kMaxChannelWeight),
                          config.channel_weights.begin(),
                          [](double weight) { return static_cast<std::uint32_t>(std::lround(weight)); });
+  read_duration("target_queueing_delay_s", config.target_queueing_delay, 0);
   read_duration("handshake_timeout_s", config.handshake_timeout);
   read_duration("connection_timeout_s", config.connection_timeout);
   read_duration("session_timeout_s", config.session_timeout);

@@ -210,12 +210,14 @@ bool MemoryAccount::should_queue(std::size_t bytes) const {
 
 MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, std::size_t min_bytes,
                                                            bool is_ready, WakeupHandler& handler,
-                                                           Answer last_answer) {
+                                                           Answer last_answer, std::size_t tenant_hash) {
   using Waiter = MemoryBudget::Waiter;
   const MutexLock lock(budget_.mutex_);
   if (ticket_ == 0) ticket_ = budget_.channels_[channel_].issue_ticket(last_answer);
   auto& waiters = budget_.channels_[channel_].waiters;
-  const auto entry = waiters.try_emplace(ticket_, Waiter{&handler}).first;
+  const auto entry =
+      waiters.try_emplace(ticket_, Waiter{&handler, tenant_hash, budget_.channels_[channel_].grant_count})
+          .first;
   Waiter& waiter = entry->second;
   const std::tuple request(bytes, min_bytes, is_ready, backlog_.bytes > 0);
   if (auto queued = std::tie(waiter.bytes, waiter.min_bytes, waiter.is_ready, waiter.is_deferred);

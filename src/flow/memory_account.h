@@ -54,7 +54,8 @@ class MemoryAccount {
   // abandoned accounts leave no room for it, the grant is for `min_bytes`. An account that is not ready keeps
   // its position and is passed over.
   [[nodiscard]] WaitResult wait_for_capacity(std::size_t bytes, std::size_t min_bytes, bool is_ready,
-                                             WakeupHandler& handler, Answer last_answer = Answer::none);
+                                             WakeupHandler& handler, Answer last_answer = Answer::none,
+                                             std::size_t tenant_hash = 0);
   void cancel_wait();
   // Dismisses the other waiters of this channel. One that waits again regains its position.
   void dismiss_waiters();

@@ -175,23 +175,38 @@ void MemoryBudget::serve_waiters(const Waiter* caller) {
   pressure_->is_under_pressure.store(is_under_pressure(), std::memory_order_relaxed);
 }
 
-bool MemoryBudget::serve_channel(Channel channel, const Waiter* caller) {
+MemoryBudget::Waiter& MemoryBudget::choose_tenant_waiter(Channel channel, Waiter& first) {
+  if (!first.is_tenant_served) return first;
+  Waiter* chosen = &first;
   for (auto& [ticket, waiter] : channels_[channel].waiters) {
-    if (waiter.state != Waiter::State::queued || !waiter.is_ready) continue;
-    const std::size_t free_bytes = get_free_bytes(channel, waiter.is_deferred);
-    // A message that cannot fit beside the abandoned accounts must not block smaller ones.
-    const std::size_t future_free_bytes = get_free_bytes(channel, waiter.is_deferred, returning_bytes_);
-    const std::size_t bytes = waiter.bytes <= future_free_bytes ? waiter.bytes : waiter.min_bytes;
-    if (bytes > future_free_bytes) continue;
-    if (bytes > free_bytes) return false;
-    if (!fits_active_limit(channel, bytes)) {
-      serve_timely_waiters(channel, bytes, caller);
-      if (waiter.state == Waiter::State::queued) return false;
-      continue;
+    if (waiter.is_eligible() && waiter.tenant_hash != first.tenant_hash &&
+        std::tie(waiter.waiting_since, waiter.is_tenant_served) <
+            std::tie(chosen->waiting_since, chosen->is_tenant_served) &&
+        waiter.min_bytes <= get_free_bytes(channel, waiter.is_deferred, returning_bytes_))
+      chosen = &waiter;
+  }
+  return *chosen;
+}
+
+bool MemoryBudget::serve_channel(Channel channel, const Waiter* caller) {
+  for (auto& [ticket, first] : channels_[channel].waiters) {
+    while (first.is_eligible()) {
+      Waiter& waiter = choose_tenant_waiter(channel, first);
+      const std::size_t free_bytes = get_free_bytes(channel, waiter.is_deferred);
+      // A message that cannot fit beside the abandoned accounts must not block smaller ones.
+      const std::size_t future_free_bytes = get_free_bytes(channel, waiter.is_deferred, returning_bytes_);
+      const std::size_t bytes = waiter.bytes <= future_free_bytes ? waiter.bytes : waiter.min_bytes;
+      if (bytes > future_free_bytes) break;
+      if (bytes > free_bytes) return false;
+      if (!fits_active_limit(channel, bytes)) {
+        serve_timely_waiters(channel, bytes, caller);
+        if (waiter.state == Waiter::State::queued) return false;
+        continue;
+      }
+      waiter.bytes = bytes;
+      channels_[channel].served_ticket = std::max(channels_[channel].served_ticket, ticket);
+      grant_loan(channel, waiter, caller);
     }
-    waiter.bytes = bytes;
-    channels_[channel].served_ticket = std::max(channels_[channel].served_ticket, ticket);
-    grant_loan(channel, waiter, caller);
   }
   return true;
 }
@@ -219,6 +234,13 @@ void MemoryBudget::grant_loan(Channel channel, Waiter& waiter, const Waiter* cal
   waiter.state = Waiter::State::granted;
   replace_loan(channel, {}, waiter.get_loan());
   if (&waiter != caller) waiter.handler->schedule_wakeup();
+  const std::uint64_t grant_count = ++channels_[channel].grant_count;
+  if (waiter.tenant_hash == 0) return;
+  for (auto& [ticket, other] : channels_[channel].waiters) {
+    if (other.tenant_hash != waiter.tenant_hash) continue;
+    other.waiting_since = grant_count;
+    other.is_tenant_served = true;
+  }
 }
 
 }  // namespace seqlink::flow

@@ -116,6 +116,10 @@ class MemoryBudget {
     enum class State : std::uint8_t { queued, granted, dismissed };
 
     WakeupHandler* handler = nullptr;
+    std::size_t tenant_hash = 0;
+    // The channel's grant_count when it began to wait or, with is_tenant_served, at its tenant's last grant.
+    std::uint64_t waiting_since = 0;
+    bool is_tenant_served = false;
     State state = State::queued;
     std::size_t bytes = 0;
     std::size_t min_bytes = 0;
@@ -124,6 +128,7 @@ class MemoryBudget {
     bool has_pass = false;
     Duration last_delay{};  // Of its account's messages.
 
+    [[nodiscard]] bool is_eligible() const { return state == State::queued && is_ready; }
     [[nodiscard]] Loan get_loan() const {
       const std::size_t active_bytes = has_pass ? 0 : bytes;
       return state == State::granted ? Loan{bytes, bytes, active_bytes, active_bytes, bytes} : Loan{};
@@ -139,6 +144,7 @@ class MemoryBudget {
     std::map<std::uint64_t, Waiter> waiters;  // By ticket.
     bool may_have_timely_waiter = false;
     std::uint64_t served_ticket = 0;
+    std::uint64_t grant_count = 0;
     std::array<std::uint64_t, kAnswerCount> last_tickets{};
 
     // The waiters of each Answer are in FIFO order, and those queues take turns. So retries that are
@@ -173,6 +179,9 @@ class MemoryBudget {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // While the channel has passes, serves the waiter with the lowest delay. `kept_bytes` stay free.
   void serve_timely_waiters(Channel channel, std::size_t kept_bytes, const Waiter* caller)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // A tenant gets one turn for all of its sessions. Returns the waiter that takes the turn of `first`.
+  [[nodiscard]] Waiter& choose_tenant_waiter(Channel channel, Waiter& first)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns false if a waiter keeps later ones from their turn.
   [[nodiscard]] bool serve_channel(Channel channel, const Waiter* caller)

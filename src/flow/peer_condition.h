@@ -35,7 +35,8 @@ struct PeerCondition {
   bool has_recent_pong = false;  // is_ready rests on an answer, and not merely on the absence of a probe.
   Answer last_answer = Answer::none;
   std::uint8_t ready_channels = kAllChannels;
-  Duration unanswered_time{};  // Since the oldest unanswered probe or the disconnection, in whole ticks.
+  Duration unanswered_time{};   // Since the oldest unanswered probe or the disconnection, in whole ticks.
+  std::size_t tenant_hash = 0;  // Of a client's certificate name. 0 for any other peer.
 };
 
 }  // namespace seqlink::flow

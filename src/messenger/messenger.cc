@@ -87,6 +87,8 @@ Result<void> validate_config(const MessengerConfig& config) {
     return make_error(ErrorCode::invalid_argument,
                       "separate_handler_thread excludes application_loops and busy_poll_time");
   }
+  if (config.target_queueing_delay != Duration::zero())
+    SEQLINK_RETURN_IF_ERROR(check_timeout("target_queueing_delay", config.target_queueing_delay));
   SEQLINK_RETURN_IF_ERROR(check_timeout("handshake_timeout", config.handshake_timeout));
   SEQLINK_RETURN_IF_ERROR(check_timeout("connection_timeout", config.connection_timeout));
   return check_timeout("session_timeout", config.session_timeout);
@@ -102,7 +104,7 @@ Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Han
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
   SEQLINK_RETURN_IF_ERROR(detail::fit_limits_to_memory(config, detail::read_memory_limit()));
   for (Duration* timeout : {&config.handshake_timeout, &config.connection_timeout, &config.session_timeout,
-                            &config.busy_poll_time})
+                            &config.busy_poll_time, &config.target_queueing_delay})
     *timeout = clamp_timeout(*timeout);
   std::unique_ptr<Messenger> messenger(
       new Messenger(std::make_shared<detail::Runtime>(std::move(config), std::move(handlers))));

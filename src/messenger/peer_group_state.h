@@ -3,6 +3,7 @@
 
 #include "common/deadline.h"
 #include "common/incarnation.h"
+#include "messenger/event_dispatch.h"
 #include "messenger/tenant_table.h"
 #include "seqlink/config.h"
 #include "session/peer.h"
@@ -29,7 +30,9 @@ struct PeerGroupState {
                       config.max_requests_in_progress,
                       start_time,
                       &get_max_incarnation,
-                      config.receive_buffers} {}
+                      config.receive_buffers,
+                      config.target_queueing_delay,
+                      [] { return get_running_delivery() != nullptr; }} {}
 
   [[nodiscard]] std::size_t get_queue_limit(std::size_t config_limit_bytes) const {
     return group.fitted_limits ? group.fitted_limits->queue_limit_bytes : config_limit_bytes;

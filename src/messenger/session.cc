@@ -114,6 +114,13 @@ bool Session::is_reset() const {
          handle_->link->inspect_peer([&](const session::Peer&) { return handle_->reset_reason.has_value(); });
 }
 
+bool Session::is_overloaded(Channel channel) const {
+  SEQLINK_ASSERT(channel < kChannelCount, "channel {}", channel);
+  return !is_in_child(handle_) && handle_->link->inspect_peer([&](const session::Peer& peer) {
+    return peer.is_overloaded(*handle_, channel);
+  });
+}
+
 SequenceNumber Session::get_confirmed_sequence(Channel channel) const {
   SEQLINK_ASSERT(channel < kChannelCount, "channel {}", channel);
   if (is_in_child(handle_)) return {};

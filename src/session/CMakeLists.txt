@@ -1,5 +1,6 @@
 seqlink_add_library(session
   SOURCES
+    admission_controller.cc
     call_tracker.cc
     connection_manager.cc
     connection_manager_dial.cc

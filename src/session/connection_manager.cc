@@ -27,6 +27,8 @@ void send_frame(PeerHost& host, ConnectionId connection, FrameType frame) {
 std::vector<std::byte> encode_parameters(const PeerSettings& settings, const Handshake& handshake,
                                          TimePoint now) {
   wire::Parameters parameters{std::string(kVersion), settings.connection_timeout, settings.limits};
+  if (settings.target_queueing_delay == Duration::zero())
+    parameters.frame_types &= ~(std::uint64_t{1} << wire::kFrameType<wire::DispatchRequest>);
   if (settings.is_client) {
     if (const auto start = handshake.get_peer_start_time())
       (start->is_upper_bound ? parameters.min_receiver_age : parameters.receiver_age) = now - start->time;
@@ -374,6 +376,7 @@ void ConnectionManager::open_connection(ConnectionId connection, const wire::Acc
   handshake_.open_connection(accept);
   liveness_.set_peer_connection_timeout(peer_parameters_.connection_timeout);
   flow_.set_peer_limits(peer_parameters_.limits);
+  flow_.get_admission().set_peer_frame_types(peer_parameters_.frame_types);
   activate_connection(connection, ActiveConnection::State::opening, origin);
   close_candidates({Candidate::State::spare});
 }

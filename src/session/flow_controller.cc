@@ -40,9 +40,9 @@ bool is_blocking_inbox(const SessionState& session, const flow::MemoryBudget& in
 }  // namespace
 
 Duration get_current_tick_interval(const PeerSettings& settings) {
-  const bool has_waiter = settings.send_budget->is_under_pressure() ||
-                          settings.inbox_budget->is_under_pressure() ||
-                          settings.send_budget->get_deferred_bytes() > 0;
+  const bool has_waiter =
+      settings.send_budget->is_under_pressure() || settings.inbox_budget->is_under_pressure() ||
+      settings.send_budget->get_deferred_bytes() > 0 || settings.request_scheduler->has_waiter();
   if (!has_waiter) return get_tick_interval(settings);
   // Under overload something always waits, and ticks and probes take the CPU from messages.
   const bool is_overloaded = settings.send_budget->is_overloaded() || settings.inbox_budget->is_overloaded();
@@ -60,11 +60,16 @@ void FlowController::start_session(TimePoint now) {
   session_created_at_ = now;
   context_.settings.send_budget->add_session();
   context_.settings.inbox_budget->add_session();
+  if (!context_.is_peer_client || context_.settings.target_queueing_delay == Duration::zero()) return;
+  tenant_client_ = std::make_unique<flow::RequestScheduler::Client>(
+      *context_.settings.request_scheduler, get_certificate_name(context_.peer_name), context_.host);
 }
 
 void FlowController::end_session() {
   context_.settings.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
   refused_deferral_channel_ = 0;
+  admission_.end_session();
+  tenant_client_.reset();
   context_.settings.send_budget->remove_session();
   context_.settings.inbox_budget->remove_session();
 }
@@ -72,6 +77,7 @@ void FlowController::end_session() {
 void FlowController::end_connection() {
   for (ChannelState& channel : context_.session->channels) channel.receiver.revoke_credit();
   next_credit_return_at_ = {};
+  admission_.end_connection();
 }
 
 bool FlowController::try_accept_message(SendChannel& sender, const Message& message) {
@@ -91,7 +97,9 @@ bool FlowController::try_accept_message(SendChannel& sender, const Message& mess
 }
 
 std::size_t FlowController::reserve_send_capacity(SessionState& session, Channel channel) {
-  if (!get_condition().is_connected || get_stall_time(session, channel) != Duration::zero()) return 0;
+  if (!get_condition().is_connected || !admission_.is_open(channel) ||
+      get_stall_time(session, channel) != Duration::zero())
+    return 0;
   const std::size_t free_bytes = context_.use_channel(session, channel).sender.reserve_capacity();
   return std::min<std::size_t>(
       {free_bytes, send_limits_.payload_bytes[channel], send_limits_.metadata_bytes});
@@ -178,6 +186,7 @@ void FlowController::update_channels(TimePoint now) {
 }
 
 void FlowController::sample_delays(TimePoint now) {
+  admission_.update_windows(now);
   context_.session->channels.visit_changed_channels(Scan::delays, [&](ChannelState& channel) {
     channel.sender.get_account().sample_delay(now);
     if (get_condition().last_answer != flow::Answer::rejection)
@@ -196,7 +205,23 @@ void FlowController::handle_credit_request(const wire::CreditRequest& request, T
       .receiver.handle_credit_request(request, get_condition());
 }
 
+bool FlowController::try_acquire_client_turn(const SessionState& session, const ChannelState& channel) const {
+  if (!channel.receiver.is_request_next()) return true;
+  if (session.reset_reason) return context_.settings.request_scheduler->has_room(channel.index);
+  return !tenant_client_ || tenant_client_->try_acquire_turn(channel.index);
+}
+
+void FlowController::release_ticket(Channel channel, std::uint64_t ticket, ReleasedBy released_by) {
+  flow::RequestScheduler& scheduler = *context_.settings.request_scheduler;
+  if (released_by == ReleasedBy::worker) {
+    scheduler.release_by_worker(channel, ticket, [this] { return context_.host.get_time(); });
+  } else if (ticket != 0) {
+    scheduler.return_ticket(channel);
+  }
+}
+
 bool FlowController::needs_tick() const {
+  if (admission_.needs_tick() || (tenant_client_ && tenant_client_->is_waiting())) return true;
   return !get_condition().is_responsive() || gate_ticket_ != 0 || recent_message_time_ > Duration::zero() ||
          context_.session->calls.has_sources() ||
          context_.session->channels.has_channel([this](const ChannelState& channel) {
@@ -211,6 +236,11 @@ void FlowController::update_recent_message_time(Duration elapsed) {
   if (!context_.is_peer_client && context_.counters.messages_accepted > 0 &&
       should_probe_idle_peers(context_.settings))
     recent_message_time_ = kRecentMessageInterval;
+}
+
+void FlowController::handle_admission_tick(TimePoint now) {
+  admission_.handle_tick(now);
+  if (tenant_client_) tenant_client_->handle_tick(now);
 }
 
 void FlowController::handle_channel_tick(ChannelState& channel, Duration elapsed, TimePoint now) const {

@@ -3,7 +3,7 @@
 // docs/internals/sessions.md#memory. Guarded like its Peer.
 #pragma once
 
-#include "session/liveness_tracker.h"
+#include "session/admission_controller.h"
 
 namespace seqlink::session {
 
@@ -19,6 +19,9 @@ class FlowController {
   enum class Revocation { none, partial_messages, credit };
 
   FlowController(PeerContext& context, LivenessTracker& liveness) : context_(context), liveness_(liveness) {}
+
+  [[nodiscard]] AdmissionController& get_admission() { return admission_; }
+  [[nodiscard]] const AdmissionController& get_admission() const { return admission_; }
 
   // Sessions and connections.
 
@@ -64,12 +67,30 @@ class FlowController {
   void exempt_request(SessionState& session, Channel channel, SequenceNumber sequence, Duration stall_time);
   // Whether the channel's next message may be dispatched. If not, a wakeup, a tick or the peer's answer
   // follows.
-  [[nodiscard]] bool may_dispatch(Channel channel) const {
-    return !is_client_suspended() && is_gate_open(channel);
+  [[nodiscard]] bool may_dispatch(const ChannelState& channel) const {
+    return !is_client_suspended() && is_gate_open(channel.index) &&
+           try_acquire_turn(*context_.session, channel);
   }
-  void record_dispatch() {
+  // The part of may_dispatch that shares a worker among tenants. An ended session does not wait for it.
+  [[nodiscard]] bool try_acquire_turn(const SessionState& session, const ChannelState& channel) const {
+    return !context_.is_peer_client || try_acquire_client_turn(session, channel);
+  }
+  // Precondition: channel.receiver.can_dispatch(). Returns the sequence number of `message`.
+  SequenceNumber take_message(const SessionState& session, ChannelState& channel, Message& message) {
     if (gate_ticket_ != 0 && refused_deferral_channel_ == 0)
       context_.settings.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
+    const bool needs_ticket = tenant_client_ && !session.reset_reason && channel.receiver.is_request_next();
+    const SequenceNumber sequence =
+        channel.receiver.take_message(message, needs_ticket ? tenant_client_->take_ticket(channel.index) : 0);
+    admission_.record_dispatch();
+    return sequence;
+  }
+  void release_message(SessionState& session, Channel channel, SequenceNumber sequence,
+                       ReleasedBy released_by) {
+    ReceiveChannel& receiver = context_.use_channel(session, channel).receiver;
+    if (context_.is_peer_client) release_ticket(channel, receiver.get_ticket(sequence), released_by);
+    receiver.release_message(sequence, released_by);
+    if (!session.reset_reason) update_receiver(receiver);
   }
 
   // Both directions. These need a session.
@@ -89,6 +110,7 @@ class FlowController {
   void discard_partial_messages();
   void handle_channel_tick(ChannelState& channel, Duration elapsed, TimePoint now) const;
   void update_availability(ChannelState& channel);
+  void handle_admission_tick(TimePoint now);
   void update_probe(TimePoint now);
   // Precondition: the connection is streaming.
   void return_unused_credit(TimePoint now);
@@ -105,12 +127,16 @@ class FlowController {
     return context_.is_peer_client && !get_condition().is_responsive() &&
            context_.settings.send_budget->is_short();
   }
+  [[nodiscard]] bool try_acquire_client_turn(const SessionState& session, const ChannelState& channel) const;
+  void release_ticket(Channel channel, std::uint64_t ticket, ReleasedBy released_by);
   [[nodiscard]] bool needs_tick() const;
   void probe_for_waiter(const SendChannel& sender);
   void record_answer(SessionState& session, CallTag tag);
 
   PeerContext& context_;
   LivenessTracker& liveness_;
+  AdmissionController admission_{context_, liveness_};
+  std::unique_ptr<flow::RequestScheduler::Client> tenant_client_;  // While a client has a session.
   wire::MessageLimits send_limits_ = context_.settings.limits;  // Includes the peer's, once they are known.
   Channel refused_deferral_channel_ = 0;   // The highest one on which try_charge_deferred has failed, or 0.
   mutable std::uint64_t gate_ticket_ = 0;  // The position among the waiters of the deferral gate, or 0.

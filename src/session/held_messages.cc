@@ -8,9 +8,10 @@
 
 namespace seqlink::session {
 
-SequenceNumber HeldMessages::add_message(std::uint32_t cost, CallTag tag) {
+SequenceNumber HeldMessages::add_message(std::uint32_t cost, CallTag tag, std::uint64_t ticket) {
   if (newest_.cost > 0) older_.push_back(newest_);
-  newest_ = {newest_.sequence.get_next(), cost, is_plain_tag(tag), /*is_exempt=*/false, take_work_number()};
+  newest_ = {newest_.sequence.get_next(), cost,  is_plain_tag(tag), /*is_exempt=*/false,
+             take_work_number(),          ticket};
   ++count_;
   ++request_count_;
   return newest_.sequence;

@@ -27,7 +27,11 @@ class HeldMessages {
       : max_request_count_(max_request_count), request_limit_(max_request_count) {}
 
   // Returns the message's sequence number. Precondition: cost > 0.
-  SequenceNumber add_message(std::uint32_t cost, CallTag tag);
+  SequenceNumber add_message(std::uint32_t cost, CallTag tag, std::uint64_t ticket = 0);
+  // That of the flow::RequestScheduler. Precondition: the message is held.
+  [[nodiscard]] std::uint64_t get_ticket(SequenceNumber sequence) {
+    return get_entry(find_entry(sequence)).ticket;
+  }
   // Returns the message's cost.
   std::uint32_t release_message(SequenceNumber sequence, ReleasedBy released_by);
 
@@ -79,6 +83,7 @@ class HeldMessages {
     bool is_plain = false;
     bool is_exempt = false;
     std::uint64_t work_number = 0;
+    std::uint64_t ticket = 0;
   };
 
   // The entries in ascending order, which are older_ and then newest_.

@@ -180,6 +180,7 @@ void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
     calls_.end_blocking_calls(channel, liveness_.get_condition().unanswered_time);
     flow_.update_availability(channel);
   }
+  flow_.handle_admission_tick(now);
   flow_.update_probe(now);
 }
 

@@ -80,6 +80,10 @@ class Peer {
   [[nodiscard]] std::size_t reserve_send_capacity(SessionState& session, Channel channel) {
     return session.reset_reason || session.deferrals ? 0 : flow_.reserve_send_capacity(session, channel);
   }
+  // See Session::is_overloaded.
+  [[nodiscard]] bool is_overloaded(const SessionState& session, Channel channel) const {
+    return !session.reset_reason && flow_.get_admission().is_overloaded(channel);
+  }
   // Copies `holds` if it defers the message. would_block says that the limit is reached.
   [[nodiscard]] Expected<void, ErrorCode> send_or_defer(SessionState& session, const Message& message,
                                                         const DeferralHolds& holds, Overdraft overdraft) {

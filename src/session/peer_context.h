@@ -4,6 +4,7 @@
 #include <random>
 #include <string>
 
+#include "flow/request_scheduler.h"
 #include "seqlink/messenger.h"
 #include "session/dial_scheduler.h"
 #include "session/session_state.h"
@@ -31,6 +32,11 @@ struct PeerSettings {
 
   BufferPool receive_buffers{};
 
+  Duration target_queueing_delay = MessengerConfig().target_queueing_delay;
+  // Whether the calling thread runs on_message or the callback for a reply.
+  bool (*is_in_message_handler)() = [] { return false; };
+  std::shared_ptr<flow::RequestScheduler> request_scheduler = std::make_shared<flow::RequestScheduler>();
+
   std::shared_ptr<DialSpread> dial_spread = std::make_shared<DialSpread>();
 
   // The largest messages that the process sends and receives.
@@ -45,6 +51,7 @@ struct PeerCounters {
   std::uint64_t payload_bytes_delivered = 0;
   std::uint64_t messages_replayed = 0;
   std::uint64_t would_block_count = 0;
+  std::uint64_t overload_refusal_count = 0;
   std::uint64_t calls_withdrawn = 0;
   std::uint64_t session_resets = 0;
   std::uint64_t handshakes = 0;

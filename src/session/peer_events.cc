@@ -44,7 +44,7 @@ bool Peer::has_event() const {
   return session->has_connection_event || session->has_writable_event || session->completions ||
          session->channels.has_changed_channel(
              Scan::dispatch, can_dispatch,
-             [this](const ChannelState& channel) { return flow_.may_dispatch(channel.index); });
+             [this](const ChannelState& channel) { return flow_.may_dispatch(channel); });
 }
 
 Event Peer::take_event() {
@@ -53,12 +53,14 @@ Event Peer::take_event() {
   SessionState& session = *event.session;
   const auto select_channel = [&] {
     const flow::DeferralGate& gate = context_.settings.send_budget->get_deferral_gate();
-    ChannelState* selected = session.channels.select_channel(
-        Resource::dispatch,
-        [&](const ChannelState& channel) { return can_dispatch(channel) && !gate.is_closed(channel.index); });
+    ChannelState* selected =
+        session.channels.select_channel(Resource::dispatch, [&](const ChannelState& channel) {
+          return can_dispatch(channel) && !gate.is_closed(channel.index) &&
+                 flow_.try_acquire_turn(session, channel);
+        });
     // An ended session does not wait for the gate: its sender's notice lists the undispatched messages.
     if (selected != nullptr || has_ended) return selected;
-    // Another thread has closed the gate since has_event.
+    // Another thread has closed the gate, or taken the last ticket, since has_event.
     return session.channels.select_channel(Resource::dispatch, can_dispatch);
   };
   session.is_observed = true;
@@ -71,8 +73,7 @@ Event Peer::take_event() {
   } else if (!has_ended && std::exchange(session.has_writable_event, false)) {
     event.kind = Event::Kind::writable;
   } else if (ChannelState* channel = select_channel()) {
-    flow_.record_dispatch();
-    event.sequence = channel->receiver.take_message(event.message);
+    event.sequence = flow_.take_message(session, *channel, event.message);
     if (is_reply_tag(event.message.call_tag))
       event.callback = calls_.take_reply_callback(session, event.message.call_tag);
     session.channels.charge_channel(Resource::dispatch, *channel, 1,
@@ -91,9 +92,7 @@ Event Peer::take_event() {
 
 void Peer::release_message(SessionState& session, Channel channel, SequenceNumber sequence,
                            ReleasedBy released_by) {
-  ReceiveChannel& receiver = context_.use_channel(session, channel).receiver;
-  receiver.release_message(sequence, released_by);
-  if (!session.reset_reason) flow_.update_receiver(receiver);
+  flow_.release_message(session, channel, sequence, released_by);
 }
 
 bool Peer::is_removable() const {

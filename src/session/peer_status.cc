@@ -71,6 +71,7 @@ void Peer::add_metrics(MessengerMetrics& metrics) const {
   metrics.payload_bytes_accepted += context_.counters.payload_bytes_accepted;
   metrics.payload_bytes_delivered += context_.counters.payload_bytes_delivered;
   metrics.would_block_count += context_.counters.would_block_count;
+  metrics.overload_refusal_count += context_.counters.overload_refusal_count;
   metrics.calls_withdrawn += context_.counters.calls_withdrawn;
   metrics.session_resets += context_.counters.session_resets;
   metrics.handshakes += context_.counters.handshakes;

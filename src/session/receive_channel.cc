@@ -189,8 +189,8 @@ void ReceiveChannel::serve_credit_request(const flow::PeerCondition& peer) {
   const std::size_t bytes = get_max_padded_cost(needed_bytes_);
   if (account_.try_grow_by(bytes, is_ready)) return account_.cancel_wait();
   if (!account_.should_queue(bytes)) return;
-  const auto result =
-      account_.wait_for_capacity(bytes, bytes, is_ready, peer.wakeup_handler, peer.last_answer);
+  const auto result = account_.wait_for_capacity(bytes, bytes, is_ready, peer.wakeup_handler,
+                                                 peer.last_answer, peer.tenant_hash);
   SEQLINK_ASSERT(result != flow::MemoryAccount::WaitResult::dismissed);
 }
 
@@ -243,8 +243,8 @@ void ReceiveChannel::handle_tick(const flow::PeerCondition& peer, Duration elaps
   account_.update_blocked(!is_paused_ && peer.is_responsive() ? get_max_padded_cost(needed_bytes_) : 0);
 }
 
-SequenceNumber ReceiveChannel::take_message(Message& message) {
-  const SequenceNumber sequence = held_.add_message(entries_[0].cost, entries_[0].message.call_tag);
+SequenceNumber ReceiveChannel::take_message(Message& message, std::uint64_t ticket) {
+  const SequenceNumber sequence = held_.add_message(entries_[0].cost, entries_[0].message.call_tag, ticket);
   message = entries_.pop_front().message;
   if (!is_paused_) dispatch_work_number_ = 0;
   return sequence;

@@ -76,7 +76,15 @@ class ReceiveChannel {
     return !entries_.empty() && !is_paused_ && !is_request_limited();
   }
   // Precondition: can_dispatch(). Returns the sequence number of `message`.
-  SequenceNumber take_message(Message& message);
+  SequenceNumber take_message(Message& message, std::uint64_t ticket = 0);
+  // Precondition: the message is dispatched and not released.
+  [[nodiscard]] std::uint64_t get_ticket(SequenceNumber sequence) { return held_.get_ticket(sequence); }
+  // Whether the limits on requests in progress apply to the next message. After a reset, the plain messages
+  // that have arrived are all dispatched. Precondition: get_undispatched_count() > 0.
+  [[nodiscard]] bool is_request_next() const {
+    const CallTag tag = entries_[0].message.call_tag;
+    return held_.is_request(tag) && !(account_.is_closed() && is_plain_tag(tag));
+  }
   // Frees the message's memory and credit, whatever is held before it.
   void release_message(SequenceNumber sequence, ReleasedBy released_by = ReleasedBy::handler);
   std::size_t exempt_request(SequenceNumber sequence) { return held_.exempt_request(sequence); }
@@ -110,6 +118,8 @@ class ReceiveChannel {
     return get_oldest_waiting().value != 0 ? dispatch_work_number_ : 0;
   }
   [[nodiscard]] bool is_overtaken_by_worker() const { return held_.is_overtaken_by_worker(); }
+  [[nodiscard]] SequenceNumber get_dispatched() const { return held_.get_dispatched(); }
+  [[nodiscard]] std::size_t get_undispatched_count() const { return entries_.size(); }
   [[nodiscard]] SequenceNumber get_received() const {
     return {held_.get_dispatched().value + entries_.size()};
   }
@@ -131,12 +141,8 @@ class ReceiveChannel {
 
   // The whole messages that use memory.
   [[nodiscard]] std::size_t get_message_count() const { return held_.get_count() + entries_.size(); }
-  // Precondition: !entries_.empty(). After a reset, the plain messages that have arrived are all dispatched.
-  [[nodiscard]] bool is_request_limited() const {
-    if (!held_.is_limit_reached()) return false;
-    const CallTag tag = entries_[0].message.call_tag;
-    return held_.is_request(tag) && !(account_.is_closed() && is_plain_tag(tag));
-  }
+  // Precondition: !entries_.empty().
+  [[nodiscard]] bool is_request_limited() const { return held_.is_limit_reached() && is_request_next(); }
   [[nodiscard]] std::size_t get_credit_factor() const { return account_.get_budget().get_credit_factor(); }
   // At most the cost of a maximum-size message, which is the room that the watermarks keep.
   [[nodiscard]] std::size_t get_padded_cost(std::size_t cost, std::size_t padding_bytes) const;

@@ -142,6 +142,10 @@ Result<void> SessionStream::handle_control_frame(const wire::Frame& frame, TimeP
   } else if (const auto* credit_return = std::get_if<wire::CreditReturn>(&frame)) {
     return context_.use_channel(*context_.session, credit_return->channel)
         .receiver.handle_credit_return(credit_return->returned_bytes);
+  } else if (const auto* dispatch_request = std::get_if<wire::DispatchRequest>(&frame)) {
+    flow_.get_admission().handle_request(*dispatch_request, now);
+  } else if (const auto* report = std::get_if<wire::DispatchReport>(&frame)) {
+    return flow_.get_admission().handle_report(*report);
   } else if (const auto* ping = std::get_if<wire::Ping>(&frame)) {
     liveness_.handle_ping(*ping);
   } else if (const auto* pong = std::get_if<wire::Pong>(&frame)) {
@@ -164,7 +168,7 @@ void SessionStream::update_replay_budget(TimePoint now) {
 }
 
 bool SessionStream::has_output() const {
-  if (liveness_.has_output()) return true;
+  if (liveness_.has_output() || flow_.get_admission().has_output()) return true;
   return context_.session->channels.has_changed_channel(
       Scan::output,
       [](const ChannelState& channel) { return has_credited_message(channel) || has_urgent_frame(channel); },
@@ -180,6 +184,7 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
     return channel.receiver.has_selective_ack();
   });
   liveness_.write_frames(writer, now);
+  flow_.get_admission().write_frames(writer, now);
   channels.visit_changed_channels(Scan::acks, [&](ChannelState& channel) {
     channel.receiver.write_selective_acks(writer);
     return channel.receiver.has_selective_ack();

@@ -223,10 +223,24 @@ struct Observe {
   void visit_fields(auto&& visit) { visit(is_observing); }
 };
 
+// Asks for DispatchReports until `sequence` is dispatched. Only for a peer that lists this frame's type.
+struct DispatchRequest {
+  Channel channel = 0;
+  SequenceNumber sequence;
+  void visit_fields(auto&& visit) { visit(channel, sequence); }
+};
+
+// The messages up to `dispatched` have been passed to their handlers.
+struct DispatchReport {
+  Channel channel = 0;
+  SequenceNumber dispatched;
+  void visit_fields(auto&& visit) { visit(channel, dispatched); }
+};
+
 // A frame's type byte is its index here. Those before Resume belong to the handshake.
 using Frame = std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
                            Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping,
-                           Pong, Close, CallData, SelectiveAck, Observe>;
+                           Pong, Close, CallData, SelectiveAck, Observe, DispatchRequest, DispatchReport>;
 
 template <typename FrameType>
 inline constexpr auto kFrameType = static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index());

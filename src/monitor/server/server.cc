@@ -116,6 +116,8 @@ class MessengerServer final : public Server, Environment {
     messenger_config.join_policy = JoinPolicy::manual;
     // A commit takes several hops through this loop, and each would wait for a poll.
     messenger_config.limit_wakeups = false;
+    // Raft, watches and the request quota bound their own queues.
+    messenger_config.target_queueing_delay = {};
     messenger_config.peer_groups = make_peer_groups(transport::read_socket_limits().descriptor_count);
     for (PeerGroup& group : messenger_config.peer_groups)
       group.on_peer_limit = std::bind_front(&SessionRefusals::record_refusal, &session_refusals_);

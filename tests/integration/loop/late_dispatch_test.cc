@@ -1,14 +1,12 @@
 // A process that sends requests faster than its dispatch thread handles the answers.
-#include <gtest/gtest-spi.h>
-
 #include "integration/messenger/fixture.h"
 
 namespace seqlink::test {
 namespace {
 
-using LateDispatchKnownIssueTest = MessengerTest;
+using LateDispatchTest = MessengerTest;
 
-TEST_F(LateDispatchKnownIssueTest, SendIsRefusedBeforeAnswersWaitForSeconds) {
+TEST_F(LateDispatchTest, SendIsRefusedBeforeAnswersWaitForSeconds) {
   std::atomic<bool> is_slow = true;
   std::atomic<std::uint64_t> answer_count = 0;
   const TestNode replica(make_config(1), {.on_message = [](Delivery& delivery) {
@@ -29,7 +27,9 @@ TEST_F(LateDispatchKnownIssueTest, SendIsRefusedBeforeAnswersWaitForSeconds) {
   }
   is_slow = false;
   ASSERT_TRUE(wait_until([&] { return answer_count == sent_count; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused) << "no send was refused", "no send was refused");
+  EXPECT_TRUE(is_refused);
+  EXPECT_TRUE(wait_until([&] { return !session.is_overloaded(); }));
+  EXPECT_TRUE(session.send(make_message(sent_count)));
 }
 
 }  // namespace

@@ -194,6 +194,8 @@ bool Application::try_send(const Send& send) {
     result = peer.send_message(*send.session, message, is_reserved ? Retry::unneeded : Retry::when_writable);
     check_that(result || !is_reserved, "session {} has refused a message within its reserved capacity",
                send.session->id);
+    if (!result && peer.is_overloaded(*send.session, message.channel))
+      ++world.checker.statistics.overload_refusals;
     world.checker.record_send(*send.session, message, result, process_.send_budget);
     check_that(result || result.error() != ErrorCode::unavailable || process_.is_memory_short(),
                "P4: session {} is unavailable although memory is not short", send.session->id);

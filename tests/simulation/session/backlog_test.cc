@@ -293,7 +293,7 @@ TEST_F(BacklogKnownIssueTest, SmallSendDoesNotWaitForTheBacklogOfASlowReader) {
 }
 
 // The windows of all senders take the first daemon's link about 12 s.
-TEST_F(BacklogKnownIssueTest, AdmissionShortensTheQueuesOfManySendersToOneReceiver) {
+TEST_F(BacklogTest, AdmissionShortensTheQueuesOfManySendersToOneReceiver) {
   constexpr std::size_t kPayloadBytes = kLimitBytes / 1024;
   options_.downlink_bytes_per_second = 64 * kPayloadBytes;
   options_.socket_buffer_bytes = options_.record_bytes = 4 << 10;
@@ -310,9 +310,7 @@ TEST_F(BacklogKnownIssueTest, AdmissionShortensTheQueuesOfManySendersToOneReceiv
     simulation_->run_for(100ms);
     if (time > 30s) max_queued_bytes = std::max(max_queued_bytes, queued_bytes);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_queued_bytes, 3 * options_.downlink_bytes_per_second)
-                              << "the queueing delay exceeds 3 s",
-                          "the queueing delay exceeds 3 s");
+  EXPECT_LE(max_queued_bytes, 3 * options_.downlink_bytes_per_second);
   simulation_->finish_run();
 }
 

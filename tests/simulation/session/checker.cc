@@ -119,6 +119,7 @@ void record_resume(SessionRecord& session, const wire::Resume& resume) {
 void Statistics::add_statistics(const Statistics& other) {
   deliveries += other.deliveries;
   refusals += other.refusals;
+  overload_refusals += other.overload_refusals;
   activations += other.activations;
   reused_connections += other.reused_connections;
   early_messages += other.early_messages;
@@ -424,9 +425,13 @@ void Checker::record_send(SessionRecord& session, const Message& message, const 
     check_that(flow::is_refusal(result.error()), "P4: send fails with {}", to_string(result.error()));
     check_that(result.error() == ErrorCode::would_block || may_be_stuck(session, message.channel, 700ms),
                "P4: session {} is unavailable although its peer makes progress", session.id);
-    check_that(
-        !stream.deferred.empty() || stream.queued_bytes + cost > budget.get_share_bytes(message.channel),
-        "P3: session {} is refused within its guaranteed share", session.id);
+    // Each undispatched message may be the answer to a confirmed one, which then still counts.
+    std::size_t bytes = stream.queued_bytes + cost;
+    for (const ChannelState& channel : std::as_const(session.channels)) {
+      if (channel.index >= message.channel) bytes += cost * channel.receiver.get_undispatched_count();
+    }
+    check_that(!stream.deferred.empty() || bytes > budget.get_share_bytes(message.channel),
+               "P3: session {} is refused within its guaranteed share", session.id);
   }
 }
 

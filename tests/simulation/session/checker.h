@@ -105,6 +105,7 @@ struct MessageTag {
 struct Statistics {
   std::uint64_t deliveries = 0;
   std::uint64_t refusals = 0;
+  std::uint64_t overload_refusals = 0;
   std::uint64_t activations = 0;
   std::uint64_t reused_connections = 0;  // Activations of a connection that an earlier session had.
   std::uint64_t early_messages = 0;      // Written in a first flight.

@@ -160,6 +160,7 @@ Options draw_options(std::uint64_t seed) {
   Options options = draw_workload_and_faults(random);
   if (seed % 8 == 7) options.send_limit_factor = random.draw_from({2, 4, 8});
   options.has_probes = seed % 3 == 0;
+  if (seed % 5 == 0) options.target_queueing_delay = 10ms;
   return options;
 }
 

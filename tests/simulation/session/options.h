@@ -110,6 +110,7 @@ struct Options {
   unsigned worker_percent = 0;        // Requests that a FIFO worker answers.
   Duration worker_time = 1ms;         // Its mean time for a request.
   std::uint32_t max_requests_in_progress = MessengerConfig().max_requests_in_progress;
+  Duration target_queueing_delay = MessengerConfig().target_queueing_delay;
 
   Duration fault_phase = 0s;
   Duration fault_interval = 1s;

@@ -26,11 +26,30 @@ std::string format_field(const Field& field) {
 }
 
 std::string format_frames(wire::Bytes frames) {
-  static constexpr std::array<std::string_view, std::variant_size_v<wire::Frame>> kNames = {
-      "Identify",      "HelloRequest", "Hello",        "Accept",       "Reject", "RecordGone",
-      "Restart",       "Resume",       "Data",         "Continuation", "Ack",    "AckRequest",
-      "CreditRequest", "CreditReturn", "Keepalive",    "Idle",         "Ping",   "Pong",
-      "Close",         "CallData",     "SelectiveAck", "Observe"};
+  static constexpr std::array<std::string_view, std::variant_size_v<wire::Frame>> kNames = {"Identify",
+                                                                                            "HelloRequest",
+                                                                                            "Hello",
+                                                                                            "Accept",
+                                                                                            "Reject",
+                                                                                            "RecordGone",
+                                                                                            "Restart",
+                                                                                            "Resume",
+                                                                                            "Data",
+                                                                                            "Continuation",
+                                                                                            "Ack",
+                                                                                            "AckRequest",
+                                                                                            "CreditRequest",
+                                                                                            "CreditReturn",
+                                                                                            "Keepalive",
+                                                                                            "Idle",
+                                                                                            "Ping",
+                                                                                            "Pong",
+                                                                                            "Close",
+                                                                                            "CallData",
+                                                                                            "SelectiveAck",
+                                                                                            "Observe",
+                                                                                            "DispatchRequest",
+                                                                                            "DispatchReport"};
   std::string text;
   while (!frames.empty()) {
     wire::Frame frame = wire::decode_frame(frames).value();
@@ -475,7 +494,8 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                .inbox_budget = &inbox_budget,
                .channel_weights = world.options.channel_weights,
                .max_requests_in_progress = world.options.max_requests_in_progress,
-               .receive_buffers = node_index % 2 == 0 ? create_small_pool() : BufferPool()},
+               .receive_buffers = node_index % 2 == 0 ? create_small_pool() : BufferPool(),
+               .target_queueing_delay = world.options.target_queueing_delay},
       stored_incarnation(incarnation),
       node_index_(node_index) {
   settings.dial_spread->window_per_peer = world.options.dial_window_per_peer;

@@ -20,11 +20,11 @@ TEST_P(SessionSeedTest, KeepsEveryPromise) {
   }
   // The faults have to reach every outcome.
   EXPECT_GT(total.deliveries, 10 * kSeedsPerCase);
-  EXPECT_GT(
-      std::min({total.refusals, total.reused_connections, total.early_messages, total.replays,
-                total.never_sent_messages, total.maybe_delivered_messages, total.selectively_acked_messages,
-                total.rejected_calls, total.withdrawals[ErrorCode::timed_out]}),
-      100U);
+  EXPECT_GT(std::min({total.refusals, total.overload_refusals, total.reused_connections, total.early_messages,
+                      total.replays, total.never_sent_messages, total.maybe_delivered_messages,
+                      total.selectively_acked_messages, total.rejected_calls,
+                      total.withdrawals[ErrorCode::timed_out]}),
+            100U);
   EXPECT_EQ(total.notices.erase(ResetReason::evicted), 1U);
   EXPECT_EQ(total.notices.size(), static_cast<std::size_t>(ResetReason::delivery_abandoned) + 1);
 }
@@ -63,7 +63,8 @@ TEST(StuckReplicaSeedTest, ManyStuckReplicasDelayNoHealthyClient) {
 // for the inbox among the retries of 22 other clients.
 TEST(RejectedClientKnownIssueTest, WritesToAHealthyReplicaHaveOneGapOfAtMostOneSecond) {
   constexpr std::uint64_t kSeed = 80458;
-  const Options options = draw_options(kSeed);
+  Options options = draw_options(kSeed);
+  options.target_queueing_delay = {};  // Its frames change this seed's random draws, and the gap is rare.
   ASSERT_EQ(options.primary_trouble, PrimaryTrouble::mixed_writes);
   Simulation simulation(kSeed, options);
   simulation.run_for(options.fault_phase);

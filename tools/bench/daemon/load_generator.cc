@@ -7,7 +7,8 @@ namespace seqlink::bench {
 namespace {
 
 // A worker that has fallen behind returns to its event loop after this many operations of each stream.
-constexpr int kMaxBatchSize = 512;
+constexpr int kBatchSize = 512;
+constexpr int kMaxBatchSize = 32 * kBatchSize;  // While it keeps falling behind.
 constexpr int kMaxPeerDrawCount = 32;
 
 }  // namespace
@@ -123,10 +124,18 @@ Duration LoadGenerator::start_due_operations(Worker& worker) {
       if (now >= traffic.start_time)
         share.next_time = now < traffic.stop_time ? traffic.stop_time : Duration::max();
     } else {
-      for (int count = 0; count < kMaxBatchSize && share.next_time <= now; ++count) {
+      // With a fixed batch, a saturated loop would offer less than the workload's rate, and keep the rest in
+      // a queue of which the library knows nothing.
+      const Duration lag = now - share.next_time;
+      const Duration previous_lag = std::exchange(share.lag, lag);
+      share.batch_size = !share.is_behind     ? kBatchSize
+                         : lag > previous_lag ? std::min(2 * share.batch_size, kMaxBatchSize)
+                                              : share.batch_size;
+      for (int count = 0; count < share.batch_size && share.next_time <= now; ++count) {
         tracker_.start_operation(draw_operation(share, share.next_time, now), share.stream.queue_capacity);
         advance_arrival(share);
       }
+      share.is_behind = share.next_time <= now;
     }
     next_time = std::min(next_time, share.next_time);
   }

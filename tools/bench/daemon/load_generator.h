@@ -49,6 +49,10 @@ class LoadGenerator {
     Duration next_time = Duration::max();            // The next arrival, or the start of a closed loop.
     std::atomic<std::uint32_t> idle_slot_count = 0;  // Closed loop: operations that may be started.
     std::function<void()> on_finished;
+    // Open loop, as of the last batch.
+    Duration lag{};
+    int batch_size = 0;
+    bool is_behind = false;
   };
 
   struct Worker {

@@ -7,6 +7,16 @@ namespace seqlink::bench {
 
 using check::OperationOutcome;
 
+namespace {
+
+// scripts/build-baseline.sh also compiles this with the headers of release 0.4.0.
+bool is_overloaded(const auto& session, Channel channel) {
+  if constexpr (requires { session.is_overloaded(channel); }) return session.is_overloaded(channel);
+  return false;
+}
+
+}  // namespace
+
 OperationTracker::OperationTracker(const DaemonContext& context, Transport& transport,
                                    SessionTransport* sessions)
     : context_(context),
@@ -89,13 +99,19 @@ bool OperationTracker::send_reply(std::uint32_t peer_index, const LoadHeader& he
 
 void OperationTracker::start_operation(const std::shared_ptr<Operation>& operation,
                                        std::size_t queue_capacity) {
+  // An open loop cannot slow down, so it drops what the library has no room for. A failover stream measures
+  // how long every write waits.
+  const TrafficSpec& traffic = context_.workload.traffic[operation->stream_index];
+  const bool may_shed = sessions_ != nullptr && traffic.concurrency == 0 && !traffic.has_failover;
   const bool has_full_queue = std::ranges::any_of(operation->peer_indexes, [&](std::uint32_t peer_index) {
     Link& link = links_[peer_index];
     const std::lock_guard lock(link.mutex);
     if (link.queues.empty()) return false;
     StreamQueues& queues = link.queues[operation->stream_index];
     refuse_expired_writes(peer_index, queues);
-    const bool is_full = queues.requests.size() >= queue_capacity;
+    const bool is_full = queues.requests.size() >= queue_capacity ||
+                         (may_shed && !queues.requests.empty() && link.handle != nullptr &&
+                          is_overloaded(sessions_->get_session(peer_index), traffic.channel));
     if (is_full) count_refusal(peer_index, *operation);
     return is_full;
   });

@@ -63,7 +63,8 @@ class OperationTracker {
   // Whether new operations of `traffic` should choose another peer, or another replica.
   [[nodiscard]] bool is_avoided(std::uint32_t peer_index, const TrafficSpec& traffic, TimePoint now) const;
 
-  // Refuses the operation if one of its peers already has `queue_capacity` waiting requests of its stream.
+  // Refuses the operation if one of its peers already has `queue_capacity` waiting requests of its stream. In
+  // an open loop, one is enough while that session is overloaded.
   void start_operation(const std::shared_ptr<Operation>& operation, std::size_t queue_capacity);
   void refuse_operation(Operation& operation);
   // Sends a message that belongs to no operation, unless it meets backpressure, and aborts the connection.

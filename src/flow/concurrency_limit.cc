@@ -1,0 +1,69 @@
+#include "flow/concurrency_limit.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace seqlink::flow {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The worker stays busy while the dispatch thread waits up to half as long for a CPU.
+constexpr Duration kTargetDelay = 8ms;
+constexpr Duration kStallTimeout = 100ms;
+constexpr int kMinReleaseCount = 32;
+// To measure the base again halves the throughput for one sample in this many.
+constexpr int kSamplesPerBase = 200;
+
+}  // namespace
+
+void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
+  now = std::max(now, released_at_);  // Threads read the clock before they take the owner's lock.
+  const Duration gap = now - std::exchange(released_at_, now);
+  doubles_at_ = now + kStallTimeout;
+  if (has_sample()) {
+    ++sample_.release_count;
+    sample_.duration += gap;
+    sample_.total_delay += gap * (position.request_count + 1);
+    sample_.max_gap = std::max(sample_.max_gap, gap);
+    sample_.has_waiter |= position.has_waiter;
+    if (position.released_ticket < sample_.ticket || sample_.release_count < kMinReleaseCount) return;
+    finish_sample(now);
+    drained_ticket_ = position.last_ticket;
+  }
+  // After a halving, the next sample waits until the requests fit in the new limit.
+  const bool is_draining = position.request_count > limit_ && position.released_ticket < drained_ticket_;
+  if (!is_draining && (position.has_waiter || position.request_count >= kMinLimit))
+    sample_ = {.ticket = position.last_ticket + 1};
+}
+
+void ConcurrencyLimit::finish_sample(TimePoint now) {
+  const Sample sample = std::exchange(sample_, {});
+  const Duration delay =
+      std::max(std::min(sample.total_delay / sample.release_count, sample.duration), Duration(1));
+  const Duration previous_delay = std::exchange(delay_before_halving_, {});
+  if (now >= base_expires_at_) base_delay_ = {};
+  if (previous_delay > Duration::zero() && delay > previous_delay * 3 / 4 && sample.max_gap < delay * 2 / 3) {
+    base_delay_ = std::min(delay, previous_delay * 5 / 4);
+    base_expires_at_ = now + kSamplesPerBase * base_delay_;
+    limit_ *= 2;
+    return;
+  }
+  const Duration target_delay = std::max(kTargetDelay, std::max(base_delay_, sample.max_gap) * 3 / 2);
+  if (delay > target_delay) {
+    limit_ = std::max(kMinLimit, std::min<std::uint64_t>(limit_, sample.total_delay / sample.duration) / 2);
+    delay_before_halving_ = delay;
+  } else if (sample.has_waiter) {
+    // The aim is below the target, so that noise does not halve the limit.
+    const double factor = std::clamp(std::chrono::duration<double>(target_delay) * 0.9 / delay, 1.0, 2.0);
+    limit_ = static_cast<std::uint64_t>(static_cast<double>(limit_) * factor);
+  }
+}
+
+void ConcurrencyLimit::handle_tick(std::uint64_t request_count, TimePoint now) {
+  if (now < doubles_at_) return;
+  limit_ = std::max(limit_, 2 * request_count);
+  doubles_at_ = now + kStallTimeout / 4;  // Each waiting session reports the same tick.
+}
+
+}  // namespace seqlink::flow

@@ -1,0 +1,59 @@
+// Sizes the limit on one channel's requests in progress, so that a worker's queue stays short and never
+// empty. The owner serializes all calls.
+//
+// A sample lasts until a request that follows its start is released, and gives the mean delay by Little's
+// law. Above the target, the limit halves. If that does not shorten the next sample, the requests ran in
+// parallel and were no queue: that delay becomes the base of the target, and the limit returns. A gap without
+// any release, such as a group commit, counts as base too.
+#pragma once
+
+#include <cstdint>
+
+#include "seqlink/types.h"
+
+namespace seqlink::flow {
+
+class ConcurrencyLimit {
+ public:
+  static constexpr std::uint64_t kMinLimit = 8;
+  static constexpr std::uint64_t kInitialLimit = 128;
+
+  struct Position {
+    std::uint64_t last_ticket = 0;      // Of the newest request.
+    std::uint64_t released_ticket = 0;  // Of the newest one that a worker has released.
+    std::uint64_t request_count = 0;    // In progress.
+    bool has_waiter = false;
+  };
+
+  // A worker has released a request. While has_sample() is false, calls may be left out.
+  void record_release(const Position& position, TimePoint now);
+  // Called while requests wait. A worker may need more requests before it releases any, so a stall raises the
+  // limit without bound.
+  void handle_tick(std::uint64_t request_count, TimePoint now);
+
+  [[nodiscard]] std::uint64_t get_limit() const { return limit_; }
+  [[nodiscard]] bool has_sample() const { return sample_.ticket != 0; }
+
+ private:
+  struct Sample {
+    std::uint64_t ticket = 0;
+    Duration::rep release_count = 0;
+    Duration duration{};
+    Duration total_delay{};  // The integral of the request count.
+    Duration max_gap{};
+    bool has_waiter = false;
+  };
+
+  void finish_sample(TimePoint now);
+
+  std::uint64_t limit_ = kInitialLimit;
+  Sample sample_;
+  std::uint64_t drained_ticket_ = 0;  // The newest one at the end of the previous sample.
+  Duration delay_before_halving_{};   // 0 unless the previous sample has halved the limit.
+  Duration base_delay_{};
+  TimePoint base_expires_at_;
+  TimePoint released_at_;
+  TimePoint doubles_at_;
+};
+
+}  // namespace seqlink::flow

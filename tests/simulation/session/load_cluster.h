@@ -1,0 +1,97 @@
+// Production Peers on the virtual network, in processes whose CPU time is limited. The random runs have
+// faults and infinitely fast processes. This one has no faults but pauses, and measures goodput and waits.
+//
+// Each process runs rounds as the messenger's loop does: it reads every record, gives each peer's handlers a
+// time slice, and starts the operations that are due. Busy processes share the cores evenly. A message costs
+// about 20 times as much as in the programs, so that a run takes few steps.
+#pragma once
+
+#include "simulation/session/network.h"
+
+namespace seqlink::session::simulation {
+
+enum class LoadPattern : std::uint8_t {
+  echo,          // The handler answers a plain message on the same channel.
+  client_write,  // The primary calls two replicas, and replies once both have. Uses four channels.
+  worker_call,   // A worker replies to the call.
+};
+
+enum class WorkerKind { fifo, tenant_round_robin, parallel, group_commit };
+
+struct LoadOptions {
+  std::size_t daemon_count = 2;
+  std::vector<std::string> client_names{};  // One process for each, after the daemons. Names may repeat.
+  std::size_t core_count = 1000;
+  Duration record_cost = 40us;  // To write one, and to read one.
+  Duration handler_cost = 40us;
+  WorkerKind worker_kind = WorkerKind::fifo;
+  Duration worker_time = 1ms;  // For a request, or for a group commit. A parallel worker's varies by 50%.
+  std::size_t limit_bytes = MessengerConfig().inbox_limit_bytes;
+  Duration target_queueing_delay = MessengerConfig().target_queueing_delay;
+};
+
+// Operations from one process. One that the library refuses is dropped, except in a closed loop.
+struct LoadSource {
+  std::size_t process_index = 0;
+  std::size_t stream_index = 0;  // Of the results.
+  LoadPattern pattern = LoadPattern::echo;
+  double operations_per_second = 0;
+  std::size_t concurrency = 0;  // Of a closed loop.
+  std::size_t payload_bytes = 4096;
+  Channel channel = 0;
+  std::optional<std::size_t> target_index{};  // Otherwise any other daemon.
+};
+
+struct LoadResults {
+  [[nodiscard]] Duration get_wait_percentile(double percent) const;
+
+  std::vector<Duration> waits;  // Of the completed operations, from their scheduled times.
+  std::size_t refused_count = 0;
+  std::set<std::pair<std::size_t, std::string>> served_sessions;
+};
+
+class LoadProcess;
+
+class LoadCluster {
+ public:
+  // Connects all daemons with each other, and each client with every daemon.
+  LoadCluster(std::uint64_t seed, LoadOptions options);
+  LoadCluster(const LoadCluster&) = delete;
+  LoadCluster& operator=(const LoadCluster&) = delete;
+  ~LoadCluster();
+
+  void add_source(const LoadSource& source);
+  void remove_sources();
+  void run_for(Duration duration) { scheduler_.run_for(duration); }
+  // Only its loop stops. Its open-loop sources keep sending if they have threads.
+  void pause_loop(std::size_t process_index, Duration duration);
+  // The process still reads and ticks, as the messenger's standby thread does.
+  void block_handlers(std::size_t process_index, Duration duration);
+  void set_handler_cost(std::size_t process_index, Duration cost);
+  // The process's sources run on threads of their own, which wait for no CPU.
+  void enable_sender_threads(std::size_t process_index);
+
+  // Since the previous call.
+  [[nodiscard]] LoadResults take_results(std::size_t stream_index = 0) {
+    return std::exchange(results_[stream_index], {});
+  }
+  [[nodiscard]] std::size_t count_unfinished_operations() const { return unfinished_count_; }
+  // The highest of any process's send queues or inboxes.
+  [[nodiscard]] std::size_t get_peak_bytes() const;
+  [[nodiscard]] std::size_t get_record_count() const { return network_.get_record_count(); }
+
+ private:
+  friend class LoadLink;
+  friend class LoadProcess;
+
+  const LoadOptions options_;
+  const Options network_options_{.latency = 100us, .socket_buffer_bytes = SIZE_MAX};
+  Scheduler scheduler_;
+  Network network_{scheduler_, network_options_};
+  std::vector<std::unique_ptr<LoadProcess>> processes_;
+  std::map<std::size_t, LoadResults> results_;
+  std::size_t busy_process_count_ = 0;
+  std::size_t unfinished_count_ = 0;
+};
+
+}  // namespace seqlink::session::simulation
