@@ -181,6 +181,7 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
     stream_->defer_action(
         [&router = router_, request = std::move(request), handle_result, progress = received_version_] {
           send_poll(router, request, handle_result, progress);
+          // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the router owns the completion.
         });
   }
 
@@ -222,6 +223,7 @@ Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std:
   request.mutable_watch()->set_stops_before_change(true);
   const TimePoint deadline = Clock::now() + state_->router->get_options().request_timeout;
   Result<Response> response = client::wait_for_call<Response>(
+      // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the router owns the completion.
       [&](auto done) { send_poll(*state_->router, std::move(request), std::move(done)); });
   SEQLINK_RETURN_IF_ERROR(response);
   const bool has_change = response->has_more();

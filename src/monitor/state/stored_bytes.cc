@@ -68,8 +68,9 @@ Result<void> StoredBytesUpdate::add_to_total(std::string_view name, std::int64_t
 
 Result<void> execute_list_quotas(const Snapshot& snapshot, std::string_view certificate_name,
                                  client::proto::Response& response) {
-  auto policy = read_access_policy(snapshot).map(
-      [](auto&& stored) { return std::move(stored).value_or(client::proto::AccessPolicy()); });
+  auto policy = read_access_policy(snapshot).map([](std::optional<client::proto::AccessPolicy>&& stored) {
+    return std::move(stored).value_or(client::proto::AccessPolicy());
+  });
   SEQLINK_RETURN_IF_ERROR(policy);
   const QuotaTable quotas(*policy);
   const auto add_usage = [&](std::string_view key, std::string_view stored) {

@@ -99,6 +99,25 @@ def test_rolling_upgrade_loses_no_write_of_an_old_client(process_group, tmp_path
     assert cluster.run_json(BINARY_DIRECTORY, "kv", "get", "counter")["value"] == str(cluster.count)
 
 
+def test_watches_of_both_releases_get_every_change_during_an_upgrade(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", 3)
+    arguments = ["kv", "watch", "counter", f"--after-version={cluster.version}", "--limit=12", "--json"]
+    watchers = [
+        process_group.start_program(directory / "seqlink", *arguments, "-d", cluster.directory)
+        for directory in (PREVIOUS_DIRECTORY, BINARY_DIRECTORY)
+    ]
+    for upgraded_index in (None, 0, 1, 2):
+        if upgraded_index is not None:
+            cluster.start_monitor(upgraded_index, BINARY_DIRECTORY)
+            cluster.wait_for_health()
+        for _ in range(3):
+            cluster.increment_counter()
+    for watcher in watchers:
+        watcher.assert_exit_status(0)
+        values = [int(json.loads(line)["value"]) for line in watcher.read_output().splitlines()]
+        assert values == list(range(2, 14))
+
+
 def test_history_of_the_previous_release_upgrades_and_takes_back_its_missing_monitor(process_group, tmp_path):
     cluster = Cluster(process_group, tmp_path / "cluster", 3)
     cluster.stop_monitor(2)
