@@ -12,13 +12,14 @@ with the same generator and checker, on a 32-core AMD EPYC virtual machine. No r
 
 The host delayed the first batch's CPUs far more than the second's. In the second, the CPU time for a message was 0 to 3% above that of 0.4.0.
 
-## A regression of restarts, not yet isolated
+## A regression of restarts
 
 In the second batch, each of the six restarts was slower than on 0.4.0, by 155 to 285 ms. The first batch shows no such difference.
 
-The replay limiter, the dial backoff of bug 205 and the split of `Peer` lie between the two commits.
+The replay limiter, the dial backoff of bug 205 and the split of `Peer` lie between the two commits. A trace shows [the first of them](bug-310-replay-limit-after-restart.md).
 
-## A second open comparison
+## Delivery gaps after heavy loss
 
 After 60 s of 45% loss between 30 daemons on four busy CPUs, an outside checker counted 19 delivery gaps on 53267baa and 5 on 0.4.0. The longest were 9.8 and 10.8 s.
-That is one run of each, and the scenario needs eight idle CPUs.
+Three further runs of each, side by side, show no regression: 0, 0 and 1 gaps on 6ada5a5e, and 3, 0 and 0 on 0.4.0. The longest were 10.4 and 22.6 s.
+The first pair had eight mostly idle CPUs each, and the others four busy ones. So both releases sometimes have such a gap, and its cause is unknown.

@@ -29,7 +29,11 @@ void LivenessTracker::start_session(bool keeps_probe, TimePoint now) {
   last_heard_at_ = waiting_since_ = last_tick_at_ = now;
   silence_ = peer_dispatch_stall_ = {};
   is_silent_ = false;
-  if (!keeps_probe) clear_probe();
+  if (keeps_probe) return;
+  clear_probe();
+  // The backlog of an outage has ended with its session. Otherwise the first messages to a restarted peer
+  // would be limited like a replay.
+  long_outage_at_ = TimePoint::min();
 }
 
 void LivenessTracker::set_peer_connection_timeout(Duration timeout) {

@@ -49,6 +49,15 @@ class LivenessTrackerTest : public testing::Test, public PeerHost {
   LivenessTracker tracker{context};
 };
 
+TEST_F(LivenessTrackerTest, OutageOfAPeersPreviousProcessLimitsNoReplay) {
+  std::ignore = tracker.handle_tick(now += 30s);
+  ASSERT_TRUE(tracker.has_recent_outage(now));
+  tracker.start_session(/*keeps_probe=*/true, now);
+  EXPECT_TRUE(tracker.has_recent_outage(now));
+  tracker.start_session(/*keeps_probe=*/false, now);
+  EXPECT_FALSE(tracker.has_recent_outage(now));
+}
+
 // Otherwise a client is evicted in the step that reads its answer.
 TEST_F(LivenessTrackerTest, PongEndsTheUnansweredTimeBeforeItsRecordIsCounted) {
   tracker.continue_probing(0s, now);
