@@ -119,13 +119,13 @@ DaemonRow DaemonTable::make_row(const MapEntry& entry) {
           .changed_epoch = entry.changed_epoch};
 }
 
-std::shared_ptr<const SharedFields> DaemonTable::intern_fields(std::shared_ptr<const SharedFields> fields) {
+std::shared_ptr<const SharedFields> DaemonTable::intern_fields(
+    const std::shared_ptr<const SharedFields>& fields) {
   if (fields_by_record_.size() > 2 * used_field_count_) {
     std::erase_if(fields_by_record_, [](const auto& item) { return item.second.use_count() == 1; });
     used_field_count_ = fields_by_record_.size();
   }
-  const std::string_view record = fields->record;
-  return fields_by_record_.try_emplace(record, std::move(fields)).first->second;
+  return fields_by_record_.try_emplace(fields->record, fields).first->second;
 }
 
 std::size_t DaemonTable::find_index(std::string_view name) const {
@@ -168,7 +168,7 @@ TableChanges DaemonTable::apply_update(TableUpdate update, MapEpoch known_epoch)
   for (DaemonRow& new_row : update.rows) {
     DaemonRow& row = rows_[find_index(new_row.name)];
     if (row.shared && new_row.changed_epoch <= known_epoch) continue;
-    new_row.shared = intern_fields(std::move(new_row.shared));
+    new_row.shared = intern_fields(new_row.shared);
     const bool is_same_contact = has_same_contact(row, new_row);
     const bool is_same_description =
         is_same_contact && row.shared == new_row.shared && row.client_port == new_row.client_port;

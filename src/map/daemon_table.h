@@ -97,7 +97,8 @@ class DaemonTable {
 
  private:
   void add_missing_rows(const TableUpdate& update);
-  [[nodiscard]] std::shared_ptr<const SharedFields> intern_fields(std::shared_ptr<const SharedFields> fields);
+  [[nodiscard]] std::shared_ptr<const SharedFields> intern_fields(
+      const std::shared_ptr<const SharedFields>& fields);
 
   std::vector<DaemonRow> rows_;
   std::map<std::string_view, std::shared_ptr<const SharedFields>> fields_by_record_;

@@ -37,6 +37,7 @@ class CompactMapTest : public testing::Test {
 
   void boot_daemons(std::uint64_t count) {
     std::vector<MapEntry> entries;
+    entries.reserve(count);
     for (std::uint64_t index = 0; index < count; ++index)
       entries.push_back(make_entry(index, get_next_epoch()));
     commit_epoch(entries);
