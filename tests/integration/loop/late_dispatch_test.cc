@@ -29,7 +29,9 @@ TEST_F(LateDispatchTest, SendIsRefusedBeforeAnswersWaitForSeconds) {
   ASSERT_TRUE(wait_until([&] { return answer_count == sent_count; }));
   EXPECT_TRUE(is_refused);
   EXPECT_TRUE(wait_until([&] { return !session.is_overloaded(); }));
-  EXPECT_TRUE(session.send(make_message(sent_count)));
+  EXPECT_TRUE(session.send_wait(make_message(sent_count), kTestTimeout));
+  // The replica must not reply during the shutdown.
+  EXPECT_TRUE(wait_until([&] { return answer_count == sent_count + 1; }));
 }
 
 }  // namespace
