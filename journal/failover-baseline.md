@@ -23,3 +23,14 @@ The replay limiter, the dial backoff of bug 205 and the split of `Peer` lie betw
 After 60 s of 45% loss between 30 daemons on four busy CPUs, an outside checker counted 19 delivery gaps on 53267baa and 5 on 0.4.0. The longest were 9.8 and 10.8 s.
 Three further runs of each, side by side, show no regression: 0, 0 and 1 gaps on 6ada5a5e, and 3, 0 and 0 on 0.4.0. The longest were 10.4 and 22.6 s.
 The first pair had eight mostly idle CPUs each, and the others four busy ones. So both releases sometimes have such a gap, and its cause is unknown.
+
+## With fast failover
+
+a2def6a and d7e0fd5, on either side of the dial backoff, did not differ: 428 to 1,510 ms and 344 to 1,745 ms, on a host that delayed the CPUs heavily.
+
+| Seeds 7311-7313 | `silent` | `failover` | CPU time for a message, us |
+| --- | --- | --- | --- |
+| 267fb7c | 5,771, 5,503; 5,369, 5,503; 5,369, 5,369 | 168, 214; 155, 285; 90, 403 | 61.9-66.7 |
+| 6894b2c | 63, 176; 90, 134; 86, 164 | 189, 239; 176, 132; 151, 189 | 65.8-70.0 |
+
+In `failover`, the `replication` stream fell from 71-138 ms to 38-49, and `peak` sets the figure. The CPU time rose by 6%, because replies started probe timers. d18cd73 stops that.

@@ -265,3 +265,21 @@ One machine cannot carry 2,400 daemons at this load, and its emulated network on
 1. Does `fleet.toml` pass now that the replay leaves its rate to TCP?
 2. Does plain TCP carry the same load on the same machines, and what limits the busiest connections?
 3. With `fleet-failover.toml`, how long do surviving writes wait in a silent failure, and do the fleet's ordinary delays cause false verdicts or a retry storm?
+
+### Three runs of 40db56c
+
+206 machines, 202 core-hours. The code had fast failover, shards and handshake admission, and no admission by delay. docs/performance-fleet.md has the figures of the second and third.
+
+**`fleet.toml`, seed 7401, failed, and does not answer question 1.** Distributing the command took 58 of the 60 s that were left for the start, so the daemons started 2 s before the load.
+The power loss also lasted 25 s instead of 15. As a cold start under full load, it had 282 million messages without a loss, a duplicate or a wrong value from the monitors. It also had
+1,219,196 `slow_operation`, 86,741 `undrained`, 11,756 `stalled`, 2,742 `slow_reconnect` of up to 129 s, 24 false mark-downs and 916 false verdicts. 9.6% of `peak` was refused.
+Host 51, whose steal time was nearly twice its own CPU time, never recovered. Whether handshake admission contributes is not known.
+
+A first start of `fleet-failover.toml` was 24 s late for the same reason, and was stopped.
+
+**Question 2.** Plain TCP, also on seed 7401, refused 8.6% of `peak` without any fault. Its five refusing sessions are among seqlink's, and the worst is the same.
+The `ss` sample took each machine's two busiest sockets, which were mostly the tunnel's. Of seqlink's, three samples had unsent data, with a BBR window of 31 to 63 segments,
+a minimum round trip of under 2 ms and a current one of 28 to 247 ms. That fits bug 201. CUBIC was not tried.
+
+**Question 3** (seed 7402). There was no retry storm. The waits exceed the time to the verdict by 1 to 2 s, for an unknown reason.
+The leader's rate-limited log has five times as many `is_slow` lines as `unanswered_probes` lines, so most of the 439 false verdicts are probably of slowness.

@@ -113,7 +113,7 @@ void PeerLink::receive_frames(LinkConnection& connection) {
       continues_message ? read_size_policy.choose_bulk_read_size() : transport::ReadSize::two_records,
       predict_placement, [&](const transport::OpenedRecord& record) {
         mutex_.assume_locked();
-        received_bytes += record.frames.size();
+        received_bytes += record.frames.size() + record.placed_fragment.size();
         peer_.handle_frames(connection.id, record.frames, get_receive_time(), record.placed_fragment);
         exchange_listen_ports(connection);
         return !connection.is_closed;
