@@ -124,7 +124,9 @@ void AdmissionController::update_window(ChannelAdmission& admission, TimePoint n
   flow::AdmissionWindow& window = admission.window ? *admission.window : admission.window.emplace(position);
   const Duration target_delay = context_.settings.target_queueing_delay;
   // A message can need one round trip for its credit, and one for itself.
-  window.update_window(position, target_delay + 2 * liveness_.get_base_round_trip_time(), now);
+  const Duration base_time = liveness_.get_base_round_trip_time();
+  const Duration path_delay = base_time == Duration::max() ? Duration::zero() : 2 * base_time;
+  window.update_window(position, target_delay + path_delay, now);
   if (window.try_end_refusal()) context_.session->has_writable_event = true;
   if (window.has_sample() && now >= next_sample_at_) next_sample_at_ = now + target_delay / 4;
 }
