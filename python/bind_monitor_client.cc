@@ -203,6 +203,7 @@ void bind_results(py::module_& module) {
       .def_property_readonly("incarnation", [](const DaemonInfo& self) { return self.incarnation.value; })
       .def_property_readonly("state", &get_display_state)
       .def_property_readonly("cause", &get_display_cause)
+      .def_readonly("is_slow", &DaemonInfo::is_slow)
       .def_readonly("is_unresponsive", &DaemonInfo::is_unresponsive)
       .def_property_readonly("unresponsive_cause",
                              [](const DaemonInfo& self) {

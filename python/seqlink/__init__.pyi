@@ -451,6 +451,8 @@ class DaemonInfo:
     cause: str
     is_unresponsive: bool
     unresponsive_cause: Literal["unanswered_probes", "connecting"] | None
+    is_slow: bool
+    """It answers several times as slowly as other daemons. Prefer another where there is a choice."""
     is_available: bool
     """It is up and not unresponsive, so it should get work."""
     is_held: bool

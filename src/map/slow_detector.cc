@@ -6,6 +6,7 @@
 
 #include "map/path_report.h"
 #include "map/timing.h"
+#include "session/probe_timeout.h"
 
 namespace seqlink::map {
 namespace {
@@ -18,6 +19,16 @@ constexpr std::uint64_t kBusyMultiple = 3;
 constexpr std::size_t kMaxShareDivisor = 20;
 constexpr Duration kMinFlagDuration = std::chrono::seconds(15);
 constexpr Duration kMaxFlagDuration = std::chrono::minutes(4);
+// Where long delays are common, the backlog after one looks like slowness. So the evidence must last for this
+// multiple of the time that they have added to the probe timeout.
+constexpr int kEvidenceDurationMultiple = 5;
+
+template <typename Value>
+Value find_median(std::vector<Value>& values) {
+  const auto median = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
 
 }  // namespace
 
@@ -30,6 +41,7 @@ void SlowDetector::record_status(const proto::DaemonStatus& status, TimePoint no
   daemon.entry = entry;
   if (!status.has_response_report()) return;
   daemon.report = status.response_report();
+  daemon.probe_timeout = std::chrono::milliseconds(status.probe_timeout_ms());
   daemon.report_expiry = now + kResponseReportLifetime;
 }
 
@@ -43,9 +55,11 @@ void SlowDetector::follow_flag(Daemon& daemon, TimePoint now) {
 SlowDetector::Evaluation SlowDetector::collect_evidence(TimePoint now) const {
   Evaluation evaluation;
   std::vector<std::uint64_t> message_counts;
+  std::vector<Duration> probe_timeouts;
   for (const auto& [key, witness] : daemons_) {
     evaluation.has_several_hosts |= witness.entry->host != daemons_.begin()->second.entry->host;
     if (now > witness.report_expiry || !is_available(*witness.entry)) continue;
+    probe_timeouts.push_back(witness.probe_timeout);
     message_counts.push_back(witness.report.message_count());
     for (const proto::ResponseReport::SlowPeer& peer : witness.report.slow_peers()) {
       Evidence& evidence = evaluation.evidence[peer.key()];
@@ -55,9 +69,8 @@ SlowDetector::Evaluation SlowDetector::collect_evidence(TimePoint now) const {
     }
   }
   if (message_counts.empty()) return evaluation;
-  const auto median = message_counts.begin() + std::ssize(message_counts) / 2;
-  std::ranges::nth_element(message_counts, median);
-  evaluation.median_message_count = *median;
+  evaluation.median_message_count = find_median(message_counts);
+  evaluation.median_probe_timeout = find_median(probe_timeouts);
   return evaluation;
 }
 
@@ -72,15 +85,20 @@ void SlowDetector::evaluate_daemons(TimePoint now) {
   evaluated_epoch_ = map_.get_epoch();
   verdicts_.clear();
   const Evaluation evaluation = collect_evidence(now);
+  const Duration min_evidence_duration =
+      kEvidenceDurationMultiple * (evaluation.median_probe_timeout - session::ProbeTimeout::kMinTimeout);
   std::size_t slow_count = 0;
   for (auto& [key, daemon] : daemons_) {
     follow_flag(daemon, now);
+    // A daemon that returns first works through the messages that have waited for it.
+    if (!is_available(*daemon.entry)) daemon.unavailable_time = now;
     const auto evidence = evaluation.evidence.find(key);
     const bool has_evidence = evidence != evaluation.evidence.end() && now <= daemon.report_expiry &&
-                              is_available(*daemon.entry) && daemon.entry->supports_flags &&
-                              is_slow(daemon, evidence->second, evaluation);
+                              now - daemon.unavailable_time >= kMaxReconnectTime &&
+                              daemon.entry->supports_flags && is_slow(daemon, evidence->second, evaluation);
     slow_count += has_evidence || daemon.entry->is_slow ? 1 : 0;
-    if (has_evidence && !daemon.entry->is_slow) {
+    daemon.evidence_start_time = has_evidence ? std::min(daemon.evidence_start_time, now) : TimePoint::max();
+    if (has_evidence && !daemon.entry->is_slow && now - daemon.evidence_start_time >= min_evidence_duration) {
       verdicts_.push_back({daemon.entry, true,
                            fmt::format("it answers {} peers several times as slowly as their other peers do",
                                        evidence->second.witness_count)});

@@ -44,6 +44,9 @@ class SlowDetector {
     const MapEntry* entry = nullptr;
     proto::ResponseReport report;
     TimePoint report_expiry;
+    Duration probe_timeout{};
+    TimePoint unavailable_time;  // Of the last evaluation at which it was so.
+    TimePoint evidence_start_time = TimePoint::max();
     bool was_slow = false;  // At the last evaluation.
     Duration flag_duration{};
     TimePoint flag_end_time;
@@ -57,6 +60,7 @@ class SlowDetector {
   struct Evaluation {
     std::unordered_map<std::uint64_t, Evidence> evidence;  // By get_peer_key.
     std::uint64_t median_message_count = 0;
+    Duration median_probe_timeout{};
     bool has_several_hosts = false;
   };
 

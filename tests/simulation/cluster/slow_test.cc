@@ -10,13 +10,17 @@ constexpr Duration kSlowBound = 3s;
 
 class SlowDaemonTest : public ClusterScenarioTest {
  protected:
+  void start_settled_cluster(Topology topology = {}) {
+    start_cluster(topology);
+    world->run_for(map::kMaxReconnectTime);
+  }
   bool wait_until_slow(bool is_slow, Duration timeout) {
     return world->run_until([&] { return world->get_entry(0).is_slow == is_slow; }, timeout);
   }
 };
 
 TEST_P(SlowDaemonTest, FlagLastsWhileTheDaemonIsSlowAndSurvivesAChangeOfLeader) {
-  start_cluster();
+  start_settled_cluster();
   world->slow_down_daemon(0, 40s);
   ASSERT_TRUE(wait_until_slow(true, kSlowBound));
   world->restart_monitor(world->get_monitors().get_leader().value(), 5s);
@@ -26,7 +30,7 @@ TEST_P(SlowDaemonTest, FlagLastsWhileTheDaemonIsSlowAndSurvivesAChangeOfLeader) 
 }
 
 TEST_P(SlowDaemonTest, DaemonThatIsSlowOnlyWhileItHasWorkStaysFlaggedForLongerEachTime) {
-  start_cluster({.daemons_per_host = 2});
+  start_settled_cluster({.daemons_per_host = 2});
   for (const Duration duration : {15s, 30s, 60s}) {
     world->slow_down_daemon(0, kSlowBound);
     ASSERT_TRUE(wait_until_slow(true, kSlowBound));
@@ -36,15 +40,31 @@ TEST_P(SlowDaemonTest, DaemonThatIsSlowOnlyWhileItHasWorkStaysFlaggedForLongerEa
 }
 
 TEST_P(SlowDaemonTest, ShortStallsAreNoSlowness) {
-  start_cluster();
+  start_settled_cluster();
   for (int count = 0; count < 10; ++count) {
     world->slow_down_daemon(0, 700ms);
     EXPECT_FALSE(wait_until_slow(true, 1100ms));
   }
 }
 
+TEST_P(SlowDaemonTest, BacklogAfterAPauseIsNoSlowness) {
+  start_settled_cluster();
+  world->pause_daemon(0, 2s);
+  world->slow_down_daemon(0, 5s);
+  EXPECT_FALSE(wait_until_slow(true, 10s));
+}
+
+TEST_P(SlowDaemonTest, EvidenceMustLastLongerOnANetworkWithLongDelays) {
+  start_settled_cluster();
+  for (const std::size_t index : make_indexes(15)) world->get_slot(index).probe_timeout = 900ms;
+  world->slow_down_daemon(0, 3s);
+  EXPECT_FALSE(wait_until_slow(true, 10s));
+  world->slow_down_daemon(0, 10s);
+  EXPECT_TRUE(wait_until_slow(true, 10s));
+}
+
 TEST_P(SlowDaemonTest, BusyDaemonIsNotFlagged) {
-  start_cluster();
+  start_settled_cluster();
   world->get_slot(0).load_factor = 10;
   world->run_for(2s);
   world->slow_down_daemon(0, 10s);
@@ -52,7 +72,7 @@ TEST_P(SlowDaemonTest, BusyDaemonIsNotFlagged) {
 }
 
 TEST_P(SlowDaemonTest, FlagsCoverAtMostATwentiethOrOneDaemon) {
-  start_cluster();
+  start_settled_cluster();
   world->slow_down_daemon(0, 10s);
   world->slow_down_daemon(1, 10s);
   world->slow_down_daemon(2, 10s);

@@ -1,0 +1,71 @@
+# Failing over from a silent daemon
+
+## Problem
+
+A host that loses power closes no connection. At peak, the surviving writes waited 5.4 s for its mark-down, although dozens of peers had a request
+outstanding within 100 ms. An experiment in which each source gave up after a fixed 100 ms waited 0.12 s on one machine, and caused a retry storm
+on 200, where ordinary delays reach 350 ms.
+
+## Design
+
+Requests are the evidence, the timeout follows the delays that a process has seen, and the leader decides. [The internals](../docs/internals/failure-detector.md#unresponsive-daemons) have the rules.
+
+| Choice | Reason |
+| --- | --- |
+| A small report of its own, instead of an urgent status | A status lists every session, and makes the leader evaluate the whole cluster |
+| The leader asks the suspect and the witnesses with one query | The witnesses' answers prove their reports fresh, and show how long an answer takes |
+| `FaultLocator` is not used | It trusts a witness only after 10 s with the same leader. The suspect's own answer settles which end is faulty, and conflicts go to the locator anyway |
+| Timers in an array that the polling thread scans | Nearly all are stopped within 1 ms. The loop's ordered wakeups would cost an allocation and a wake-up for each request |
+| An ack for each report | Without it, the subscribers of a monitor in the failed rack learn nothing for 2 to 3 s |
+
+The last two alternatives were rejected by reading the code, and not measured.
+
+## Results
+
+216 daemons of 150 peers and two peak sources of 10,000 writes/s, on 16 cores that other work shared. One run each. Waits are the survivors'
+worst-second p99 of the worse stream, for each fault of the workload.
+
+| Workload | Wait, ms | Until every peer has the flag, ms |
+| --- | --- | --- |
+| `silent` | 71; 63 | 157; 166 |
+| `power-loss` (a host; a rack with a follower) | 120; 206 | 154; 461 |
+| `power-loss-leader` | 537; 654 | 790; 671 |
+| `zone-loss` | 772 | 551 |
+| `zone-link` | 2,080 | 2,105 |
+
+The leader commits the flag about 143 ms after the fault: 20 ms until the `PING`, 100 ms of timeout, 20 ms for the suspect's answer, and the rest for
+the second witness and the commit. The timeout cannot be lower, because a standby thread needs up to 80 ms to answer beside a blocked handler. If the
+leader fails too, its election timeout of 600 ms dominates, and the verdict follows the election by 30 ms.
+
+Two clusters on the same three cores at the same time, with and without probes, differed by -1.3 to +1.3% in CPU time for a message (six runs), and
+idle daemons by no measurable amount.
+
+## What failed
+
+**Telling replies by their channel.** The channel rule suggests that a reply is on a higher channel than its request. The load daemon replies on the same
+one, so every reply started a timer and used up the limit on `PING`s. That cost 11% more context switches and 6% more CPU time, and delayed the evidence:
+a pause was flagged after 449 ms, and `power-loss-leader` waited 2.1 s. Counting the messages in each direction fixed all of these. The first guess
+had been that the earlier fault's late answers had raised the timeout.
+
+**A short history.** On the `fleet` profile, with spikes of 150 to 450 ms, one host was flagged in each of two runs: at the first spike, and at a long spike
+after only short ones. The initial timeout now lasts for 4 s of traffic instead of 2, and the multiple is 3 for the first 10 s. A delay far above all
+recent ones still equals a failure.
+
+**A fixed wait for the rest of a host.** A daemon that was flagged along with its host had only 20 ms to answer, however slow the witnesses' answers were.
+The simulator found that.
+
+## Zone links
+
+Both sides of a cut link run and answer, so no daemon is at fault. The slow rules would need over 8 s, and the peak stream already refused writes at 5.4 s. So the rule
+uses the probes: it flags after 2 s, and marks down later. Counting the daemons that report the other zone would be wrong, because one faulty host in each
+zone makes all of them do so. A matching counts independent bad paths instead.
+
+The first run showed 21 s. The load generator had recorded both zones as one source.
+
+## On 200 machines
+
+One run of `fleet-failover.toml` with 2,400 daemons had no retry storm (0.4% retried) and no false mark-down. The `replication` stream waited 1,778 ms for the pause,
+although every peer had the flag after 799 ms, and 3,557 ms for a partition that took up to 1.9 s to install. Neither wait is explained.
+
+It had 439 false verdicts in 75 s. The monitors' rate-limited logs show 313 verdicts, true ones included: 270 set `is_slow`, often on the same hosts again, and 43 set `is_unresponsive`.
+Where a line names the probe timeout, that is 136 to 745 ms. The run preceded [the longer evidence for `is_slow`](slow-daemons.md#what-failed), which has not run on those machines.

@@ -1,0 +1,34 @@
+# Flagging slow daemons
+
+## Problem
+
+With 3% of the daemons 20 times as slow, the p99 of all writes is theirs: 29 ms instead of 1 ms in `slow.toml`. They answer every probe.
+
+## Design
+
+| Choice | Reason |
+| --- | --- |
+| Each witness compares its own peers | An absolute threshold fits no two clusters, and a witness's own load cancels out |
+| The shortest response time of a second | A short stall raises the mean for every witness, and the minimum for few |
+| The suspect reports how many peers it has answered | The leader needs a denominator. Lists of the normal peers would add about 1 kB to each status |
+| A daemon with three times the median's messages is exempt | Moving its work would make it fast, and the flag would alternate |
+| `is_available` ignores the flag | A slow daemon may hold the only copy |
+
+The alternatives were not measured.
+
+## Results
+
+| Cluster | Flag after, ms | p99 before it | After it | Quiet second |
+| --- | --- | --- | --- | --- |
+| 72 daemons on 3 cores, handlers of 1 ms | 1,785 | 7.7 | 1.3 | 1.1 |
+| The same with 28 ms more for a round trip | 1,652 | 28.8 | 1.2 | 1.1 |
+| 216 daemons on 16 cores, handlers of 1 ms | 1,663 | 5.1 | 0.8 | 0.5 |
+| The same with 28 ms more | Only 6 of 7 targets | 51 | | 0.5 |
+
+One run each. The seventh target may have been a peak source, which is exempt. That was not checked.
+
+## What failed
+
+The first version flagged on one second of evidence. On the `fleet` profile with saturated CPUs, it flagged daemons in each of three runs, most of them
+while they worked through their backlog after a partition. A daemon is now exempt for 5 s after its return, and the evidence must last longer
+where the probes have seen long delays.
