@@ -1,7 +1,8 @@
 #!/bin/bash
 # Usage: test.sh [STAGE...]      STAGE: release, tsan, asan, fuzz or lint (default: all, in this order)
-# Runs every stage even if one fails, then prints each step's result and duration. The tests of one stage run at a
-# time. They mostly wait, so the later stages' builds and the linters run beside them, at idle priority.
+# Runs every stage even if one fails. It ends with an excerpt of each failure, each step's result and duration, and
+# the names of the failed tests. The tests of one stage run at a time. They mostly wait, so the later stages' builds
+# and the linters run beside them, at idle priority.
 # shellcheck disable=SC2317  # It does not see the calls through run_step.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit 1
@@ -36,6 +37,8 @@ build_preset() {
 run_background_steps() {
   local stage pid=$BASHPID
   chrt --idle --pid 0 "$pid" || return
+  # Huge pages save clang and clang-tidy a tenth of their time.
+  export GLIBC_TUNABLES=glibc.malloc.hugetlb=1
   for stage in "$@"; do
     if [[ $stage == lint ]]; then
       run_step lint scripts/lint.sh
@@ -46,27 +49,57 @@ run_background_steps() {
   done
 }
 
+# Usage: wait_for_background_step STAGE DESCRIPTOR
+# Prints the step's log, adds its line to the summary, and fails if the step has failed.
+wait_for_background_step() {
+  echo "=== $1"
+  read -r -u "$2" step_summary || step_summary="$1 FAILED: its background step has no result"
+  cat "build/$1.log"
+  summary+=("$step_summary")
+  [[ $step_summary != *FAILED* ]] || { failed_logs+=("build/$1.log") && false; }
+}
+
+# The linters run beside the later builds, so that each uses the cores that the other leaves idle.
+start_linters_once() {
+  [[ $has_lint == false || -v lint_descriptor ]] || exec {lint_descriptor}< <(run_background_steps lint)
+}
+
 (($# > 0)) || set -- release tsan asan fuzz lint
+presets=()
+has_lint=false
 for stage in "$@"; do
-  if [[ ! $stage =~ ^(release|tsan|asan|fuzz|lint)$ ]]; then
-    echo "unknown stage '$stage': expected release, tsan, asan, fuzz or lint" >&2
-    exit 2
-  fi
+  case $stage in
+    release | tsan | asan | fuzz) presets+=("$stage") ;;
+    lint) has_lint=true ;;
+    *) echo "unknown stage '$stage': expected release, tsan, asan, fuzz or lint" >&2 && exit 2 ;;
+  esac
 done
 
 mkdir -p build
 summary=()
-exec 3< <(run_background_steps "$@")
-for stage in "$@"; do
-  echo "=== $stage"
-  read -r -u 3 step_summary || step_summary="$stage FAILED: its background step has no result"
-  cat "build/$stage.log"
-  summary+=("$step_summary")
-  [[ $stage == lint || $step_summary == *FAILED* ]] && continue
-  run_step "$stage tests" ctest --preset "$stage" --parallel "$test_slot_count" 3<&-
+failed_logs=()
+junit_files=()
+exec {build_descriptor}< <(run_background_steps "${presets[@]}")
+for preset in "${presets[@]}"; do
+  wait_for_background_step "$preset" "$build_descriptor" || continue
+  [[ $preset == release ]] && start_linters_once
+  junit_files+=("$PWD/build/$preset.xml")
+  rm -f "${junit_files[-1]}"
+  run_step "$preset tests" ctest --preset "$preset" --parallel "$test_slot_count" \
+    --output-junit "${junit_files[-1]}" --test-output-truncation middle
   summary+=("$step_summary")
 done
+start_linters_once
+[[ $has_lint == true ]] && wait_for_background_step lint "$lint_descriptor"
 
+if [[ ${summary[*]} == *FAILED* ]]; then
+  echo "=== Failures"
+  for log in "${failed_logs[@]}"; do
+    grep --with-filename --max-count 20 -E 'error|FAILED' "$log" | cut -c -300
+  done
+  scripts/print_failed_tests.py "${junit_files[@]}"
+fi
 echo "=== Summary ($SECONDS s)"
 printf '%s\n' "${summary[@]}"
+scripts/print_failed_tests.py --names "${junit_files[@]}"
 [[ ${summary[*]} != *FAILED* ]]
