@@ -18,8 +18,15 @@ POLL_INTERVAL_SECONDS = 0.25
 class Network:
     """Hosts on one bridge, with daemon N on host N. The monitor has the bridge's own address."""
 
-    def __init__(self, host_count: int, is_ipv6: bool = False, load_options: Sequence[str] = ()) -> None:
+    def __init__(
+        self,
+        host_count: int,
+        is_ipv6: bool = False,
+        load_options: Sequence[str] = (),
+        messenger_toml: str = "",
+    ) -> None:
         self.load_options = load_options
+        self.messenger_toml = messenger_toml
         self.is_ipv6 = is_ipv6
         self.process_group = ProcessGroup(Path.cwd())
         self.daemons: dict[int, Process] = {}
@@ -75,7 +82,8 @@ class Network:
         options = ["--address", listen_address] if listen_address else []
         run_program(SEQLINK, "cluster", "issue", f"daemon.{index}", "--host", f"host.{host}", *options)
         config_path = Path(f"cluster/daemon.{index}/seqlink.toml")
-        config_path.write_text(f"{config_path.read_text()}\n[daemon]\n{daemon_toml}\n")
+        tables = f"[messenger]\n{self.messenger_toml}\n[daemon]\n{daemon_toml}\n"
+        config_path.write_text(f"{config_path.read_text()}\n{tables}")
         self.daemons[index] = self.process_group.start_program(
             "nsenter",
             f"--net=/run/netns/host{host}",

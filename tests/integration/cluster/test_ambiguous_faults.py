@@ -69,14 +69,19 @@ def check_restart_of_the_switch():
 
 
 def check_link_that_carries_part_of_its_load():
-    network = Network(4, load_options=["--rate", "100"])
+    # With admission, the senders would refuse the excess, and no message would wait.
+    network = Network(4, load_options=["--rate", "100"], messenger_toml="target_queueing_delay_s = 0")
     network.start_mesh(range(4))
-    shaping = "root tbf rate 2mbit burst 16k latency 20ms"
-    run_program("tc", "qdisc", "add", "dev", "port0", *shaping.split())
+    # Each peer gets a third of 2 Mbit/s. In one shared queue, a flow can take all of it and stay healthy.
+    peers = (1, 2, 3)
+    add_bridge_rules(
+        *(f"iifname port{peer} oifname port0 limit rate over 81 kbytes/second drop" for peer in peers)
+    )
     poll_until(lambda: list_states() == ["stalled", "up", "up", "up"])
-    sessions = read_json("sessions", "daemon.1")["sessions"]
-    assert sessions[0]["peer"] == "daemon.0"
-    assert sessions[0]["unconfirmed_age_ms"] > 3000
+    for peer in peers:
+        sessions = read_json("sessions", f"daemon.{peer}")["sessions"]
+        assert sessions[0]["peer"] == "daemon.0"
+        assert sessions[0]["unconfirmed_age_ms"] > 3000
 
 
 SCENARIOS = {name: function for name, function in globals().items() if name.startswith("check_")}

@@ -82,6 +82,7 @@ TEST_F(MonitorDiskTest, FlippedBitInLogSetsDiskAsideAndMonitorRejoins) {
   corrupt_file("monitor.0", "db-1", ".log");
   start_process("monitor.0");
   wait_for_log("monitor.0", "checksum mismatch");
+  wait_for_log("monitor.0", "deleted archive");
   verify_cluster();
   EXPECT_FALSE(fs::exists(monitor::find_volume(get_layout().get_data_directory("monitor.0")) / "db-1"));
 }
