@@ -418,6 +418,10 @@ void MapService::handle_refused_update(const std::string& peer_name, MapEpoch kn
   state_->subscriptions_.handle_refused_update(peer_name, known_epoch);
 }
 
+void MapService::handle_writable_session(const std::string& peer_name) {
+  if (state_->subscriptions_.has_subscription(peer_name)) state_->subscriptions_.send_update(peer_name);
+}
+
 void MapService::handle_admin_request(std::string_view peer_name, const proto::AdminRequest& request,
                                       TimePoint /*now*/, AdminCallback callback) {
   if (!proto::AdminRequest::Operation_IsValid(request.operation())) {

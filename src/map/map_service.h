@@ -45,9 +45,10 @@ class MapService {
   // Call when the connection of any peer closes.
   void handle_disconnect(const std::string& peer_name, TimePoint now);
   void handle_session_reset(const std::string& peer_name);
-  // Takes the arguments of a MapHost::send_map_update that has returned true. The subscriber's next message
-  // causes another attempt, and it ignores the updates that were queued in between.
+  // Takes the arguments of a MapHost::send_map_update that has returned true. The subscriber ignores the
+  // updates that were queued after it. Its next message or handle_writable_session causes another attempt.
   void handle_refused_update(const std::string& peer_name, MapEpoch known_epoch);
+  void handle_writable_session(const std::string& peer_name);
 
   // Calls `callback` exactly once, possibly before it returns. Reads are served from this monitor's applied
   // map. The others need the leader, and make all their changes in one epoch, or none. They also need a

@@ -116,7 +116,6 @@ void Subscriptions::send_update(const std::string& peer_name, Subscriber& subscr
       subscriber.interest.format == UpdateFormat::compact && entry != nullptr &&
       entry->changed_epoch > base_epoch)
     update.metadata = Payload::adopt_string(encode_record(*entry));
-  // After a refusal, the daemon's next status causes another attempt.
   if (host_.send_map_update(peer_name, update, subscriber.sent_epoch))
     subscriber.sent_epoch = map_.get_epoch();
 }

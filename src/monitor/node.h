@@ -80,6 +80,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   void handle_refused_map_update(const std::string& client_name, MapEpoch known_epoch) {
     map_service_.handle_refused_update(client_name, known_epoch);
   }
+  void handle_writable_client(const std::string& client_name) {
+    map_service_.handle_writable_session(client_name);
+  }
   void set_configured_addresses(const MemberDirectory::Addresses& addresses) {
     directory_->set_configured_addresses(addresses);
   }

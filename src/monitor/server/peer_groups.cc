@@ -13,7 +13,11 @@ namespace {
 constexpr std::uint64_t kReservedDescriptorCount = 2 * 1024 + 256 + 256;
 // Bounds the memory of sessions under any descriptor limit.
 constexpr std::uint64_t kMaxSessionCount = 65536;
+// Daemons get 10/16 of the sessions until three monitors admit 16,800 of them, and never under 5/16. The
+// design has twice as many clients as daemons.
 constexpr std::uint64_t kDaemonSixteenthCount = 10;
+constexpr std::uint64_t kMinDaemonSixteenthCount = 5;
+constexpr std::uint64_t kMaxPreferredDaemonCount = 5600;
 // Clients and daemons repeat their requests after a reset, so a disconnected session has little value, and
 // holds its queued responses.
 constexpr Duration kSessionTimeout = std::chrono::seconds(2);
@@ -39,6 +43,10 @@ std::vector<PeerGroup> make_peer_groups(std::uint64_t descriptor_limit) {
   // One sixteenth remains for sessions that have two connections during a reconnect.
   const std::uint64_t sixteenth =
       std::max<std::uint64_t>(1, std::min(available_count, kMaxSessionCount) / 16);
+  const std::uint64_t small_sixteenth = std::min(sixteenth, kMaxPreferredDaemonCount / kDaemonSixteenthCount);
+  const std::uint64_t daemon_count =
+      std::max(kDaemonSixteenthCount * small_sixteenth, kMinDaemonSixteenthCount * sixteenth);
+  const std::uint64_t admin_count = std::max(small_sixteenth, sixteenth / 2);
   const auto make_group = [](bool (*contains_peer)(std::string_view), std::uint64_t max_peer_count) {
     // Messenger::create would refuse a small container, so fit_peer_groups_to_memory adds up the limits.
     return PeerGroup{.contains_peer = contains_peer,
@@ -46,10 +54,11 @@ std::vector<PeerGroup> make_peer_groups(std::uint64_t descriptor_limit) {
                      .session_timeout = kSessionTimeout,
                      .reserves_memory = false};
   };
-  return {make_group([](std::string_view name) { return get_peer_role(name) == PeerRole::daemon; },
-                     kDaemonSixteenthCount * sixteenth),
-          make_group([](std::string_view name) { return get_peer_role(name) == PeerRole::admin; }, sixteenth),
-          make_group([](std::string_view name) { return !is_monitor_peer(name); }, 4 * sixteenth)};
+  return {
+      make_group([](std::string_view name) { return get_peer_role(name) == PeerRole::daemon; }, daemon_count),
+      make_group([](std::string_view name) { return get_peer_role(name) == PeerRole::admin; }, admin_count),
+      make_group([](std::string_view name) { return !is_monitor_peer(name); },
+                 15 * sixteenth - daemon_count - admin_count)};
 }
 
 Result<void> fit_peer_groups_to_memory(MessengerConfig& config, const detail::MemoryLimit& memory) {

@@ -23,7 +23,7 @@ namespace seqlink::monitor {
 [[nodiscard]] Result<void> fit_peer_groups_to_memory(MessengerConfig& config,
                                                      const detail::MemoryLimit& memory);
 
-// The lowest limit at which make_peer_groups admits `daemon_count` daemons. Precondition: at most 40,960.
+// The lowest limit at which make_peer_groups admits `daemon_count` daemons. Precondition: at most 5,600.
 [[nodiscard]] std::uint64_t get_min_descriptor_limit(std::uint64_t daemon_count);
 
 }  // namespace seqlink::monitor

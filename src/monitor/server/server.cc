@@ -94,10 +94,12 @@ class MessengerServer final : public Server, Environment {
     node_ = std::move(*node);
     for (std::size_t index = 0; index < kLaneCount; ++index) lanes_[index].emplace(kLaneNames[index]);
     verification_thread_.emplace();
-    update_sender_.emplace([this](const UpdateSender::Updates& refused_updates) {
+    update_sender_.emplace([this](const UpdateSender::Report& report) {
       run_node_input([&] {
-        for (const UpdateSender::Update& update : refused_updates)
+        for (const UpdateSender::Update& update : report.refused_updates)
           node_->handle_refused_map_update(update.session.get_peer_name(), update.known_epoch);
+        for (const Session& session : report.writable_sessions)
+          node_->handle_writable_client(session.get_peer_name());
       });
     });
     return start_messenger();
@@ -225,6 +227,8 @@ class MessengerServer final : public Server, Environment {
               run_peer_input(session, [&] {
                 if (Outbox* outbox = find_outbox(session)) outbox->handle_writable();
                 clients_.handle_writable(session.get_peer_name());
+                if (!is_monitor_peer(session.get_peer_name()))
+                  update_sender_->queue_writable_session(session);
               });
             },
         .on_connection_change =

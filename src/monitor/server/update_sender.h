@@ -23,11 +23,20 @@ class UpdateSender {
   };
   using Updates = std::vector<Update>;
 
-  // `on_refusal` runs on one of the threads, and gets the updates that found no space in a send queue.
-  explicit UpdateSender(std::function<void(const Updates&)> on_refusal)
-      : on_refusal_(std::move(on_refusal)) {}
+  // The sessions became writable after these refusals, or between them.
+  struct Report {
+    Updates refused_updates;  // They found no space in a send queue.
+    std::vector<Session> writable_sessions;
+  };
 
-  void queue_update(Update update);
+  // `on_report` runs on one of the threads.
+  explicit UpdateSender(std::function<void(const Report&)> on_report) : on_report_(std::move(on_report)) {}
+
+  void queue_update(Update update) { get_queue(update.session).updates.push_back(std::move(update)); }
+  // The report of this event follows that of the refusal which has caused it.
+  void queue_writable_session(const Session& session) {
+    get_queue(session).writable_sessions.push_back(session);
+  }
   // Passes the queued updates to the threads. Those of one session keep their order.
   void flush_updates();
 
@@ -35,9 +44,14 @@ class UpdateSender {
   struct Queue {
     LaneThread thread;
     Updates updates;
+    std::vector<Session> writable_sessions;
   };
 
-  const std::function<void(const Updates&)> on_refusal_;
+  [[nodiscard]] Queue& get_queue(const Session& session) {
+    return session.get_peer_role() == PeerRole::daemon ? daemon_queue_ : client_queue_;
+  }
+
+  const std::function<void(const Report&)> on_report_;
   Queue daemon_queue_{LaneThread("monitor-daemons")};
   Queue client_queue_{LaneThread("monitor-clients")};
 };

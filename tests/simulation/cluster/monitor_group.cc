@@ -171,8 +171,10 @@ void MonitorGroup::run_step() {
     if (!monitor->is_running()) continue;
     // The tick comes first, so that a deposed leader acts once more after a pause.
     monitor->service->handle_tick(now);
-    for (const auto& [peer_name, known_epoch] : std::exchange(monitor->refused_updates, {}))
+    for (const auto& [peer_name, known_epoch] : std::exchange(monitor->refused_updates, {})) {
       monitor->service->handle_refused_update(peer_name, known_epoch);
+      monitor->service->handle_writable_session(peer_name);
+    }
     follow_leader(*monitor);
     for (const auto& [name, session] : monitor->sessions) monitor->check_connection(*session);
     for (auto& [sender, messages] : monitor->messages_by_sender) {

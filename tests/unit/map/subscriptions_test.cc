@@ -109,6 +109,17 @@ TEST_F(SubscriptionsTest, LateRefusalMakesTheNextUpdateStartAtTheLastDeliveredEp
   EXPECT_EQ(get_last_update().base_epoch(), 1);
 }
 
+TEST_F(SubscriptionsTest, RefusedUpdateIsSentAgainOnceTheSessionIsWritable) {
+  send_status("daemon.1", "daemon.9");
+  commit_flag(UnresponsiveCause::unanswered_probes);
+  service.handle_refused_update("daemon.1", {1});
+  recipients.clear();
+  service.handle_writable_session("daemon.1");
+  service.handle_writable_session("daemon.2");
+  EXPECT_EQ(recipients, Names{"daemon.1"});
+  EXPECT_EQ(get_last_update().base_epoch(), 1);
+}
+
 TEST_F(SubscriptionsTest, DaemonGetsItsOwnRecordInEitherFormat) {
   send_status("daemon.9", "daemon.1", {}, /*accepts_compact_records=*/false);
   EXPECT_FALSE(get_last_update().has_compact_records());

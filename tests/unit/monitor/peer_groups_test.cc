@@ -31,6 +31,21 @@ std::size_t fit_and_sum_limits(MessengerConfig& config, std::size_t memory_bytes
   return total_bytes;
 }
 
+TEST(PeerGroupsTest, ThreeMonitorsAdmitTheFullSizeFromALimitOf20000Descriptors) {
+  for (const std::uint64_t descriptor_limit : {20'000U, 32'768U, 65'536U, 1U << 20}) {
+    const std::vector<PeerGroup> groups = make_peer_groups(descriptor_limit);
+    std::uint64_t total_count = 0;
+    for (const PeerGroup& group : groups) total_count += group.max_peer_count;
+    const auto get_limit = [&](std::string_view name) {
+      return std::ranges::find_if(groups, [&](const PeerGroup& group) { return group.contains_peer(name); })
+          ->max_peer_count;
+    };
+    EXPECT_GE(3 * get_limit("daemon.0#1"), 16'000) << descriptor_limit;
+    EXPECT_GE(3 * get_limit("client.0#1"), 30'000) << descriptor_limit;
+    EXPECT_LE(total_count, descriptor_limit - 2560);
+  }
+}
+
 TEST(PeerGroupsTest, QueueLimitsOfAllGroupsFitInTheMemoryLimit) {
   for (std::size_t memory_mib = 2048; memory_mib < 10240; memory_mib += 128) {
     MessengerConfig config;
