@@ -12,6 +12,8 @@ namespace seqlink::detail {
 // Whether the calling thread runs handlers, or is attached to a shard whose handlers would wait for it.
 [[nodiscard]] bool is_waiting_forbidden();
 
+// The functions that run handlers are noexcept, so an exception ends the process, as on a library thread.
+// Unwinding would leave a round half finished, and get_running_delivery() dangling.
 class ApplicationDriver {
  public:
   explicit ApplicationDriver(Shard& shard) : shard_(shard) { shard_.start_timers(); }
@@ -20,12 +22,12 @@ class ApplicationDriver {
   [[nodiscard]] bool try_attach_thread();
   // These two are for the attached thread. run_round returns false once the shard has finished.
   void detach_thread();
-  [[nodiscard]] bool run_round();
+  [[nodiscard]] bool run_round() noexcept;
 
   // After Shard::request_stop, these run its last step on the calling thread. If another thread is attached,
   // the first has no effect, and the second waits until that thread has run the step or has detached.
-  void try_finish_shard();
-  void finish_shard();
+  void try_finish_shard() noexcept;
+  void finish_shard() noexcept;
 
   [[nodiscard]] int get_descriptor() const { return shard_.get_poller().get_descriptor(); }
 

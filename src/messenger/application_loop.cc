@@ -34,7 +34,7 @@ void ApplicationDriver::detach_thread() {
   condition_.notify_all();
 }
 
-bool ApplicationDriver::run_round() {
+bool ApplicationDriver::run_round() noexcept {
   if (!shard_.is_stopping()) {
     const Shard::DispatchScope dispatch_scope(shard_);
     shard_.read_input(TimePoint::min());
@@ -53,7 +53,7 @@ bool ApplicationDriver::may_finish_shard() const {
   return state_ == State::running && (!attached_thread_ || attached_thread_ == std::this_thread::get_id());
 }
 
-void ApplicationDriver::try_finish_shard() {
+void ApplicationDriver::try_finish_shard() noexcept {
   {
     const MutexLock lock(mutex_);
     if (!may_finish_shard()) return;
@@ -68,7 +68,7 @@ void ApplicationDriver::try_finish_shard() {
   condition_.notify_all();
 }
 
-void ApplicationDriver::finish_shard() {
+void ApplicationDriver::finish_shard() noexcept {
   while (true) {
     try_finish_shard();
     const MutexLock lock(mutex_);

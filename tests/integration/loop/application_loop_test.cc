@@ -83,6 +83,53 @@ TEST_F(ApplicationLoopTest, ShutdownWithoutALoopRunsTheLastHandlers) {
   EXPECT_EQ(node.get_resets().size(), 1U);
 }
 
+TEST_F(ApplicationLoopTest, ReleaseCallbackRunsAsAHandlerOfTheAttachedThread) {
+  const TestNode peer(environment.make_config("daemon.1"));
+  const Session session = node.connect_to(peer);
+  Message message = make_message(0, 100'000);
+  const Payload source = message.payload;
+  std::atomic<int> release_count = 0;
+  message.payload = Payload::wrap_buffer(source.get_bytes(), [&] {
+    expect_test_thread();
+    EXPECT_EQ(peer.get_delivery_count(), 1U);
+    EXPECT_TRUE(session.send(make_message(1)));
+    ++release_count;
+  });
+  ASSERT_TRUE(session.send(std::exchange(message, {})));
+  session.request_confirmation();
+  EXPECT_TRUE(loops->run_until([&] { return peer.get_delivery_count() == 2; }));
+  node->shutdown();
+  EXPECT_EQ(release_count, 1);
+}
+
+// These two exit with 0 if the application can catch the exception.
+void throw_from_message_handler(const TestEnvironment& environment) {
+  const TestNode node(make_application_config(environment, 1),
+                      {.on_message = [](Delivery&) { throw std::runtime_error("handler failed"); }});
+  AttachedLoops loops(node, 1);
+  const TestNode peer(environment.make_config("daemon.1"));
+  const Session session = peer.connect_to(node);
+  ASSERT_TRUE(session.send(make_message(0)));
+  EXPECT_THROW(std::ignore = loops.run_until([] { return false; }), std::runtime_error);
+  std::_Exit(0);
+}
+
+void throw_from_last_handler(const TestEnvironment& environment) {
+  const TestNode node(make_application_config(environment, 1), {.on_reset = [](const Session&, ResetNotice&) {
+                        throw std::runtime_error("handler failed");
+                      }});
+  std::ignore = node.open_session("daemon.1");
+  EXPECT_THROW(node->shutdown(), std::runtime_error);
+  std::_Exit(0);
+}
+
+// The children are plain forks, so that the parent removes the environment's directory.
+TEST(ApplicationLoopDeathTest, ExceptionFromAHandlerEndsTheProcess) {
+  const TestEnvironment environment;
+  EXPECT_DEATH(throw_from_message_handler(environment), "handler failed");
+  EXPECT_DEATH(throw_from_last_handler(environment), "handler failed");
+}
+
 TEST(ApplicationLoopsTest, ThreadsOfTwoShardsCanBothShutDown) {
   const TestEnvironment environment;
   const TestNode node(make_application_config(environment, 2));
