@@ -321,7 +321,9 @@ void UnresponsiveDetector::check_zone_links() {
     return daemon.zone != nullptr && clock_ - daemon.report.arrival_time < kAttributionTime;
   };
   const auto make_end = [this](DaemonIndex index) {
-    return ZoneLinkDetector::PathEnd{index, daemons_[index].zone->name, daemons_[index].zone->daemons.size()};
+    const Domain& zone = *daemons_[index].zone;
+    const Domain& host = *daemons_[index].host;
+    return ZoneLinkDetector::PathEnd{index, zone.name, zone.daemons.size(), host.name, host.daemons.size()};
   };
   std::vector<ZoneLinkDetector::BadPath> paths;
   for (const DaemonIndex index : reporters_) {

@@ -16,6 +16,8 @@ class ZoneLinkDetector {
     DaemonIndex daemon = 0;
     std::string_view zone;
     std::size_t zone_size = 0;  // Its daemons that are up.
+    std::string_view host;
+    std::size_t host_size = 0;
   };
   // An unanswered probe between running daemons of different zones.
   using BadPath = std::array<PathEnd, 2>;

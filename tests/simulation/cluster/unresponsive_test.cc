@@ -248,6 +248,14 @@ TEST_P(ZoneLinkTest, OneFaultyHostInEachZoneIsNoCut) {
   EXPECT_EQ(world->get_flag_count(), 0);
 }
 
+TEST_P(ZoneLinkTest, SmallZoneDoesNotYieldToOneFaultyHostOfAnother) {
+  start_cluster({.host_count = 9, .daemons_per_host = 2, .hosts_per_zone = 4});
+  world->cut_host(0, Scope::peers, 20s);
+  world->run_for(15s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+  EXPECT_THAT(list_down_daemons(), ElementsAre(0, 1));
+}
+
 TEST_P(ZoneLinkTest, NoZoneYieldsIfEveryLinkFails) {
   start_zones(3);
   world->cut_host_group(4, 5s);
