@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import seqlink
-from processes import TIMEOUT_SECONDS, ProcessGroup, wait_until
+from processes import SEQLINK, TIMEOUT_SECONDS, ProcessGroup, run_program, wait_until
 
 # It checks nothing before a write, so only the fencing token can stop a stale one.
 CANDIDATE_PROGRAM = """
@@ -73,6 +73,21 @@ def test_paused_leader_commits_no_stale_write(process_group: ProcessGroup, tmp_p
             assert change.value == str(token).encode()
             writing_tokens.add(token)
     assert len(writing_tokens) >= 3
+
+
+def test_lock_command_runs_a_program_whose_path_has_an_equals_sign(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    process_group.start_monitors(tmp_path / "cluster")
+    program = tmp_path / "zone=a"
+    program.symlink_to("/bin/sh")
+    output = run_program(
+        *(SEQLINK, "lock", "key", "--ttl=600", f"--timeout={TIMEOUT_SECONDS}", "-d", tmp_path / "cluster"),
+        *("--", program, "-c", "echo $SEQLINK_FENCING_TOKEN"),
+        environment={"SEQLINK_FENCING_TOKEN": "inherited"},
+    )
+    is_token = output.strip().isdigit()
+    assert is_token
 
 
 def test_keys_end_with_their_lease(process_group: ProcessGroup, tmp_path: Path) -> None:

@@ -119,20 +119,25 @@ Result<ChildProcess> ChildProcess::start_supervised_program(const std::vector<st
   return process;
 }
 
-Result<ChildProcess> ChildProcess::start_foreground_program(std::vector<std::string> arguments,
+Result<ChildProcess> ChildProcess::start_foreground_program(const std::vector<std::string>& arguments,
                                                             const std::string& variable) {
-  arguments.insert(arguments.begin(), {"/usr/bin/env", variable});
+  const std::string variable_prefix = variable.substr(0, variable.find('=') + 1);
+  std::vector<std::string> variables{variable};
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (!std::string_view(*entry).starts_with(variable_prefix)) variables.emplace_back(*entry);
+  }
+  const std::vector<char*> variable_pointers = make_argument_pointers(variables);
   const std::vector<char*> pointers = make_argument_pointers(arguments);
   const pid_t parent_pid = ::getpid();
   ChildProcess process;
   process.pid_ = ::fork();
-  if (process.pid_ < 0) return make_system_error(fmt::format("start {}", arguments[2]));
+  if (process.pid_ < 0) return make_system_error(fmt::format("start {}", arguments[0]));
   if (process.pid_ > 0) return process;
   sigset_t signals;
   ::sigemptyset(&signals);
   ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent_pid)
-    ::execv(pointers[0], pointers.data());
+    ::execvpe(pointers[0], pointers.data(), variable_pointers.data());
   ::_exit(kExecFailureStatus);
 }
 

@@ -29,8 +29,8 @@ class ChildProcess {
 
   // Like start_program, with this process's standard streams and one more `variable`, as NAME=VALUE. The
   // process is killed when the calling thread ends, and exits with 127 if the program cannot be run.
-  [[nodiscard]] static Result<ChildProcess> start_foreground_program(std::vector<std::string> arguments,
-                                                                     const std::string& variable);
+  [[nodiscard]] static Result<ChildProcess> start_foreground_program(
+      const std::vector<std::string>& arguments, const std::string& variable);
 
   ChildProcess() = default;
   ChildProcess(ChildProcess&& other) noexcept { *this = std::move(other); }
