@@ -1,7 +1,5 @@
 #include "bind_map.h"
 
-#include <fmt/core.h>
-
 #include "queue_messenger.h"
 #include "seqlink/daemon_admin.h"
 
@@ -97,12 +95,10 @@ void bind_monitor_calls(py::class_<ClosableClient>& python_class) {
 void wait_for_map(const QueueClusterClient& self, std::optional<double> timeout_seconds,
                   std::uint64_t min_epoch) {
   Result<void> result;
-  const bool is_finished = retry_until_timeout(timeout_seconds, [&](Duration timeout) {
+  retry_until_timeout(timeout_seconds, [&](Duration timeout) {
     result = self.get_cluster_client().wait_for_map_epoch({min_epoch}, timeout);
     return result || result.error().code != ErrorCode::timed_out;
   });
-  if (!is_finished)
-    result.error().message = fmt::format("after {} s, {}", *timeout_seconds, result.error().message);
   get_value_or_raise(result);
 }
 

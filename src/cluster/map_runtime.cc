@@ -80,9 +80,9 @@ Result<void> MapRuntime::wait_for_map_epoch(MapEpoch epoch, Duration timeout) {
     return wait_error_ ? Result<void>(tl::make_unexpected(*wait_error_)) : Result<void>();
   lock.unlock();
   return make_error(ErrorCode::timed_out,
-                    fmt::format("no monitor sent {} within {} ms{}",
+                    fmt::format("no monitor sent {} before the timeout{}",
                                 epoch == MapEpoch{} ? "the map" : fmt::format("map epoch {}", epoch.value),
-                                timeout / std::chrono::milliseconds(1),
+                                
                                 epoch == MapEpoch{} ? describe_monitor_sessions() : ""));
 }
 

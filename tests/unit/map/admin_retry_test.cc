@@ -175,6 +175,13 @@ TEST_F(AdminRetryTest, HistoryHasExactlyTheLastEpochsAfterARestart) {
   EXPECT_EQ(list_map_changes(std::nullopt, read_page).value(), changes);
   EXPECT_TRUE(list_map_changes(changes.back().epoch, read_page).value().empty());
   EXPECT_EQ(list_map_changes(MapEpoch{1}, read_page).error().code, ErrorCode::not_found);
+
+  proposals.push_back(service->make_history_command({1000}, /*is_epoch_settled=*/true));
+  execute_requests({});
+  EXPECT_EQ(list_map_changes(changes.back().epoch, read_page).value().at(0).epoch, MapEpoch{1000});
+  const auto changes_after_lost_epoch = list_map_changes(MapEpoch{999}, read_page);
+  ASSERT_FALSE(changes_after_lost_epoch);
+  EXPECT_EQ(changes_after_lost_epoch.error().code, ErrorCode::not_found);
 }
 
 }  // namespace
