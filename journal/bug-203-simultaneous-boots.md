@@ -44,7 +44,7 @@ encoding of `base_epoch = 0`, and the load generator's parser expects one occurr
 ## What remains
 
 The targets are 10 s for the boot and for the restart, with no write above 100 ms. The slowest write takes 0.9 to 1.8 s, and the slowest boot ended with 1,361 daemons shown
-as stalled (`network`). Each daemon still receives 760 kB, so the compact map comes next.
+as stalled (`network`). Each daemon received 760 kB. With [the compact map](compact-map.md), the boot takes 17 to 20 s, and handshakes limit it.
 
 By reading, the restart is a different problem: every daemon dials all five monitors, and each monitor discards the handshakes above 256. These daemons have no peers that could vouch for them,
 so the few that wait longest are marked down. Release 0.4.0 has no figure in these runs, because its boot does not finish. An earlier measurement without neighbor reports took 33 s.

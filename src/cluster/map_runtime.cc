@@ -82,7 +82,7 @@ Result<void> MapRuntime::wait_for_map_epoch(MapEpoch epoch, Duration timeout) {
   return make_error(ErrorCode::timed_out,
                     fmt::format("no monitor sent {} before the timeout{}",
                                 epoch == MapEpoch{} ? "the map" : fmt::format("map epoch {}", epoch.value),
-                                
+
                                 epoch == MapEpoch{} ? describe_monitor_sessions() : ""));
 }
 

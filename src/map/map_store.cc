@@ -185,7 +185,8 @@ proto::HistoryPage MapStore::read_history(std::optional<MapEpoch> after_epoch) c
   page.set_after_epoch(after_epoch ? after_epoch->value : page.oldest_after_epoch());
   // What has followed an epoch of a history that was given up is unknown.
   if (after_epoch && is_skipped_epoch(*after_epoch))
-    page.set_oldest_after_epoch(std::max(page.oldest_after_epoch(), skips_.upper_bound(*after_epoch)->first.value));
+    page.set_oldest_after_epoch(
+        std::max(page.oldest_after_epoch(), skips_.upper_bound(*after_epoch)->first.value));
   if (page.after_epoch() < page.oldest_after_epoch()) return page;
   std::size_t byte_count = 0;
   for (auto next = commands_.upper_bound({page.after_epoch()});
