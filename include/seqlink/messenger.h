@@ -28,6 +28,7 @@
 #include "seqlink/config.h"
 #include "seqlink/message.h"
 #include "seqlink/status.h"
+#include "seqlink/tenant.h"
 
 namespace seqlink {
 
@@ -54,6 +55,7 @@ using CallCallback = std::function<void(CallResult&)>;
 
 // How long a thread waits for memory in send_or_defer, call_or_defer and reply.
 inline constexpr Duration kDefaultMaxWait = std::chrono::seconds(30);
+inline constexpr std::size_t kMaxRejectionReasonBytes = 200;
 
 // Whether a call has started, and a copyable handle to it. Destroying it does not cancel the call. It may
 // outlive its Messenger.
@@ -209,7 +211,8 @@ class DeliveryContext {
   // Answers a call with `error`, which the caller's callback gets, and confirms it. Never waits. The
   // rejection is a message on the highest channel. Errors: invalid_argument (not a call) and already_exists,
   // which have no effect; session_reset, shutting_down.
-  Expected<void, ErrorCode> reject(ErrorCode error) const;
+  // The caller gets the first kMaxRejectionReasonBytes of `reason`.
+  Expected<void, ErrorCode> reject(ErrorCode error, std::string_view reason = {}) const;
 
   // When the caller's timeout expires, on this process's clock: later by the request's time in transit.
   // TimePoint::max() for a plain message, or a call without a timeout.
@@ -270,15 +273,21 @@ class Delivery : public DeliveryContext {
 class CallResult : public Expected<Delivery, ErrorCode> {
  public:
   using Expected::Expected;
-  CallResult(ErrorCode error, detail::CallFailure failure, std::shared_ptr<const void> hold)
-      : Expected(tl::unexpect, error), failure_(failure), hold_(std::move(hold)) {}
+  CallResult(ErrorCode error, detail::CallFailure failure, std::shared_ptr<const void> hold,
+             Payload reason = {})
+      : Expected(tl::unexpect, error),
+        failure_(failure),
+        hold_(std::move(hold)),
+        reason_(std::move(reason)) {}
 
   // The peer never gets the request. Unless the session was reset, the call was withdrawn, and the peer will
   // get the later messages of its channel without it. None of those is sent before the callback has returned,
   // so the callback can still close the session, or record that the peer needs a repair.
   [[nodiscard]] bool is_never_sent() const { return failure_ == detail::CallFailure::never_sent; }
-  // The error is the one that the peer passed to reject.
+  // The error is the one that the peer passed to reject, or resource_exhausted for a limit of TenantLimits.
   [[nodiscard]] bool is_rejected() const { return failure_ == detail::CallFailure::rejected; }
+  // The peer's text for a rejection, which names any such limit. It may be empty.
+  [[nodiscard]] std::string_view get_rejection_reason() const { return reason_.get_text(); }
   // For a callback that passes a withdrawal to another thread: the later messages, and the timeouts of those
   // that are calls, also wait until every copy of the result is destroyed. Null unless is_never_sent().
   [[nodiscard]] std::shared_ptr<const void> hold_later_messages() const { return hold_; }
@@ -286,6 +295,7 @@ class CallResult : public Expected<Delivery, ErrorCode> {
  private:
   detail::CallFailure failure_ = detail::CallFailure::unanswered;
   std::shared_ptr<const void> hold_;
+  Payload reason_;
 };
 
 // Each handler is optional.
@@ -385,6 +395,12 @@ class Messenger {
   [[nodiscard]] std::vector<CertificateInfo> list_certificates() const;
   // That of the newest connection with the peer's name. Takes time linear in the connection count.
   [[nodiscard]] std::optional<CertificateInfo> get_peer_certificate(std::string_view peer_name) const;
+
+  // Replaces the limits of all tenants. A ClusterMember does so whenever the cluster's quotas change.
+  // Errors: invalid_argument (a key or a weight), which has no effect.
+  [[nodiscard]] Result<void> set_tenant_limits(TenantLimitTable table);
+  // The tenants that have a session, sorted by name. Takes time linear in the peer count.
+  [[nodiscard]] std::vector<TenantStatus> list_tenants() const;
 
   // See JoinPolicy::manual.
   void mark_joined();

@@ -126,7 +126,7 @@ void MemoryAccount::set_pool_bytes(std::size_t bytes) {
         subtract_saturating(loan.queued_bytes, subtract_saturating(stalled_bytes_, overtaken_bytes_));
   if (activity_ != Activity::active && bytes > 0) loan.stalled_share_bytes = share_bytes_;
   if (stall_time_ >= kStuckTimeout) loan.stuck_bytes = bytes;
-  budget_.replace_loan(channel_, std::exchange(loan_, loan), loan);
+  budget_.replace_loan(channel_, tenant_, std::exchange(loan_, loan), loan);
 }
 
 std::size_t MemoryAccount::get_window_bytes() const {
@@ -157,7 +157,7 @@ bool MemoryAccount::try_grow_by(std::size_t bytes, bool is_ready) {
   const std::size_t missing_bytes = subtract_saturating(capacity, get_capacity());
   if (missing_bytes > budget_.get_free_bytes(channel_, backlog_.bytes > 0)) return false;
   if (missing_bytes > 0 && capacity > get_standing_bytes() && !is_flushing_backlog_) {
-    if (!fits_window(bytes, is_ready)) return false;
+    if (!fits_window(bytes, is_ready) || !budget_.is_within_tenant_share(tenant_, channel_)) return false;
     if (budget_.is_contended(channel_) || !budget_.fits_active_limit(channel_, missing_bytes)) return false;
   }
   needed_bytes_ = capacity;
@@ -172,7 +172,7 @@ void MemoryAccount::grow_partially(std::size_t capacity) {
   const MutexLock lock(budget_.mutex_);
   take_share();
   std::size_t bytes = 0;
-  if (!budget_.is_contended(channel_)) {
+  if (!budget_.is_contended(channel_) && budget_.is_within_tenant_share(tenant_, channel_)) {
     bytes = std::min({subtract_saturating(capacity, get_capacity()), budget_.get_active_room(channel_),
                       subtract_saturating(get_credit_window(), get_unexempt_bytes()) / 2});
   }
@@ -210,14 +210,14 @@ bool MemoryAccount::should_queue(std::size_t bytes) const {
 
 MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, std::size_t min_bytes,
                                                            bool is_ready, WakeupHandler& handler,
-                                                           Answer last_answer, std::size_t tenant_hash) {
+                                                           Answer last_answer) {
   using Waiter = MemoryBudget::Waiter;
   const MutexLock lock(budget_.mutex_);
-  if (ticket_ == 0) ticket_ = budget_.channels_[channel_].issue_ticket(last_answer);
-  auto& waiters = budget_.channels_[channel_].waiters;
-  const auto entry =
-      waiters.try_emplace(ticket_, Waiter{&handler, tenant_hash, budget_.channels_[channel_].grant_count})
-          .first;
+  if (ticket_.serial == 0) ticket_ = budget_.issue_ticket(channel_, last_answer, tenant_, bytes);
+  MemoryBudget::ChannelPool& pool = budget_.channels_[channel_];
+  auto& waiters = pool.get_queue(ticket_.queue).waiters;
+  const auto [entry, is_new] = waiters.try_emplace(ticket_, Waiter{&handler, tenant_});
+  pool.waiter_count += is_new ? 1 : 0;
   Waiter& waiter = entry->second;
   const std::tuple request(bytes, min_bytes, is_ready, backlog_.bytes > 0);
   if (auto queued = std::tie(waiter.bytes, waiter.min_bytes, waiter.is_ready, waiter.is_deferred);
@@ -227,15 +227,16 @@ MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, st
     waiter.last_delay =
         last_delays_[0] == Duration::max() ? DelayLimiter::kTargetDelay : std::ranges::min(last_delays_);
     if (last_answer == Answer::rejection) waiter.last_delay = Duration::max();
-    budget_.channels_[channel_].may_have_timely_waiter = true;
+    pool.may_have_timely_waiter = true;
     budget_.serve_waiters(&waiter);
   }
   is_waiting_ = waiter.state == Waiter::State::queued;
   if (is_waiting_) return WaitResult::queued;
   const Waiter result = waiters.extract(entry).mapped();
+  --pool.waiter_count;
   if (result.state == Waiter::State::dismissed) return WaitResult::dismissed;
-  ticket_ = 0;
-  budget_.replace_loan(channel_, result.get_loan(), {});
+  ticket_ = {};
+  budget_.replace_loan(channel_, tenant_, result.get_loan(), {});
   needed_bytes_ = used_bytes_ + result.bytes;
   passed_bytes_ = result.has_pass ? result.bytes : 0;
   set_pool_bytes(std::max(loan_.pool_bytes, subtract_saturating(needed_bytes_, share_bytes_)));
@@ -246,18 +247,23 @@ MemoryAccount::WaitResult MemoryAccount::wait_for_capacity(std::size_t bytes, st
 void MemoryAccount::cancel_wait() {
   if (!std::exchange(is_waiting_, false)) return;
   const MutexLock lock(budget_.mutex_);
-  const auto entry = budget_.channels_[channel_].waiters.extract(std::exchange(ticket_, 0));
-  budget_.replace_loan(channel_, entry.mapped().get_loan(), {});
+  MemoryBudget::ChannelPool& pool = budget_.channels_[channel_];
+  const auto entry = pool.get_queue(ticket_.queue).waiters.extract(ticket_);
+  ticket_ = {};
+  --pool.waiter_count;
+  budget_.replace_loan(channel_, tenant_, entry.mapped().get_loan(), {});
   budget_.serve_waiters();
 }
 
 void MemoryAccount::dismiss_waiters() {
   using State = MemoryBudget::Waiter::State;
   const MutexLock lock(budget_.mutex_);
-  for (auto& [ticket, waiter] : budget_.channels_[channel_].waiters) {
-    if (waiter.state != State::queued || !waiter.is_ready) continue;
-    waiter.state = State::dismissed;
-    waiter.handler->schedule_wakeup();
+  for (MemoryBudget::WaiterQueue& queue : budget_.channels_[channel_].queues) {
+    for (auto& [ticket, waiter] : queue.waiters) {
+      if (waiter.state != State::queued || !waiter.is_ready) continue;
+      waiter.state = State::dismissed;
+      waiter.handler->schedule_wakeup();
+    }
   }
   budget_.serve_waiters();
 }

@@ -19,6 +19,10 @@ class MemoryAccount {
   // An account that is closed and empty may outlive its budget.
   ~MemoryAccount();
 
+  // Before any other call. The tenant must outlive the account.
+  void set_tenant(Tenant* tenant) { tenant_ = tenant; }
+  [[nodiscard]] Tenant* get_tenant() const { return tenant_; }
+
   void add_used_bytes(std::size_t bytes);
   // `is_oldest` is false for a message that is released while an earlier one is not.
   void remove_used_bytes(std::size_t bytes, bool is_oldest = true);
@@ -54,8 +58,7 @@ class MemoryAccount {
   // abandoned accounts leave no room for it, the grant is for `min_bytes`. An account that is not ready keeps
   // its position and is passed over.
   [[nodiscard]] WaitResult wait_for_capacity(std::size_t bytes, std::size_t min_bytes, bool is_ready,
-                                             WakeupHandler& handler, Answer last_answer = Answer::none,
-                                             std::size_t tenant_hash = 0);
+                                             WakeupHandler& handler, Answer last_answer = Answer::none);
   void cancel_wait();
   // Dismisses the other waiters of this channel. One that waits again regains its position.
   void dismiss_waiters();
@@ -157,8 +160,9 @@ class MemoryAccount {
   // Of the last two samples. The lower one counts, so that one delay by another cause costs no pass.
   std::array<Duration, 2> last_delays_{Duration::max(), Duration::max()};
   Backlog backlog_;
-  Duration backlog_lag_{};    // By how much it is behind the rate at which it would drain in kMaxDrainTime.
-  std::uint64_t ticket_ = 0;  // The position in the queue, or 0.
+  Duration backlog_lag_{};  // By how much it is behind the rate at which it would drain in kMaxDrainTime.
+  MemoryBudget::Ticket ticket_;
+  Tenant* tenant_ = nullptr;  // Null unless the peer is a client.
 };
 
 }  // namespace seqlink::flow

@@ -16,6 +16,8 @@ constexpr std::size_t kPartsPerSession = 6;
 
 // 100 stuck accounts that take this fraction of the free pool, one after another, leave a fifth of it.
 constexpr std::size_t kSmallWindowDivisor = 64;
+// So one tenant leaves a quarter of the pool.
+constexpr std::size_t kTenantShareFactor = 3;
 
 // Only a share above the alignment gets a padding. So the paddings of a session take under 4 more parts: at
 // most 4 paddings of under one part each, or 8 of under a quarter.
@@ -43,7 +45,8 @@ Watermarks derive_watermarks(std::size_t limit_bytes, std::size_t alignment_byte
 MemoryBudget::MemoryBudget(std::size_t limit_bytes, std::size_t max_message_bytes,
                            std::span<const std::size_t> channel_max_bytes, BudgetKind kind,
                            std::size_t alignment_bytes)
-    : limit_bytes_(limit_bytes),
+    : kind_(kind),
+      limit_bytes_(limit_bytes),
       stuck_limit_bytes_(kind == BudgetKind::send ? limit_bytes - limit_bytes / 4 : 0),
       alignment_bytes_(alignment_bytes),
       limits_(derive_message_limits(limit_bytes, max_message_bytes, channel_max_bytes)),
@@ -87,8 +90,10 @@ bool MemoryBudget::has_other_waiter(const WakeupHandler& handler) const {
   if (gate_->has_other_waiter(handler)) return true;
   const MutexLock lock(mutex_);
   for (const ChannelPool& channel : channels_) {
-    for (const auto& [ticket, waiter] : channel.waiters) {
-      if (waiter.is_ready && waiter.handler != &handler) return true;
+    for (const WaiterQueue& queue : channel.queues) {
+      for (const auto& [ticket, waiter] : queue.waiters) {
+        if (waiter.is_ready && waiter.handler != &handler) return true;
+      }
     }
   }
   return false;
@@ -106,7 +111,11 @@ void MemoryBudget::remove_used_bytes(std::size_t bytes) {
   if (gate_->is_closed(0) || gate_->is_saturated()) update_gate();
 }
 
-void MemoryBudget::replace_loan(Channel channel, const Loan& previous, const Loan& next) {
+void MemoryBudget::replace_loan(Channel channel, Tenant* tenant, const Loan& previous, const Loan& next) {
+  if (tenant != nullptr) {
+    get_memory(*tenant).borrowed_bytes += next.borrowed_bytes - previous.borrowed_bytes;
+    get_memory(*tenant).channel_borrowed_bytes[channel] += next.borrowed_bytes - previous.borrowed_bytes;
+  }
   pool_bytes_.store(pool_bytes_ + next.pool_bytes - previous.pool_bytes, std::memory_order_relaxed);
   borrowed_bytes_ += next.borrowed_bytes - previous.borrowed_bytes;
   active_bytes_.store(active_bytes_ + next.active_bytes - previous.active_bytes, std::memory_order_relaxed);
@@ -175,38 +184,63 @@ void MemoryBudget::serve_waiters(const Waiter* caller) {
   pressure_->is_under_pressure.store(is_under_pressure(), std::memory_order_relaxed);
 }
 
-MemoryBudget::Waiter& MemoryBudget::choose_tenant_waiter(Channel channel, Waiter& first) {
-  if (!first.is_tenant_served) return first;
-  Waiter* chosen = &first;
-  for (auto& [ticket, waiter] : channels_[channel].waiters) {
-    if (waiter.is_eligible() && waiter.tenant_hash != first.tenant_hash &&
-        std::tie(waiter.waiting_since, waiter.is_tenant_served) <
-            std::tie(chosen->waiting_since, chosen->is_tenant_served) &&
-        waiter.min_bytes <= get_free_bytes(channel, waiter.is_deferred, returning_bytes_))
-      chosen = &waiter;
+MemoryBudget::Ticket MemoryBudget::issue_ticket(Channel channel, Answer last_answer, Tenant* tenant,
+                                                std::size_t bytes) {
+  WaiterQueue& queue = channels_[channel].get_queue(last_answer);
+  if (queue.waiters.empty()) queue.virtual_time = queue.end_time;
+  std::uint64_t start_time = queue.virtual_time + kVirtualTimePerTurn;
+  std::uint64_t end_time = start_time;
+  if (tenant != nullptr) {
+    std::uint64_t& next_time =
+        get_memory(*tenant).virtual_times[channel][static_cast<std::size_t>(last_answer)];
+    start_time = std::max(queue.virtual_time, next_time);
+    end_time = next_time = start_time + tenant->get_turn_duration(bytes);
   }
-  return *chosen;
+  queue.end_time = std::max(queue.end_time, end_time);
+  queue.last_serial = std::max(queue.last_serial + 1, 1U);
+  return {start_time, queue.last_serial, last_answer};
+}
+
+bool MemoryBudget::is_within_tenant_share(Tenant* tenant, Channel channel) const {
+  if (tenant == nullptr || kind_ != BudgetKind::inbox) return true;
+  const TenantMemory& memory = get_memory(*tenant);
+  return memory.channel_borrowed_bytes[channel] == 0 ||
+         memory.borrowed_bytes < kTenantShareFactor * subtract_saturating(watermarks_[channel], pool_bytes_);
+}
+
+std::size_t MemoryBudget::get_turn_bytes(const Waiter& waiter, Channel channel) const {
+  if (!is_eligible(waiter, channel)) return 0;
+  // A message that cannot fit beside the abandoned accounts must not block smaller ones.
+  const std::size_t future_free_bytes = get_free_bytes(channel, waiter.is_deferred, returning_bytes_);
+  if (waiter.bytes <= future_free_bytes) return waiter.bytes;
+  return waiter.min_bytes <= future_free_bytes ? waiter.min_bytes : 0;
 }
 
 bool MemoryBudget::serve_channel(Channel channel, const Waiter* caller) {
-  for (auto& [ticket, first] : channels_[channel].waiters) {
-    while (first.is_eligible()) {
-      Waiter& waiter = choose_tenant_waiter(channel, first);
-      const std::size_t free_bytes = get_free_bytes(channel, waiter.is_deferred);
-      // A message that cannot fit beside the abandoned accounts must not block smaller ones.
-      const std::size_t future_free_bytes = get_free_bytes(channel, waiter.is_deferred, returning_bytes_);
-      const std::size_t bytes = waiter.bytes <= future_free_bytes ? waiter.bytes : waiter.min_bytes;
-      if (bytes > future_free_bytes) break;
-      if (bytes > free_bytes) return false;
-      if (!fits_active_limit(channel, bytes)) {
-        serve_timely_waiters(channel, bytes, caller);
-        if (waiter.state == Waiter::State::queued) return false;
-        continue;
-      }
-      waiter.bytes = bytes;
-      channels_[channel].served_ticket = std::max(channels_[channel].served_ticket, ticket);
-      grant_loan(channel, waiter, caller);
+  ChannelPool& pool = channels_[channel];
+  if (pool.waiter_count == 0) return true;
+  std::array<std::map<Ticket, Waiter>::iterator, kAnswerCount> positions;
+  for (std::size_t index = 0; index < kAnswerCount; ++index)
+    positions[index] = pool.queues[index].waiters.begin();
+  for (std::size_t index = pool.next_queue_index, finished_count = 0; finished_count < kAnswerCount;) {
+    WaiterQueue& queue = pool.queues[index];
+    auto& position = positions[index];
+    index = (index + 1) % kAnswerCount;
+    while (position != queue.waiters.end() && get_turn_bytes(position->second, channel) == 0) ++position;
+    finished_count = position == queue.waiters.end() ? finished_count + 1 : 0;
+    if (finished_count > 0) continue;
+    auto& [ticket, waiter] = *position;
+    const std::size_t bytes = get_turn_bytes(waiter, channel);
+    if (bytes > get_free_bytes(channel, waiter.is_deferred)) return false;
+    if (!fits_active_limit(channel, bytes)) {
+      serve_timely_waiters(channel, bytes, caller);
+      if (waiter.state == Waiter::State::queued) return false;
+      continue;
     }
+    waiter.bytes = bytes;
+    queue.virtual_time = std::max(queue.virtual_time, ticket.virtual_time);
+    pool.next_queue_index = index;
+    grant_loan(channel, waiter, caller);
   }
   return true;
 }
@@ -215,10 +249,11 @@ void MemoryBudget::serve_timely_waiters(Channel channel, std::size_t kept_bytes,
   ChannelPool& pool = channels_[channel];
   while (pool.may_have_timely_waiter && pool.delay_limiter.has_pass()) {
     Waiter* fastest = nullptr;
-    for (auto& [ticket, waiter] : pool.waiters) {
-      if (waiter.state == Waiter::State::queued && waiter.is_ready &&
-          (fastest == nullptr || waiter.last_delay < fastest->last_delay))
-        fastest = &waiter;
+    for (WaiterQueue& queue : pool.queues) {
+      for (auto& [ticket, waiter] : queue.waiters) {
+        if (is_eligible(waiter, channel) && (fastest == nullptr || waiter.last_delay < fastest->last_delay))
+          fastest = &waiter;
+      }
     }
     pool.may_have_timely_waiter = fastest != nullptr && pool.delay_limiter.is_timely(fastest->last_delay);
     if (!pool.may_have_timely_waiter ||
@@ -232,15 +267,8 @@ void MemoryBudget::serve_timely_waiters(Channel channel, std::size_t kept_bytes,
 
 void MemoryBudget::grant_loan(Channel channel, Waiter& waiter, const Waiter* caller) {
   waiter.state = Waiter::State::granted;
-  replace_loan(channel, {}, waiter.get_loan());
+  replace_loan(channel, waiter.tenant, {}, waiter.get_loan());
   if (&waiter != caller) waiter.handler->schedule_wakeup();
-  const std::uint64_t grant_count = ++channels_[channel].grant_count;
-  if (waiter.tenant_hash == 0) return;
-  for (auto& [ticket, other] : channels_[channel].waiters) {
-    if (other.tenant_hash != waiter.tenant_hash) continue;
-    other.waiting_since = grant_count;
-    other.is_tenant_served = true;
-  }
 }
 
 }  // namespace seqlink::flow

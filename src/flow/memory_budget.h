@@ -1,7 +1,7 @@
 // One memory limit, shared by the channels of all sessions. See docs/internals/sessions.md#memory.
 //
 // 1/32 of the limit is divided into guaranteed shares, and an aligned inbox adds 1/48 for their paddings.
-// The rest is a pool, lent under three rules:
+// The rest is a pool, lent under four rules:
 // - Watermarks, against deadlock. A channel leaves room for one maximum-size message of each channel above
 //   it, so the highest channel drains, then the one below it. In a send limit, stuck accounts that hold
 //   less than three quarters never keep a message out: it may pass its watermark, and those above it move up.
@@ -9,8 +9,10 @@
 //   when it asks for one more message.
 // - The active limit, against peers that stop at once and against queueing delay. Active accounts hold at
 //   most as much as is free, and a channel's at most what its DelayLimiter allows. A channel without any gets
-//   one message. Others wait in FIFO order, higher channels first. An account whose messages were timely gets
-//   one message with a pass of the DelayLimiter, so that it does not wait for slow peers.
+//   one message. Others take turns by tenant, higher channels first. An account whose messages were timely
+//   gets one message with a pass of the DelayLimiter, so that it does not wait for slow peers.
+// - The tenant's share of an inbox, against a tenant with many sessions. It borrows only while it holds less
+//   than three times what is free, or nothing on that channel.
 //
 // Invariant: the capacities of all accounts add up to at most the limit or, in a send limit, three quarters
 // of it with the shares and one maximum-size message of each channel.
@@ -116,10 +118,7 @@ class MemoryBudget {
     enum class State : std::uint8_t { queued, granted, dismissed };
 
     WakeupHandler* handler = nullptr;
-    std::size_t tenant_hash = 0;
-    // The channel's grant_count when it began to wait or, with is_tenant_served, at its tenant's last grant.
-    std::uint64_t waiting_since = 0;
-    bool is_tenant_served = false;
+    Tenant* tenant = nullptr;
     State state = State::queued;
     std::size_t bytes = 0;
     std::size_t min_bytes = 0;
@@ -128,11 +127,27 @@ class MemoryBudget {
     bool has_pass = false;
     Duration last_delay{};  // Of its account's messages.
 
-    [[nodiscard]] bool is_eligible() const { return state == State::queued && is_ready; }
     [[nodiscard]] Loan get_loan() const {
       const std::size_t active_bytes = has_pass ? 0 : bytes;
       return state == State::granted ? Loan{bytes, bytes, active_bytes, active_bytes, bytes} : Loan{};
     }
+  };
+
+  // A position in the queues of a channel.
+  struct Ticket {
+    std::uint64_t virtual_time = 0;
+    std::uint32_t serial = 0;  // 0 means no ticket.
+    Answer queue = Answer::none;
+
+    auto operator<=>(const Ticket&) const = default;
+  };
+
+  // Start-time fair queuing among tenants. The waiters of one tenant are in FIFO order, as are all others.
+  struct WaiterQueue {
+    std::map<Ticket, Waiter> waiters;
+    std::uint64_t virtual_time = 0;  // The highest of a served ticket.
+    std::uint64_t end_time = 0;      // The highest at which an issued turn ends.
+    std::uint32_t last_serial = 0;
   };
 
   struct ChannelPool {
@@ -141,26 +156,35 @@ class MemoryBudget {
     std::size_t queued_bytes = 0;
     std::size_t queued_account_count = 0;
     DelayLimiter delay_limiter;
-    std::map<std::uint64_t, Waiter> waiters;  // By ticket.
+    // One for each Answer, and they take turns. So retries that are rejected again, on the same or on new
+    // sessions, delay a session that gets replies by few messages.
+    std::array<WaiterQueue, kAnswerCount> queues;
+    std::size_t next_queue_index = 0;
+    std::size_t waiter_count = 0;
     bool may_have_timely_waiter = false;
-    std::uint64_t served_ticket = 0;
-    std::uint64_t grant_count = 0;
-    std::array<std::uint64_t, kAnswerCount> last_tickets{};
 
-    // The waiters of each Answer are in FIFO order, and those queues take turns. So retries that are
-    // rejected again, on the same or on new sessions, delay a session that gets replies by few messages.
-    [[nodiscard]] std::uint64_t issue_ticket(Answer last_answer) {
-      const auto index = static_cast<std::size_t>(last_answer);
-      const std::uint64_t round = std::max(last_tickets[index], served_ticket) / kAnswerCount + 1;
-      return last_tickets[index] = round * kAnswerCount + index;
-    }
+    [[nodiscard]] WaiterQueue& get_queue(Answer answer) { return queues[static_cast<std::size_t>(answer)]; }
   };
+
+  [[nodiscard]] Ticket issue_ticket(Channel channel, Answer last_answer, Tenant* tenant, std::size_t bytes)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] TenantMemory& get_memory(Tenant& tenant) const {
+    return tenant.memory[static_cast<std::size_t>(kind_)];
+  }
+  // Whether an account of `tenant`, which may be null, may borrow more.
+  [[nodiscard]] bool is_within_tenant_share(Tenant* tenant, Channel channel) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] bool is_eligible(const Waiter& waiter, Channel channel) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return waiter.state == Waiter::State::queued && waiter.is_ready &&
+           is_within_tenant_share(waiter.tenant, channel);
+  }
 
   void add_used_bytes(std::size_t bytes);
   void remove_used_bytes(std::size_t bytes);
   void update_gate() { gate_->update_gate(used_bytes_, stuck_bytes_); }
 
-  void replace_loan(Channel channel, const Loan& previous, const Loan& next)
+  void replace_loan(Channel channel, Tenant* tenant, const Loan& previous, const Loan& next)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // What is free after the return of `returned_bytes`. `is_deferred`: the message is already counted.
   [[nodiscard]] std::size_t get_free_bytes(Channel channel, bool is_deferred,
@@ -180,8 +204,8 @@ class MemoryBudget {
   // While the channel has passes, serves the waiter with the lowest delay. `kept_bytes` stay free.
   void serve_timely_waiters(Channel channel, std::size_t kept_bytes, const Waiter* caller)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // A tenant gets one turn for all of its sessions. Returns the waiter that takes the turn of `first`.
-  [[nodiscard]] Waiter& choose_tenant_waiter(Channel channel, Waiter& first)
+  // The bytes that the waiter's turn is for, or 0 if it is passed over.
+  [[nodiscard]] std::size_t get_turn_bytes(const Waiter& waiter, Channel channel) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns false if a waiter keeps later ones from their turn.
   [[nodiscard]] bool serve_channel(Channel channel, const Waiter* caller)
@@ -198,6 +222,7 @@ class MemoryBudget {
   std::atomic<std::size_t> pool_bytes_ = 0;
   std::atomic<unsigned> contended_channels_ = 0;
   std::atomic<bool> is_overloaded_ = false;
+  const BudgetKind kind_;
   const std::size_t limit_bytes_;
   const std::size_t stuck_limit_bytes_;  // Three quarters of a send limit, or 0.
   const std::size_t alignment_bytes_;

@@ -2,7 +2,7 @@
 // is risked on it. The session layer writes it, and flow control only reads it.
 #pragma once
 
-#include "flow/wakeup_handler.h"
+#include "flow/tenant.h"
 #include "seqlink/message.h"
 
 namespace seqlink::flow {
@@ -16,10 +16,6 @@ inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(250);
 inline constexpr Duration kStallTimeout = 2 * kProbeTimeout;
 // The rest of P3's 1 s is slack for the ticks and for the recovery.
 inline constexpr Duration kStuckTimeout = 3 * kProbeTimeout;
-
-// How this process has answered a peer's latest request. A new session may be the retry of a rejected one.
-enum class Answer : std::uint8_t { reply, none, none_in_new_session, rejection };
-inline constexpr std::size_t kAnswerCount = 4;
 
 struct PeerCondition {
   static constexpr std::uint8_t kAllChannels = 0xff;
@@ -35,8 +31,7 @@ struct PeerCondition {
   bool has_recent_pong = false;  // is_ready rests on an answer, and not merely on the absence of a probe.
   Answer last_answer = Answer::none;
   std::uint8_t ready_channels = kAllChannels;
-  Duration unanswered_time{};   // Since the oldest unanswered probe or the disconnection, in whole ticks.
-  std::size_t tenant_hash = 0;  // Of a client's certificate name. 0 for any other peer.
+  Duration unanswered_time{};  // Since the oldest unanswered probe or the disconnection, in whole ticks.
 };
 
 }  // namespace seqlink::flow

@@ -11,7 +11,7 @@ std::uint64_t RequestScheduler::Counters::count_requests() const {
   return std::min(last_ticket - released, held_count.load());
 }
 
-std::uint64_t RequestScheduler::Counters::issue_ticket(Tenant::Queue& queue) {
+std::uint64_t RequestScheduler::Counters::issue_ticket(TenantQueues::Queue& queue) {
   ++held_count;
   const std::uint64_t ticket = ++last_ticket;
   queue.last_ticket.store(ticket, std::memory_order_relaxed);
@@ -54,13 +54,13 @@ void RequestScheduler::serve_waiters(Channel channel, const Client* caller) {
   counters.limit = queue.limit.get_limit();
   counters.has_sample = queue.limit.has_sample();
   while (!queue.tenants.empty()) {
-    Tenant::Queue& tenant_queue = queue.tenants.begin()->second->queues[channel];
+    TenantQueues::Queue& tenant_queue = queue.tenants.begin()->second->queues[channel];
     if (counters.count_requests() >= queue.limit.get_limit() && !counters.is_idle(tenant_queue)) break;
     auto node = queue.tenants.extract(queue.tenants.begin());
     Client& client = *tenant_queue.clients.front();
     tenant_queue.clients.pop_front();
     queue.virtual_time = node.key();
-    node.key() = tenant_queue.virtual_time = queue.virtual_time + 1;
+    node.key() = tenant_queue.virtual_time = queue.virtual_time + client.turn_durations_[channel];
     if (!tenant_queue.clients.empty()) tenant_queue.position = queue.tenants.insert(std::move(node));
     client.granted_tickets_[channel] = counters.issue_ticket(tenant_queue);
     client.queued_channels_ &= ~(1U << channel);
@@ -69,11 +69,10 @@ void RequestScheduler::serve_waiters(Channel channel, const Client* caller) {
   if (queue.tenants.empty() && has_waiter(channel)) waiting_channels_ &= ~(1U << channel);
 }
 
-RequestScheduler::Client::Client(RequestScheduler& scheduler, std::string_view tenant_name,
-                                 WakeupHandler& handler)
+RequestScheduler::Client::Client(RequestScheduler& scheduler, const Tenant& tenant, WakeupHandler& handler)
     : scheduler_(scheduler), handler_(handler) {
   const MutexLock lock(scheduler_.mutex_);
-  tenant_ = scheduler_.tenants_.try_emplace(std::string(tenant_name)).first;
+  tenant_ = scheduler_.tenants_.try_emplace(&tenant).first;
   ++tenant_->second.client_count;
   ++scheduler_.client_count_;
 }
@@ -84,7 +83,7 @@ RequestScheduler::Client::~Client() {
     if (granted_tickets_[channel] != 0) {
       --scheduler_.counters_[channel].held_count;
     } else if ((queued_channels_ >> channel & 1U) != 0) {
-      Tenant::Queue& queue = tenant_->second.queues[channel];
+      TenantQueues::Queue& queue = tenant_->second.queues[channel];
       queue.clients.erase(positions_[channel]);
       if (queue.clients.empty()) scheduler_.queues_[channel].tenants.erase(queue.position);
     } else {
@@ -96,12 +95,12 @@ RequestScheduler::Client::~Client() {
   if (--tenant_->second.client_count == 0) scheduler_.tenants_.erase(tenant_);
 }
 
-bool RequestScheduler::Client::try_acquire_turn(Channel channel) {
+bool RequestScheduler::Client::try_acquire_turn(Channel channel, std::size_t request_bytes) {
   if ((queued_channels_ >> channel & 1U) != 0) return false;
   if (granted_tickets_[channel] != 0 || scheduler_.has_room(channel)) return true;
   const MutexLock lock(scheduler_.mutex_);
   ChannelQueue& queue = scheduler_.queues_[channel];
-  Tenant::Queue& tenant_queue = tenant_->second.queues[channel];
+  TenantQueues::Queue& tenant_queue = tenant_->second.queues[channel];
   if (tenant_queue.clients.empty()) {
     // A tenant that was idle goes first, but has saved nothing up.
     const bool was_idle =
@@ -110,6 +109,7 @@ bool RequestScheduler::Client::try_acquire_turn(Channel channel) {
         was_idle ? queue.tenants.emplace_hint(queue.tenants.begin(), queue.virtual_time, &tenant_->second)
                  : queue.tenants.emplace(tenant_queue.virtual_time, &tenant_->second);
   }
+  turn_durations_[channel] = static_cast<std::uint32_t>(tenant_->first->get_turn_duration(request_bytes));
   positions_[channel] = tenant_queue.clients.insert(tenant_queue.clients.end(), this);
   queued_channels_ |= 1U << channel;
   scheduler_.waiting_channels_ |= 1U << channel;

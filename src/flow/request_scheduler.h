@@ -1,5 +1,5 @@
-// Shares each channel's requests in progress among the clients of one peer group: first among tenants, which
-// are certificate names, and then among a tenant's sessions. So the queue forms in the inboxes, where it is
+// Shares each channel's requests in progress among the clients of one peer group: first among tenants, by
+// weight, and then among a tenant's sessions. So the queue forms in the inboxes, where it is
 // fair, and not before the application's worker. See docs/internals/sessions.md#tenants.
 //
 // Each request gets a ticket. It stops counting once it, or a later one, is released by a worker. So a
@@ -14,11 +14,10 @@
 #include <atomic>
 #include <list>
 #include <map>
-#include <string>
 
 #include "common/mutex.h"
 #include "flow/concurrency_limit.h"
-#include "flow/wakeup_handler.h"
+#include "flow/tenant.h"
 
 namespace seqlink::flow {
 
@@ -41,11 +40,11 @@ class RequestScheduler {
   }
 
  private:
-  struct Tenant;
+  struct TenantQueues;
   // By the virtual time of each tenant's next request, as in start-time fair queuing.
-  using TenantOrder = std::multimap<std::uint64_t, Tenant*>;
+  using TenantOrder = std::multimap<std::uint64_t, TenantQueues*>;
 
-  struct Tenant {
+  struct TenantQueues {
     struct Queue {
       std::list<Client*> clients;
       std::atomic<std::uint64_t> last_ticket = 0;
@@ -56,7 +55,7 @@ class RequestScheduler {
     std::size_t client_count = 0;
     std::array<Queue, kChannelCount> queues;
   };
-  using Tenants = std::map<std::string, Tenant, std::less<>>;
+  using Tenants = std::map<const Tenant*, TenantQueues>;
 
   struct alignas(64) Counters {
     std::atomic<std::uint64_t> last_ticket = 0;
@@ -67,8 +66,8 @@ class RequestScheduler {
     std::atomic<bool> has_sample = false;
 
     [[nodiscard]] std::uint64_t count_requests() const;
-    [[nodiscard]] std::uint64_t issue_ticket(Tenant::Queue& queue);
-    [[nodiscard]] bool is_idle(const Tenant::Queue& queue) const {
+    [[nodiscard]] std::uint64_t issue_ticket(TenantQueues::Queue& queue);
+    [[nodiscard]] bool is_idle(const TenantQueues::Queue& queue) const {
       return queue.last_ticket <= released_ticket;
     }
   };
@@ -102,13 +101,13 @@ class RequestScheduler {
 // One session of a tenant. Guarded like its Peer. Its destructor returns the tickets that it has not taken.
 class RequestScheduler::Client {
  public:
-  Client(RequestScheduler& scheduler, std::string_view tenant_name, WakeupHandler& handler);
+  Client(RequestScheduler& scheduler, const Tenant& tenant, WakeupHandler& handler);
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   ~Client();
 
   // Whether the channel's next request may be dispatched. If not, a wakeup follows.
-  [[nodiscard]] bool try_acquire_turn(Channel channel);
+  [[nodiscard]] bool try_acquire_turn(Channel channel, std::size_t request_bytes);
   // At that dispatch. Returns 0 if the request needs no ticket.
   [[nodiscard]] std::uint64_t take_ticket(Channel channel);
 
@@ -124,7 +123,9 @@ class RequestScheduler::Client {
   // A grant sets its ticket before it clears its bit.
   std::atomic<unsigned> queued_channels_ = 0;
   std::array<std::atomic<std::uint64_t>, kChannelCount> granted_tickets_{};
-  std::array<std::list<Client*>::iterator, kChannelCount> positions_;  // Valid while queued.
+  // These two are valid while queued.
+  std::array<std::list<Client*>::iterator, kChannelCount> positions_;
+  std::array<std::uint32_t, kChannelCount> turn_durations_{};
 };
 
 }  // namespace seqlink::flow

@@ -63,8 +63,7 @@ WaitResult SendQuota::wait_in_queue(const PeerCondition& peer) {
   if (bytes_ahead_ > 0 && !account_.should_queue(max_refused_cost_)) return WaitResult::queued;
   // The memory may come from peers that have stalled, and this one may have stopped with them.
   const bool is_ready = peer.is_ready(account_.get_channel()) && peer.has_recent_pong;
-  return account_.wait_for_capacity(max_refused_cost_, min_refused_cost_, is_ready, peer.wakeup_handler,
-                                    Answer::none, peer.tenant_hash);
+  return account_.wait_for_capacity(max_refused_cost_, min_refused_cost_, is_ready, peer.wakeup_handler);
 }
 
 void SendQuota::release_messages(std::size_t cost, bool is_oldest) {

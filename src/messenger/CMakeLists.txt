@@ -14,7 +14,7 @@ seqlink_add_library(messenger
     pending_flush.cc
     probe_access.cc
     runtime.cc
-    runtime_identity.cc
+    runtime_identity.cc runtime_tenants.cc
     send_batch.cc
     session.cc
     session_handle.cc

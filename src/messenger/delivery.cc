@@ -53,6 +53,7 @@ void PendingDelivery::end_deferral(session::Peer& peer) {
 bool PendingDelivery::try_mark_released() {
   if (!is_confirmed_ || deferral_count_ > 0 || std::exchange(is_released_, true)) return false;
   source_.reset();
+  tenant_charge.release_request();
   return true;
 }
 
@@ -86,6 +87,7 @@ Expected<void, ErrorCode> check_send(const detail::PendingDelivery& source,
 Expected<void, ErrorCode> send_answer(detail::PendingDelivery& call, const Message& answer,
                                       Duration max_wait) {
   if (call.has_answer.exchange(true)) return tl::unexpected(ErrorCode::already_exists);
+  call.tenant_charge.release_request();
   const auto result = call.handle->send_or_defer(answer, call, max_wait);
   if (!result) call.has_answer = false;
   return result;
@@ -119,12 +121,12 @@ Expected<void, ErrorCode> DeliveryContext::reply(const Message& message, Duratio
   return send_answer(*state_, tagged_message, max_wait);
 }
 
-Expected<void, ErrorCode> DeliveryContext::reject(ErrorCode error) const {
+Expected<void, ErrorCode> DeliveryContext::reject(ErrorCode error, std::string_view reason) const {
   if (!is_call()) return tl::unexpected(ErrorCode::invalid_argument);
-  const Message rejection = session::make_rejection(state_->call_id, error);
-  detail::SessionHandle& handle = *state_->handle;
-  SEQLINK_RETURN_IF_ERROR(check_send(*state_, &handle, rejection.channel));
+  SEQLINK_RETURN_IF_ERROR(check_send(*state_, state_->handle.get(), kChannelCount - 1));
   const FallbackScope fallback_scope;
+  const Message rejection =
+      session::make_rejection(state_->call_id, error, reason.substr(0, kMaxRejectionReasonBytes));
   const Expected<void, ErrorCode> result = send_answer(*state_, rejection, {});
   if (result || result.error() == ErrorCode::session_reset || result.error() == ErrorCode::shutting_down)
     state_->confirm_message();

@@ -29,17 +29,28 @@ class WithdrawalHold {
   const session::CallId call_id_;
 };
 
+void reject_call_of_tenant(const Delivery& call, const flow::Tenant& tenant, flow::TenantQuota::Limit limit) {
+  const std::string reason = fmt::format("{} is at its limit {} on channel {}", tenant.name,
+                                         tenant.quota.describe_limit(limit), call.message.channel);
+  // Otherwise the call would be confirmed, although it was neither handled nor answered.
+  if (!call.reject(ErrorCode::resource_exhausted, reason)) call.session.close();
+}
+
 void run_message_handler(const Handlers& handlers, const std::shared_ptr<PendingDelivery>& state,
                          session::Event& event) {
   const CallTag call_tag = event.message.call_tag;
   if (session::is_rejection_tag(call_tag)) {
-    CallResult result(session::get_rejection_error(event.message), CallFailure::rejected, nullptr);
+    CallResult result(session::get_rejection_error(event.message), CallFailure::rejected, nullptr,
+                      std::move(event.message.metadata));
     if (event.callback) event.callback(result);
     return;
   }
   // The payload is freed before the confirmation returns its credit.
   CallResult delivery(tl::in_place, state, std::move(event.message));
-  if (!session::is_reply_tag(call_tag)) {
+  if (event.tenant_verdict.reached_limit != flow::TenantQuota::Limit::none) [[unlikely]] {
+    reject_call_of_tenant(*delivery, *state->handle->channels.get_tenant(),
+                          event.tenant_verdict.reached_limit);
+  } else if (!session::is_reply_tag(call_tag)) {
     handlers.on_message(*delivery);
   } else if (event.callback) {
     event.callback(delivery);
@@ -50,6 +61,7 @@ void dispatch_message(const Handlers& handlers, std::shared_ptr<SessionHandle> h
                       session::Event& event) {
   const auto state = std::allocate_shared<PendingDelivery>(RecyclingAllocator<PendingDelivery>(),
                                                            std::move(handle), event.sequence, event.message);
+  state->tenant_charge = std::move(event.tenant_verdict.charge);
   if (!session::is_reply_tag(event.message.call_tag) && !handlers.on_message)
     return;  // The destructor of `state` resets the session.
   running_delivery = state.get();

@@ -266,6 +266,16 @@ std::vector<SessionStatus> Messenger::list_unfinished_sessions() const {
   return runtime_->get_unfinished_sessions().list_sessions();
 }
 
+Result<void> Messenger::set_tenant_limits(TenantLimitTable table) {
+  SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("set_tenant_limits"));
+  return runtime_->set_tenant_limits(std::move(table));
+}
+
+std::vector<TenantStatus> Messenger::list_tenants() const {
+  if (is_in_child(*runtime_)) return {};
+  return runtime_->list_tenants();
+}
+
 MessengerMetrics Messenger::get_metrics() const {
   if (is_in_child(*runtime_)) return {};
   return runtime_->get_metrics();

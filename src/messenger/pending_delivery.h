@@ -35,6 +35,8 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
   const Channel channel;
   bool is_confirmation_deferred = false;  // Used only during the handler.
   std::atomic<bool> has_answer = false;
+  // Released before the answer is sent, so that the client's next call never finds it still counted.
+  flow::TenantQuota::Charge tenant_charge;
 
  private:
   // Returns true if the caller must release the message.

@@ -364,13 +364,15 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
   {
     const MutexLock lock(table_mutex_);
     if (is_shutting_down_ || is_superseded_ || !may_connect_to(identify->name)) return {};
-    const Result<std::shared_ptr<PeerLink>> link = admit_peer(identify->name, limit_description);
+    PeerAdmission admission = admit_peer(identify->name);
+    const Result<std::shared_ptr<PeerLink>>& link = admission.link;
+    limit_description = std::move(admission.limit_description);
     SEQLINK_RETURN_IF_ERROR(link);
     if (*link) {
       (*link)->add_accepted_connection(std::move(established), *identify, frames);
     } else {
       established.connection->send_record(
-          [](wire::FrameWriter& writer) { writer.write_frame(wire::Close{wire::Close::Cause::peer_limit}); });
+          [&](wire::FrameWriter& writer) { writer.write_frame(wire::Close{admission.refusal}); });
     }
   }
   if (limit_description.empty()) return {};
@@ -378,30 +380,6 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
   if (const auto& on_peer_limit = get_group(identify->name).group.on_peer_limit)
     on_peer_limit(std::move(limit_description));
   return {};
-}
-
-Result<std::shared_ptr<PeerLink>> Runtime::admit_peer(std::string_view peer_name,
-                                                      std::string& limit_description) {
-  if (std::shared_ptr<PeerLink> link = find_link(peer_name)) return link;
-  PeerGroupState& state = get_group(peer_name);
-  const bool is_client = get_certificate_name(peer_name) != peer_name;
-  if (state.link_count >= state.group.max_peer_count) {
-    const std::optional<std::string> victim =
-        is_client ? state.tenants.choose_victim(peer_name) : std::nullopt;
-    const std::string_view tenant_name = get_certificate_name(victim ? *victim : peer_name);
-    ++refused_peer_count_;
-    limit_description =
-        fmt::format("{} a session of {}, which has {} of the {} sessions (max_peer_count) of its peer group",
-                    victim ? "evicted" : "refused", tenant_name, state.tenants.count_clients(tenant_name),
-                    state.group.max_peer_count);
-    if (!victim) return nullptr;
-    state.tenants.remove_client(*victim);
-    --state.link_count;
-    find_link(*victim)->change_identity(std::nullopt, ResetReason::evicted);
-  }
-  Result<std::shared_ptr<PeerLink>> link = create_link(peer_name);
-  if (link && is_client) state.tenants.add_client(peer_name);
-  return link;
 }
 
 void Runtime::report_protocol_error(std::string_view peer_name, const Error& error) {

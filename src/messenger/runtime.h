@@ -50,6 +50,10 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void remove_link(const std::shared_ptr<PeerLink>& link);
   void report_protocol_error(std::string_view peer_name, const Error& error);
 
+  // runtime_tenants.cc
+  [[nodiscard]] Result<void> set_tenant_limits(TenantLimitTable table);
+  [[nodiscard]] std::vector<TenantStatus> list_tenants() const;
+
   // runtime_identity.cc
   [[nodiscard]] Incarnation get_incarnation() const;
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor, bool keeps_unopened_sessions);
@@ -85,6 +89,12 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
     std::unique_ptr<ApplicationDriver> application_driver;
   };
 
+  struct PeerAdmission {
+    Result<std::shared_ptr<PeerLink>> link{};  // Null if a limit refuses the peer.
+    wire::Close::Cause refusal = wire::Close::Cause::peer_limit;
+    std::string limit_description{};  // Empty unless a limit has refused this peer, or evicted another.
+  };
+
   struct AddressBookEntry : PeerInfo {
     TimePoint incarnation_learned_at;
   };
@@ -97,10 +107,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] Result<std::shared_ptr<PeerLink>> create_link(std::string_view peer_name)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
-  // Returns the link for a peer that has dialed, or null if its group has no session for it. Sets
-  // `limit_description` if the group is full.
-  [[nodiscard]] Result<std::shared_ptr<PeerLink>> admit_peer(std::string_view peer_name,
-                                                             std::string& limit_description)
+  // For a peer that has dialed.
+  [[nodiscard]] PeerAdmission admit_peer(std::string_view peer_name)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] bool may_connect_to(std::string_view peer_name) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);

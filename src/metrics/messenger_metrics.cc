@@ -1,5 +1,6 @@
 #include "metrics/messenger_metrics.h"
 
+#include <algorithm>
 #include <chrono>
 
 #include "common/allocation.h"
@@ -72,6 +73,37 @@ std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
         "channel_stall", "Age of a stalled channel's oldest unconfirmed delivery.", stalled.duration));
     metrics.back().labels = {{"peer", stalled.peer_name}, {"channel", std::to_string(stalled.channel)}};
   }
+  return metrics;
+}
+
+std::vector<Metric> convert_tenant_metrics(std::vector<TenantStatus> tenants) {
+  std::vector<Metric> metrics{
+      make_gauge("tenants", "Certificate names of clients with a session.", tenants.size())};
+  const auto largest_end = tenants.begin() + std::min(std::ssize(tenants), kMaxTenantSeriesCount);
+  const auto add_series = [&](auto make_metric, const char* name, const char* help,
+                              std::uint64_t TenantStatus::* value) {
+    // The names break ties, so that equal tenants do not replace each other's series at each scrape.
+    std::ranges::partial_sort(tenants, largest_end, std::greater(), [&](const TenantStatus& tenant) {
+      return std::tie(tenant.*value, tenant.name);
+    });
+    for (auto tenant = tenants.begin(); tenant != largest_end; ++tenant)
+      metrics.emplace_back(make_metric(name, help, (*tenant).*value)).labels = {{"tenant", tenant->name}};
+  };
+  add_series(make_gauge, "tenant_sessions", "Sessions of a tenant.", &TenantStatus::session_count);
+  add_series(make_gauge, "tenant_dispatched_messages",
+             "A tenant's messages that the application has not confirmed.", &TenantStatus::dispatched_count);
+  add_series(make_gauge, "tenant_waiting_messages", "A tenant's messages that wait for their dispatch.",
+             &TenantStatus::waiting_count);
+  add_series(make_gauge, "tenant_inbox_bytes", "A tenant's part of seqlink_inbox_bytes.",
+             &TenantStatus::inbox_bytes);
+  add_series(make_gauge, "tenant_send_queue_bytes", "A tenant's part of seqlink_send_queue_bytes.",
+             &TenantStatus::send_queue_bytes);
+  add_series(make_counter, "tenant_received_messages", "Messages received from a tenant.",
+             &TenantStatus::messages_received);
+  add_series(make_counter, "tenant_received_payload_bytes", "Payload bytes received from a tenant.",
+             &TenantStatus::payload_bytes_received);
+  add_series(make_counter, "tenant_refusals", "Sessions and calls that a tenant's limits have refused.",
+             &TenantStatus::limit_refusal_count);
   return metrics;
 }
 

@@ -58,8 +58,9 @@ prometheus::MetricFamily convert_confirmation_latency(const LatencyHistogram& la
 std::string format_metrics(const Messenger& messenger, const MetricsCollector& collector) {
   const MessengerMetrics values = messenger.get_metrics();
   std::vector families{convert_confirmation_latency(values.confirmation_latency)};
-  for (const auto& metrics : {convert_messenger_metrics(values), collect_process_metrics(messenger),
-                              collector ? collector() : std::vector<Metric>()}) {
+  for (const auto& metrics :
+       {convert_messenger_metrics(values), convert_tenant_metrics(messenger.list_tenants()),
+        collect_process_metrics(messenger), collector ? collector() : std::vector<Metric>()}) {
     for (const Metric& metric : metrics) add_metric(families, metric);
   }
   return retry_allocation([&] {

@@ -62,7 +62,7 @@ void FlowController::start_session(TimePoint now) {
   context_.settings.inbox_budget->add_session();
   if (!context_.is_peer_client || context_.settings.target_queueing_delay == Duration::zero()) return;
   tenant_client_ = std::make_unique<flow::RequestScheduler::Client>(
-      *context_.settings.request_scheduler, get_certificate_name(context_.peer_name), context_.host);
+      *context_.settings.request_scheduler, *context_.session->channels.get_tenant(), context_.host);
 }
 
 void FlowController::end_session() {
@@ -208,7 +208,7 @@ void FlowController::handle_credit_request(const wire::CreditRequest& request, T
 bool FlowController::try_acquire_client_turn(const SessionState& session, const ChannelState& channel) const {
   if (!channel.receiver.is_request_next()) return true;
   if (session.reset_reason) return context_.settings.request_scheduler->has_room(channel.index);
-  return !tenant_client_ || tenant_client_->try_acquire_turn(channel.index);
+  return !tenant_client_ || tenant_client_->try_acquire_turn(channel.index, channel.receiver.get_next_cost());
 }
 
 void FlowController::release_ticket(Channel channel, std::uint64_t ticket, ReleasedBy released_by) {
@@ -217,6 +217,26 @@ void FlowController::release_ticket(Channel channel, std::uint64_t ticket, Relea
     scheduler.release_by_worker(channel, ticket, [this] { return context_.host.get_time(); });
   } else if (ticket != 0) {
     scheduler.return_ticket(channel);
+  }
+}
+
+void FlowController::add_tenant_status(TenantStatuses& statuses) const {
+  const flow::Tenant* tenant = context_.session ? context_.session->channels.get_tenant() : nullptr;
+  if (tenant == nullptr) return;
+  TenantStatus& status = statuses[tenant->name];
+  if (status.session_count++ == 0) {
+    status.name = tenant->name;
+    status.limits = tenant->quota.get_limits();
+    status.messages_received = tenant->message_count;
+    status.payload_bytes_received = tenant->payload_bytes;
+    status.limit_refusal_count = tenant->refusal_count;
+  }
+  for (const ChannelState& channel : std::as_const(context_.session->channels)) {
+    const flow::MemoryAccount& queue = channel.sender.get_account();
+    status.dispatched_count += channel.receiver.get_held_count();
+    status.waiting_count += channel.receiver.get_undispatched_count();
+    status.inbox_bytes += channel.receiver.get_account().get_used_bytes();
+    status.send_queue_bytes += queue.get_used_bytes() + queue.get_deferred_bytes();
   }
 }
 

@@ -13,6 +13,8 @@ namespace seqlink::session {
 // While this is true, the host ticks every Peer, whatever its deadline. Thread-safe.
 [[nodiscard]] bool should_probe_idle_peers(const PeerSettings& settings);
 
+using TenantStatuses = std::map<std::string, TenantStatus, std::less<>>;
+
 class FlowController {
  public:
   // The inbox memory that a stuck sender must return. Each value includes the one before it.
@@ -22,6 +24,9 @@ class FlowController {
 
   [[nodiscard]] AdmissionController& get_admission() { return admission_; }
   [[nodiscard]] const AdmissionController& get_admission() const { return admission_; }
+
+  // Has no effect unless the peer is a client with a session.
+  void add_tenant_status(TenantStatuses& statuses) const;
 
   // Sessions and connections.
 
@@ -61,6 +66,7 @@ class FlowController {
   void handle_credit_request(const wire::CreditRequest& request, TimePoint now);
   // Call after a release or a change of the pause.
   void update_receiver(ReceiveChannel& receiver) const {
+    if (receiver.is_waiting_for_tenant()) receiver.admit_messages();
     if (receiver.has_credit_request()) receiver.serve_credit_request(get_condition());
   }
   // See Peer::exempt_request.
@@ -76,12 +82,13 @@ class FlowController {
     return !context_.is_peer_client || try_acquire_client_turn(session, channel);
   }
   // Precondition: channel.receiver.can_dispatch(). Returns the sequence number of `message`.
-  SequenceNumber take_message(const SessionState& session, ChannelState& channel, Message& message) {
+  SequenceNumber take_message(const SessionState& session, ChannelState& channel, Message& message,
+                              TenantVerdict& verdict) {
     if (gate_ticket_ != 0 && refused_deferral_channel_ == 0)
       context_.settings.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
     const bool needs_ticket = tenant_client_ && !session.reset_reason && channel.receiver.is_request_next();
-    const SequenceNumber sequence =
-        channel.receiver.take_message(message, needs_ticket ? tenant_client_->take_ticket(channel.index) : 0);
+    const SequenceNumber sequence = channel.receiver.take_message(
+        message, needs_ticket ? tenant_client_->take_ticket(channel.index) : 0, &verdict);
     admission_.record_dispatch();
     return sequence;
   }

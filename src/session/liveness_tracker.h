@@ -20,10 +20,7 @@ inline constexpr Duration kMaxTickInterval = std::chrono::milliseconds(250);
 class LivenessTracker {
  public:
   explicit LivenessTracker(PeerContext& context)
-      : context_(context), condition_{.wakeup_handler = context.host, .is_client = context.is_peer_client} {
-    if (context.is_peer_client && context.settings.target_queueing_delay > Duration::zero())
-      condition_.tenant_hash = std::hash<std::string_view>()(get_certificate_name(context.peer_name));
-  }
+      : context_(context), condition_{.wakeup_handler = context.host, .is_client = context.is_peer_client} {}
 
   // Sessions and connections.
 

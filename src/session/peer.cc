@@ -102,6 +102,11 @@ void Peer::handle_close(ConnectionId connection, const wire::Close& close, TimeP
          "the peer has reached its session limit (max_peer_count), and this certificate "
          "name has its share"},
         now);
+  } else if (close.cause == wire::Close::Cause::tenant_limit) {
+    connections_.close_connection(
+        connection,
+        {ErrorCode::resource_exhausted, "this certificate name is at its limit max_sessions on the peer"},
+        now);
   } else if (is_established(connection)) {
     connections_.reset_session(get_reset_reason(close), Disposal::keep_as_spare, now);
   }

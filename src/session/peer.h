@@ -27,6 +27,7 @@ struct Event {
   SequenceNumber sequence;                   // message
   Message message;                           // message
   CallCallback callback;                     // message: that of the call which it answers
+  TenantVerdict tenant_verdict;              // message: the host keeps its charge until the answer
   std::unique_ptr<ResetNotice> notice;       // reset
   std::unique_ptr<Completions> completions;  // completions, and possibly reset
   ConnectionChange connection;               // connection_change
@@ -61,6 +62,11 @@ class Peer {
   // Precondition: handle_local_pause has reported any pause before `now`.
   [[nodiscard]] SessionStatus get_status(const SessionState& session, TimePoint now) const;
   void add_metrics(MessengerMetrics& metrics) const;
+  void add_tenant_status(TenantStatuses& statuses) const { flow_.add_tenant_status(statuses); }
+  // Whether it has neither a connection nor a handshake in progress.
+  [[nodiscard]] bool is_disconnected() const {
+    return !connections_.has_active_connection() && !connections_.has_candidates();
+  }
   // SessionStatus::unconfirmed_age of the current session, as of the last tick.
   [[nodiscard]] Duration get_unconfirmed_age() const;
   [[nodiscard]] const std::string& get_name() const { return context_.peer_name; }

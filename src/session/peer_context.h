@@ -36,6 +36,7 @@ struct PeerSettings {
   // Whether the calling thread runs on_message or the callback for a reply.
   bool (*is_in_message_handler)() = [] { return false; };
   std::shared_ptr<flow::RequestScheduler> request_scheduler = std::make_shared<flow::RequestScheduler>();
+  std::shared_ptr<flow::TenantRegistry> tenants = std::make_shared<flow::TenantRegistry>();
 
   std::shared_ptr<DialSpread> dial_spread = std::make_shared<DialSpread>();
 

@@ -73,7 +73,9 @@ Event Peer::take_event() {
   } else if (!has_ended && std::exchange(session.has_writable_event, false)) {
     event.kind = Event::Kind::writable;
   } else if (ChannelState* channel = select_channel()) {
-    event.sequence = flow_.take_message(session, *channel, event.message);
+    event.sequence = flow_.take_message(session, *channel, event.message, event.tenant_verdict);
+    if (event.tenant_verdict.reached_limit != flow::TenantQuota::Limit::none) [[unlikely]]
+      context_.settings.tenants->record_refusal(*session.channels.get_tenant());
     if (is_reply_tag(event.message.call_tag))
       event.callback = calls_.take_reply_callback(session, event.message.call_tag);
     session.channels.charge_channel(Resource::dispatch, *channel, 1,

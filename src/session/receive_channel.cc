@@ -117,7 +117,7 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadl
   } else {
     std::copy(data.fragment.begin(), data.fragment.end(), payload.get_bytes().begin());
     entry.message.payload = std::move(payload).to_payload();
-    entries_.push_back(std::move(entry));
+    add_entry(std::move(entry));
   }
   granted_bytes_ -= cost;
   account_.add_used_bytes(padded_cost);
@@ -125,6 +125,37 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadl
   if (get_max_padded_cost(std::exchange(announced_cost_, 0)) > padded_cost) account_.clear_needed_bytes();
   account_.record_progress();
   return partial_ ? handle_continuation(data.fragment) : Result<void>();
+}
+
+inline void ReceiveChannel::add_entry(Entry&& entry) {
+  const std::size_t payload_bytes = entry.message.payload.size();
+  entries_.push_back(std::move(entry));
+  flow::Tenant* tenant = account_.get_tenant();
+  if (tenant == nullptr) return;
+  tenant->message_count.fetch_add(1, std::memory_order_relaxed);
+  tenant->payload_bytes.fetch_add(payload_bytes, std::memory_order_relaxed);
+  // A message behind one that waits must not be charged, because it could take what that one waits for.
+  if ((is_waiting_for_tenant() || tenant->quota.is_limited()) && ++unadmitted_count_ == 1) admit_messages();
+}
+
+void ReceiveChannel::admit_messages() {
+  for (; unadmitted_count_ > 0; --unadmitted_count_) {
+    auto& [message, cost, verdict] = entries_[entries_.size() - unadmitted_count_];
+    if (is_reply_tag(message.call_tag)) continue;
+    const bool is_call = is_request_tag(message.call_tag);
+    const flow::TenantQuota::Limit limit = account_.get_tenant()->quota.try_charge_request(
+        message.channel, message.payload.size() + message.metadata.size(),
+        is_call ? nullptr : wakeup_handler_, verdict.charge);
+    if (limit == flow::TenantQuota::Limit::none) continue;
+    if (!is_call) return;
+    verdict.reached_limit = limit;
+    message.payload = message.metadata = {};
+  }
+}
+
+void ReceiveChannel::cancel_tenant_wait() {
+  if (std::exchange(unadmitted_count_, 0) > 0)
+    account_.get_tenant()->quota.cancel_wait(account_.get_channel(), *wakeup_handler_);
 }
 
 wire::MutableBytes ReceiveChannel::get_unfilled_bytes() const {
@@ -149,7 +180,7 @@ Result<void> ReceiveChannel::handle_continuation(wire::Bytes fragment) {
   if (offset < metadata.get_bytes().size() + payload.get_bytes().size()) return {};
   entry.message.metadata = std::move(metadata).to_payload();
   entry.message.payload = std::move(payload).to_payload();
-  entries_.push_back(std::move(entry));
+  add_entry(std::move(entry));
   partial_.reset();
   return {};
 }
@@ -161,6 +192,7 @@ void ReceiveChannel::handle_credit_request(const wire::CreditRequest& request,
   needed_bytes_ = announced_cost_ > granted_bytes_ ? announced_cost_ : 0;
   if (account_.get_used_bytes() == 0) account_.record_progress();
   serve_credit_request(peer);
+  if (is_waiting_for_tenant()) return;
   // Credit that is too small for the message would only keep memory from other senders.
   if (account_.get_capacity() < account_.get_used_bytes() + get_max_padded_cost(needed_bytes_)) return;
   // Twice the backlog lets the next burst of this size start without a round trip.
@@ -183,14 +215,14 @@ Result<void> ReceiveChannel::handle_credit_return(std::size_t returned_bytes) {
 }
 
 void ReceiveChannel::serve_credit_request(const flow::PeerCondition& peer) {
-  if (needed_bytes_ == 0) return account_.cancel_wait();
+  if (needed_bytes_ == 0 || is_waiting_for_tenant()) return account_.cancel_wait();
   has_blocked_message_ |= is_paused_;
   const bool is_ready = !is_paused_ && peer.is_responsive();
   const std::size_t bytes = get_max_padded_cost(needed_bytes_);
   if (account_.try_grow_by(bytes, is_ready)) return account_.cancel_wait();
   if (!account_.should_queue(bytes)) return;
-  const auto result = account_.wait_for_capacity(bytes, bytes, is_ready, peer.wakeup_handler,
-                                                 peer.last_answer, peer.tenant_hash);
+  const auto result =
+      account_.wait_for_capacity(bytes, bytes, is_ready, peer.wakeup_handler, peer.last_answer);
   SEQLINK_ASSERT(result != flow::MemoryAccount::WaitResult::dismissed);
 }
 
@@ -240,11 +272,13 @@ void ReceiveChannel::handle_tick(const flow::PeerCondition& peer, Duration elaps
   // A sender that waits in the budget's queue has nothing to do but to answer probes.
   if (needed_bytes_ > 0 && account_.get_used_bytes() == 0 && peer.is_responsive()) account_.record_progress();
   account_.handle_tick(peer, needed_bytes_ > 0, entries_.empty() && !partial_ && !is_paused_, elapsed, now);
-  account_.update_blocked(!is_paused_ && peer.is_responsive() ? get_max_padded_cost(needed_bytes_) : 0);
+  const bool is_ready = !is_paused_ && !is_waiting_for_tenant() && peer.is_responsive();
+  account_.update_blocked(is_ready ? get_max_padded_cost(needed_bytes_) : 0);
 }
 
-SequenceNumber ReceiveChannel::take_message(Message& message, std::uint64_t ticket) {
+SequenceNumber ReceiveChannel::take_message(Message& message, std::uint64_t ticket, TenantVerdict* verdict) {
   const SequenceNumber sequence = held_.add_message(entries_[0].cost, entries_[0].message.call_tag, ticket);
+  if (verdict != nullptr && account_.get_tenant() != nullptr) *verdict = std::move(entries_[0].verdict);
   message = entries_.pop_front().message;
   if (!is_paused_) dispatch_work_number_ = 0;
   return sequence;
@@ -278,6 +312,7 @@ void ReceiveChannel::discard_partial_message() {
 }
 
 void ReceiveChannel::close_channel() {
+  cancel_tenant_wait();
   discard_partial_message();
   account_.close_account();
 }

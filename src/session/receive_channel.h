@@ -17,11 +17,30 @@
 
 namespace seqlink::session {
 
+// What the limits of a client's tenant have decided for one message.
+struct TenantVerdict {
+  flow::TenantQuota::Charge charge;
+  // Unless this is none, the message is a call that must be rejected, and has lost its payload and metadata.
+  flow::TenantQuota::Limit reached_limit = flow::TenantQuota::Limit::none;
+};
+
 class ReceiveChannel {
  public:
   ReceiveChannel(flow::MemoryBudget& budget, Channel channel,
                  std::uint32_t max_request_count = MessengerConfig().max_requests_in_progress)
       : held_(max_request_count), account_(budget, channel) {}
+  ReceiveChannel(const ReceiveChannel&) = delete;
+  ReceiveChannel& operator=(const ReceiveChannel&) = delete;
+  ~ReceiveChannel() { cancel_tenant_wait(); }
+
+  // Both are null unless the peer is a client. `handler` is not used after close_channel.
+  void set_tenant(flow::Tenant* tenant, flow::WakeupHandler* handler) {
+    account_.set_tenant(tenant);
+    wakeup_handler_ = handler;
+  }
+  // Whether a plain message waits for the tenant's limits. If so, a wakeup follows, and then admit_messages.
+  [[nodiscard]] bool is_waiting_for_tenant() const { return unadmitted_count_ > 0; }
+  void admit_messages();
 
   // The active connection. A function that fails changes nothing. Callers check the message limits first.
 
@@ -73,18 +92,21 @@ class ReceiveChannel {
   // The application.
 
   [[nodiscard]] bool can_dispatch() const {
-    return !entries_.empty() && !is_paused_ && !is_request_limited();
+    return entries_.size() > unadmitted_count_ && !is_paused_ && !is_request_limited();
   }
   // Precondition: can_dispatch(). Returns the sequence number of `message`.
-  SequenceNumber take_message(Message& message, std::uint64_t ticket = 0);
+  SequenceNumber take_message(Message& message, std::uint64_t ticket = 0, TenantVerdict* verdict = nullptr);
   // Precondition: the message is dispatched and not released.
   [[nodiscard]] std::uint64_t get_ticket(SequenceNumber sequence) { return held_.get_ticket(sequence); }
   // Whether the limits on requests in progress apply to the next message. After a reset, the plain messages
   // that have arrived are all dispatched. Precondition: get_undispatched_count() > 0.
   [[nodiscard]] bool is_request_next() const {
     const CallTag tag = entries_[0].message.call_tag;
-    return held_.is_request(tag) && !(account_.is_closed() && is_plain_tag(tag));
+    return held_.is_request(tag) && !(account_.is_closed() && is_plain_tag(tag)) &&
+           entries_[0].verdict.reached_limit == flow::TenantQuota::Limit::none;
   }
+  // Precondition: get_undispatched_count() > 0.
+  [[nodiscard]] std::size_t get_next_cost() const { return entries_[0].cost; }
   // Frees the message's memory and credit, whatever is held before it.
   void release_message(SequenceNumber sequence, ReleasedBy released_by = ReleasedBy::handler);
   std::size_t exempt_request(SequenceNumber sequence) { return held_.exempt_request(sequence); }
@@ -119,6 +141,7 @@ class ReceiveChannel {
   }
   [[nodiscard]] bool is_overtaken_by_worker() const { return held_.is_overtaken_by_worker(); }
   [[nodiscard]] SequenceNumber get_dispatched() const { return held_.get_dispatched(); }
+  [[nodiscard]] std::size_t get_held_count() const { return held_.get_count(); }
   [[nodiscard]] std::size_t get_undispatched_count() const { return entries_.size(); }
   [[nodiscard]] SequenceNumber get_received() const {
     return {held_.get_dispatched().value + entries_.size()};
@@ -130,6 +153,7 @@ class ReceiveChannel {
   struct Entry {
     Message message;
     std::uint32_t cost = 0;  // With the padding.
+    TenantVerdict verdict{};
   };
 
   struct PartialMessage {
@@ -139,6 +163,8 @@ class ReceiveChannel {
     std::size_t offset = 0;
   };
 
+  void add_entry(Entry&& entry);
+  void cancel_tenant_wait();
   // The whole messages that use memory.
   [[nodiscard]] std::size_t get_message_count() const { return held_.get_count() + entries_.size(); }
   // Precondition: !entries_.empty().
@@ -158,16 +184,18 @@ class ReceiveChannel {
 
   RingQueue<Entry> entries_;  // Received and not dispatched.
   HeldMessages held_;
-  SequenceNumber acked_;              // The last delivered sequence number that was sent to the peer.
-  SequenceNumber prompt_ack_end_;     // The peer's last AckRequest.
-  std::size_t granted_bytes_ = 0;     // Granted and not yet used or returned.
-  std::uint32_t needed_bytes_ = 0;    // What the sender waits for, or 0.
-  std::uint32_t announced_cost_ = 0;  // Of the sender's next message, or 0 if that is unknown.
+  SequenceNumber acked_;                // The last delivered sequence number that was sent to the peer.
+  SequenceNumber prompt_ack_end_;       // The peer's last AckRequest.
+  std::size_t granted_bytes_ = 0;       // Granted and not yet used or returned.
+  std::uint32_t needed_bytes_ = 0;      // What the sender waits for, or 0.
+  std::uint32_t announced_cost_ = 0;    // Of the sender's next message, or 0 if that is unknown.
+  std::uint32_t unadmitted_count_ = 0;  // The last of entries_, which have no TenantVerdict yet.
   bool is_paused_ = false;
   bool has_blocked_message_ = false;  // During this pause, one has been discarded or has waited for credit.
   std::uint64_t dispatch_work_number_ =
       0;  // Taken by a pause, or by a tick that finds an undispatched message.
   std::unique_ptr<PartialMessage> partial_;
+  flow::WakeupHandler* wakeup_handler_ = nullptr;
   flow::MemoryAccount account_;
 };
 

@@ -6,6 +6,10 @@ namespace seqlink::session {
 
 void SessionLifecycle::create_session(TimePoint now) {
   context_.session = context_.host.create_session();
+  if (context_.is_peer_client) {
+    context_.session->channels.set_tenant(
+        context_.settings.tenants->acquire_tenant(get_certificate_name(context_.peer_name)), context_.host);
+  }
   context_.use_channel(*context_.session, 0);
   context_.session->connection.changed_at = context_.session->disconnected_at = now;
   // A stuck peer stays stuck if the application closes its session, as it may after a withdrawal.

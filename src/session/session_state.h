@@ -87,12 +87,24 @@ class ChannelList {
     if (state != nullptr) [[likely]]
       return *state;
     used_mask_ |= 1U << index;
-    if (!first_) return *(state = &first_.emplace(send_budget, inbox_budget, index, max_request_count));
-    auto added = std::make_unique<ChannelState>(send_budget, inbox_budget, index, max_request_count);
-    added->next = std::move(first_->next);
-    first_->next = std::move(added);
-    return *(state = first_->next.get());
+    if (first_) {
+      auto added = std::make_unique<ChannelState>(send_budget, inbox_budget, index, max_request_count);
+      added->next = std::move(first_->next);
+      first_->next = std::move(added);
+      state = first_->next.get();
+    } else {
+      state = &first_.emplace(send_budget, inbox_budget, index, max_request_count);
+    }
+    state->sender.get_account().set_tenant(tenant_.get());
+    state->receiver.set_tenant(tenant_.get(), wakeup_handler_);
+    return *state;
   }
+  // For a client's session, before its first channel. `handler` must exist until the session ends.
+  void set_tenant(std::shared_ptr<flow::Tenant> tenant, flow::WakeupHandler& handler) {
+    tenant_ = std::move(tenant);
+    wakeup_handler_ = &handler;
+  }
+  [[nodiscard]] flow::Tenant* get_tenant() const { return tenant_.get(); }
 
   template <typename Predicate>
   [[nodiscard]] bool has_channel(Predicate predicate) const {
@@ -174,6 +186,8 @@ class ChannelList {
   ChannelMask used_mask_ = 0;
   std::array<std::uint64_t, 2> virtual_clocks_{};
   std::array<ChannelState*, kChannelCount> by_index_{};
+  std::shared_ptr<flow::Tenant> tenant_;
+  flow::WakeupHandler* wakeup_handler_ = nullptr;
   std::optional<ChannelState> first_;  // Stored inline: most sessions use one channel.
 };
 

@@ -207,10 +207,10 @@ struct Pong {
 };
 static_assert(kChannelCount == 8);
 
-// Ends the session. Both sides may keep the connection for the next one. With peer_limit, it refuses a
-// handshake instead.
+// Ends the session. Both sides may keep the connection for the next one. With a limit as its cause, it
+// refuses a handshake instead.
 struct Close {
-  enum class Cause : std::uint8_t { closed, message_too_large, delivery_abandoned, peer_limit };
+  enum class Cause : std::uint8_t { closed, message_too_large, delivery_abandoned, peer_limit, tenant_limit };
 
   Cause cause = Cause::closed;
   void visit_fields(auto&& visit) { visit(cause); }

@@ -9,6 +9,7 @@
 
 #include "build_paths.h"
 #include "common/file.h"
+#include "metrics/messenger_metrics.h"
 #include "seqlink/metrics.h"
 #include "seqlink/version.h"
 #include "support/cluster/test_cluster.h"
@@ -72,6 +73,19 @@ TEST_F(MetricsServerTest, ExportsCurrentMessengerValuesWithoutPeerNames) {
   EXPECT_THAT(text, HasSubstr("\nseqlink_accepted_payload_bytes_total 5\n"));
   EXPECT_THAT(text, HasSubstr("# TYPE seqlink_sessions gauge\nseqlink_sessions 1\n"));
   EXPECT_THAT(text, Not(HasSubstr("daemon.7")));
+}
+
+TEST(TenantMetricsTest, EachMetricHasOnlyItsLargestTenants) {
+  std::vector<TenantStatus> tenants;
+  for (std::uint64_t index = 0; index < 3000; ++index)
+    tenants.push_back({.name = std::to_string(index), .session_count = index, .inbox_bytes = 3000 - index});
+  std::map<std::string, std::vector<std::string>> names_by_metric;
+  for (Metric& metric : convert_tenant_metrics(tenants))
+    names_by_metric[metric.name].push_back(metric.labels["tenant"]);
+  for (const auto& [metric_name, names] : names_by_metric)
+    EXPECT_LE(std::ssize(names), kMaxTenantSeriesCount);
+  EXPECT_EQ(names_by_metric["seqlink_tenant_sessions"].at(0), "2999");
+  EXPECT_EQ(names_by_metric["seqlink_tenant_inbox_bytes"].at(9), "9");
 }
 
 TEST_F(MetricsServerTest, GroupsAndEscapesApplicationSeries) {
@@ -173,12 +187,16 @@ TEST_F(ClusterMetricsTest, ProcessesExportTheDocumentedMetricsWithNoPeerLabel) {
   });
   text += scrape_process("monitor.0");
   EXPECT_THAT(text, HasSubstr("\nseqlink_monitor_daemons{state=\"up\"} 2\n"));
-  EXPECT_THAT(find_matches(text, R"((\w+)=")"),
-              testing::ElementsAre("index", "le", "name", "state", "version"));
+  // Whether the monitor has a client's session at this moment varies.
+  std::set<std::string> labels = find_matches(text, R"((\w+)=")");
+  labels.erase("tenant");
+  EXPECT_THAT(labels, testing::ElementsAre("index", "le", "name", "state", "version"));
   const std::string manual = read_file(SEQLINK_SOURCE_DIRECTORY "/docs/operating/metrics.md").value();
   std::set<std::string> exported_names = find_matches(text, R"(# TYPE (seqlink_\w+))");
   // This series exists only while a channel is stalled.
   EXPECT_TRUE(exported_names.insert("seqlink_channel_stall_seconds").second);
+  for (const Metric& metric : convert_tenant_metrics({{.name = "client.a"}}))
+    exported_names.insert(metric.name);
   EXPECT_EQ(exported_names, find_matches(manual, R"(`(seqlink_\w+))"));
 }
 

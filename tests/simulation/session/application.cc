@@ -5,6 +5,8 @@
 namespace seqlink::session::simulation {
 namespace {
 
+constexpr std::uint64_t kRaisedLimitFactor = 2;
+
 Link& get_link(const SessionRecord& session) { return static_cast<Link&>(*session.link); }
 
 }  // namespace
@@ -22,9 +24,35 @@ void Application::start_workload() {
   std::ranges::sort(peer_names_, {}, [](const std::string& name) { return std::pair(name.size(), name); });
   process_.schedule_step(world.scheduler.draw_duration(world.options.send_interval, 8),
                          [this] { send_burst(); });
+  if (world.options.tenant_limits && world.options.client_count > 0) change_tenant_limits();
   if (world.options.absent_peer_count == 0) return;
   process_.schedule_step(world.scheduler.draw_duration(world.options.send_interval),
                          [this] { fill_absent_peer_queues(); });
+}
+
+void Application::change_tenant_limits() {
+  World& world = process_.world;
+  TenantLimits limits = *world.options.tenant_limits;
+  limits.weight = world.scheduler.draw_from({1U, 7U, kMaxTenantWeight});
+  limits.max_requests *= world.scheduler.draw_percent(50) ? kRaisedLimitFactor : 1;
+  process_.settings.tenants->set_limits(std::make_shared<TenantLimitTable>(TenantLimitTable{{"*", limits}}));
+  if (!world.has_faults) return;
+  process_.schedule_step(world.scheduler.draw_duration(world.options.fault_phase),
+                         [this] { change_tenant_limits(); });
+}
+
+void Application::hold_tenant_charge(SessionRecord& session, Event& event) {
+  const std::optional<TenantLimits>& limits = process_.world.options.tenant_limits;
+  const flow::Tenant* tenant = session.channels.get_tenant();
+  // The messages that wait at a reset are dispatched without a charge.
+  if (!limits || tenant == nullptr || session.reset_reason || is_reply_tag(event.message.call_tag) ||
+      event.tenant_verdict.reached_limit != flow::TenantQuota::Limit::none)
+    return;
+  auto& charges = tenant_charges_[{tenant->name, event.message.channel}];
+  charges.emplace(std::pair(session.id, event.sequence.value), std::move(event.tenant_verdict.charge));
+  check_that(charges.size() <= kRaisedLimitFactor * limits->max_requests,
+             "tenants: {} has {} requests in progress on channel {}", tenant->name, charges.size(),
+             event.message.channel);
 }
 
 void Application::send_burst() {
@@ -184,7 +212,7 @@ bool Application::try_send(const Send& send) {
   World& world = process_.world;
   Message message = Checker::make_message(*send.session, send.channel, send.payload_bytes,
                                           send.metadata_bytes, send.remaining_hops);
-  if (world.options.has_calls) message.call_tag = {};
+  if (world.options.has_calls || world.options.tenant_limits) message.call_tag = {};
   SendResult result;
   get_link(*send.session).update_peer([&](Peer& peer) {
     // A quarter of the sizes take the path of another shard.
@@ -289,6 +317,7 @@ bool Application::dispatch_event() {
     if (event.kind == Event::Kind::reset) world.checker.record_notice(session, *event.notice);
   });
   auto& session = static_cast<SessionRecord&>(*event.session);
+  if (event.kind == Event::Kind::message) hold_tenant_charge(session, event);
   if (event.kind == Event::Kind::message &&
       (!world.options.has_calls || is_plain_tag(event.message.call_tag))) {
     handle_message(session, event);
@@ -331,6 +360,8 @@ void Application::handle_message(SessionRecord& session, const Event& event) {
 
 void Application::release_token(const Token& token, ReleasedBy released_by) {
   process_.world.checker.record_release(token.tag, token.channel);
+  if (const flow::Tenant* tenant = token.session->channels.get_tenant())
+    tenant_charges_[{tenant->name, token.channel}].erase({token.session->id, token.tag.index + 1});
   get_link(*token.session).update_peer([&](Peer& peer) {
     peer.release_message(*token.session, token.channel, {token.tag.index + 1}, released_by);
   });

@@ -60,6 +60,10 @@ class Application {
   };
 
   void send_burst();
+  // Sets the limits of the options or higher ones, and schedules the next change.
+  void change_tenant_limits();
+  // Keeps the event's charge until release_token, and checks the tenant's limits.
+  void hold_tenant_charge(SessionRecord& session, Event& event);
   void close_session(SessionRecord& session, ResetReason reason);
   void fill_absent_peer_queues();
   void send_beside_ring(Channel channel);
@@ -87,6 +91,10 @@ class Application {
   std::vector<std::string> peer_names_;  // The daemons to which new work and forwards go.
   std::list<Send> refused_sends_;
   std::map<std::pair<std::uint32_t, Channel>, int> pause_counts_;
+  // By tenant and channel, and then by session ID and sequence number.
+  std::map<std::pair<std::string, Channel>,
+           std::map<std::pair<std::uint32_t, std::uint64_t>, flow::TenantQuota::Charge>>
+      tenant_charges_;
   std::vector<std::function<void()>> deferred_actions_;
   std::optional<TimePoint> handler_blocked_at_;
   bool is_dispatch_scheduled_ = false;

@@ -114,13 +114,15 @@ void CallWorkload::handle_event(SessionRecord& session, Event& event) {
     for (const std::shared_ptr<void>& hold : event.completions->holds) end_hold(hold);
   }
   if (event.kind != Event::Kind::message) return;
+  const bool is_above_limit = event.tenant_verdict.reached_limit != flow::TenantQuota::Limit::none;
   const auto request = std::make_shared<Request>(
       Request{&session, event.message.channel,
-              process_.world.checker.record_delivery(session, event.sequence, event.message),
+              process_.world.checker.record_delivery(session, event.sequence, event.message, is_above_limit),
               get_call_id(event.message.call_tag), event.message.payload.size()});
   ++held_request_count_;
   request->source =
       std::make_shared<flow::MessageSource>(flow::MessageSource{process_.inbox_budget.get_pressure()});
+  if (is_above_limit) return reject_request(request);
   if (is_request_tag(event.message.call_tag)) return handle_request(request, event.message);
   handle_reply(session, event);
   confirm_request(*request, ReleasedBy::handler);

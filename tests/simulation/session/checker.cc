@@ -120,6 +120,7 @@ void Statistics::add_statistics(const Statistics& other) {
   deliveries += other.deliveries;
   refusals += other.refusals;
   overload_refusals += other.overload_refusals;
+  tenant_rejections += other.tenant_rejections;
   activations += other.activations;
   reused_connections += other.reused_connections;
   early_messages += other.early_messages;
@@ -471,7 +472,8 @@ void Checker::finish_withdrawal(SessionRecord& session, CallId id) {
     stream.deferred.remove_if([&](const SessionRecord::SentMessage& sent) { return is_call(sent, id); });
 }
 
-MessageTag Checker::record_delivery(SessionRecord& session, SequenceNumber sequence, const Message& message) {
+MessageTag Checker::record_delivery(SessionRecord& session, SequenceNumber sequence, const Message& message,
+                                    bool is_above_limit) {
   MessageTag tag = get_tag(message);
   SessionRecord& sender = *sessions_.at(tag.session_id);
   SessionRecord::Stream& stream = sender.streams[message.channel];
@@ -482,7 +484,13 @@ MessageTag Checker::record_delivery(SessionRecord& session, SequenceNumber seque
              "P1: message {} of session {} is delivered with sequence {}, expected message {}", tag.index,
              sender.id, sequence.value, stream.dispatched_count);
   tag.index = stream.dispatched_count;
-  check_payload(sender, tag.index, message);
+  if (is_above_limit) {
+    ++statistics.tenant_rejections;
+    check_that(is_request_tag(stream.messages.at(tag.index).call_tag),
+               "P1: message {} of session {} is rejected, but is no call", tag.index, sender.id);
+  } else {
+    check_payload(sender, tag.index, message);
+  }
   check_deadline(session, stream.messages[tag.index].call_tag.deadline, message.call_tag.deadline);
   check_that(!stream.messages[stream.dispatched_count++].is_reported_never_sent,
              "P1: message {} of session {} is delivered after a notice marked it never_sent", tag.index,

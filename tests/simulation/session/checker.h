@@ -106,6 +106,7 @@ struct Statistics {
   std::uint64_t deliveries = 0;
   std::uint64_t refusals = 0;
   std::uint64_t overload_refusals = 0;
+  std::uint64_t tenant_rejections = 0;
   std::uint64_t activations = 0;
   std::uint64_t reused_connections = 0;  // Activations of a connection that an earlier session had.
   std::uint64_t early_messages = 0;      // Written in a first flight.
@@ -163,7 +164,9 @@ class Checker {
   void record_call_failure(SessionRecord& session, const FailedCall& failure);
   static void finish_withdrawal(SessionRecord& session, CallId id);
   // The index of the result is the message's position in its stream.
-  MessageTag record_delivery(SessionRecord& session, SequenceNumber sequence, const Message& message);
+  // A call that `is_above_limit` of its tenant has no payload.
+  MessageTag record_delivery(SessionRecord& session, SequenceNumber sequence, const Message& message,
+                             bool is_above_limit = false);
   void record_release(const MessageTag& tag, Channel channel);
   void record_notice(SessionRecord& session, const ResetNotice& notice);
   // Checks that every session that the application of `process` saw, and that has ended, had its notice.

@@ -349,6 +349,7 @@ class LoadProcess final : public SocketOwner {
 
   void submit_to_worker(const HeldRequest& request) {
     const LoadOptions& options = cluster.options_;
+    if (get_certificate_name(request.link->peer.get_name()) == cluster.hung_tenant_name_) return;
     if (options.worker_kind == WorkerKind::parallel) {
       const Duration time =
           options.worker_time * 3 / 4 + cluster.scheduler_.draw_duration(options.worker_time / 2);
@@ -455,6 +456,11 @@ void LoadCluster::block_handlers(std::size_t process_index, Duration duration) {
 
 void LoadCluster::set_handler_cost(std::size_t process_index, Duration cost) {
   processes_[process_index]->handler_cost = cost;
+}
+
+void LoadCluster::set_tenant_limits(std::size_t process_index, TenantLimitTable table) {
+  processes_[process_index]->settings.tenants->set_limits(
+      std::make_shared<TenantLimitTable>(std::move(table)));
 }
 
 void LoadCluster::enable_sender_threads(std::size_t process_index) {

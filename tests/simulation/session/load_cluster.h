@@ -68,6 +68,9 @@ class LoadCluster {
   // The process still reads and ticks, as the messenger's standby thread does.
   void block_handlers(std::size_t process_index, Duration duration);
   void set_handler_cost(std::size_t process_index, Duration cost);
+  void set_tenant_limits(std::size_t process_index, TenantLimitTable table);
+  // No worker finishes a request of that tenant.
+  void hang_requests(std::string tenant_name) { hung_tenant_name_ = std::move(tenant_name); }
   // The process's sources run on threads of their own, which wait for no CPU.
   void enable_sender_threads(std::size_t process_index);
 
@@ -90,6 +93,7 @@ class LoadCluster {
   Network network_{scheduler_, network_options_};
   std::vector<std::unique_ptr<LoadProcess>> processes_;
   std::map<std::size_t, LoadResults> results_;
+  std::string hung_tenant_name_;
   std::size_t busy_process_count_ = 0;
   std::size_t unfinished_count_ = 0;
 };

@@ -36,7 +36,7 @@ int main(int argc, char** argv) {
   fmt::print("replied_calls={} rejected_calls={} deferred_messages={} worker_waits={} selectively_acked={}\n",
              total.replied_calls, total.rejected_calls, total.deferred_messages, total.worker_waits,
              total.selectively_acked_messages);
-  fmt::print("overload_refusals={}\n", total.overload_refusals);
+  fmt::print("overload_refusals={} tenant_rejections={}\n", total.overload_refusals, total.tenant_rejections);
   for (const auto& [error, count] : total.withdrawals)
     fmt::print("withdrawn_{}={}\n", to_string(error), count);
   for (const auto& [reason, count] : total.notices) fmt::print("{}={}\n", to_string(reason), count);

@@ -161,6 +161,10 @@ Options draw_options(std::uint64_t seed) {
   if (seed % 8 == 7) options.send_limit_factor = random.draw_from({2, 4, 8});
   options.has_probes = seed % 3 == 0;
   if (seed % 5 == 0) options.target_queueing_delay = 10ms;
+  if (seed % 7 == 3 && options.primary_trouble == PrimaryTrouble::none) {
+    options.tenant_limits = {.max_requests = random.draw_from<std::uint64_t>({1, 3, 20}),
+                             .max_request_bytes = random.draw_from<std::uint64_t>({1, 8 << 10, 1 << 30})};
+  }
   return options;
 }
 

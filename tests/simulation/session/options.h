@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "seqlink/config.h"
+#include "seqlink/tenant.h"
 #include "session/dial_scheduler.h"
 #include "simulation/session/scheduler.h"
 
@@ -111,6 +112,7 @@ struct Options {
   Duration worker_time = 1ms;         // Its mean time for a request.
   std::uint32_t max_requests_in_progress = MessengerConfig().max_requests_in_progress;
   Duration target_queueing_delay = MessengerConfig().target_queueing_delay;
+  std::optional<TenantLimits> tenant_limits{};  // Of every tenant. Each process also changes them at random.
 
   Duration fault_phase = 0s;
   Duration fault_interval = 1s;

@@ -25,6 +25,7 @@ TEST_P(SessionSeedTest, KeepsEveryPromise) {
                       total.selectively_acked_messages, total.rejected_calls,
                       total.withdrawals[ErrorCode::timed_out]}),
             100U);
+  EXPECT_GT(total.tenant_rejections, 0U);
   EXPECT_EQ(total.notices.erase(ResetReason::evicted), 1U);
   EXPECT_EQ(total.notices.size(), static_cast<std::size_t>(ResetReason::delivery_abandoned) + 1);
 }
@@ -62,9 +63,8 @@ TEST(StuckReplicaSeedTest, ManyStuckReplicasDelayNoHealthyClient) {
 // Every second write of the client is for a stuck replica. After the first rejection, its next write waits
 // for the inbox among the retries of 22 other clients.
 TEST(RejectedClientKnownIssueTest, WritesToAHealthyReplicaHaveOneGapOfAtMostOneSecond) {
-  constexpr std::uint64_t kSeed = 80458;
+  constexpr std::uint64_t kSeed = 1251155;
   Options options = draw_options(kSeed);
-  options.target_queueing_delay = {};  // Its frames change this seed's random draws, and the gap is rare.
   ASSERT_EQ(options.primary_trouble, PrimaryTrouble::mixed_writes);
   Simulation simulation(kSeed, options);
   simulation.run_for(options.fault_phase);

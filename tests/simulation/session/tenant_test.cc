@@ -60,6 +60,28 @@ TEST_F(TenantTest, BusyTenantsGetEqualSharesWhateverTheirSessionCounts) {
   EXPECT_LE(quiet_.waits.size(), count_completions() * 55 / 100);
 }
 
+TEST_F(TenantTest, ChangedWeightsDivideTheWorker) {
+  start_cluster(WorkerKind::fifo, 250us, 128, 128);
+  for (const auto& [noisy_weight, quiet_weight] : {std::pair(1U, 3U), std::pair(9U, 1U)}) {
+    cluster_->set_tenant_limits(
+        0, {{"client.*", {.weight = noisy_weight}}, {"client.quiet", {.weight = quiet_weight}}});
+    measure_load(1s, 2s);
+    EXPECT_NEAR(static_cast<double>(quiet_.waits.size()) / static_cast<double>(count_completions()),
+                static_cast<double>(quiet_weight) / (noisy_weight + quiet_weight), 0.03);
+  }
+}
+
+// One message from each noisy session would fill the inbox.
+TEST_F(TenantTest, HungRequestsOfOneTenantLeaveMemoryForAnother) {
+  options_.limit_bytes = 16 << 20;
+  start_cluster(WorkerKind::parallel, 1ms, 4, 1, 512 << 10);
+  cluster_->hang_requests("client.noisy");
+  cluster_->run_for(20s);
+  std::ignore = cluster_->take_results(kQuietStream);
+  cluster_->run_for(1s);
+  EXPECT_GE(cluster_->take_results(kQuietStream).waits.size(), 100);
+}
+
 // The limits and sizes are 1/64 of the defaults.
 TEST_F(TenantTest, LargeWriteDoesNotWaitForTheCreditOfEveryNoisySession) {
   options_.limit_bytes = 16 << 20;

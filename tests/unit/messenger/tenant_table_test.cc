@@ -44,5 +44,19 @@ TEST(TenantTableTest, FullGroupConvergesToMaxMinFairSharesInAnyOrder) {
   }
 }
 
+TEST(TenantTableTest, FullGroupFollowsChangedWeights) {
+  TenantTable table;
+  for (int instance = 0; instance < 40; ++instance) table.add_client(fmt::format("client.a#{}", instance), 9);
+  table.update_weights([](std::string_view) { return 1; });
+  for (int instance = 0; instance < 40; ++instance) {
+    const std::string name = fmt::format("client.b#{}", instance);
+    if (const auto victim = table.choose_victim(name, 3); victim && table.remove_client(*victim))
+      table.add_client(name, 3);
+  }
+  EXPECT_EQ(table.count_clients("client.a"), 10);
+  EXPECT_EQ(table.count_clients("client.b"), 30);
+  EXPECT_FALSE(table.choose_victim("client.a#40", 1));
+}
+
 }  // namespace
 }  // namespace seqlink::detail

@@ -1,0 +1,70 @@
+#include "flow/tenant_quota.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace seqlink::flow {
+
+void TenantQuota::set_limits(const TenantLimits& limits) {
+  const MutexLock lock(mutex_);
+  limits_ = limits;
+  is_limited_ = std::min(limits.max_requests, limits.max_request_bytes) != TenantLimits::kUnlimited;
+  for (Usage& usage : usages_) wake_waiter(usage);
+}
+
+TenantLimits TenantQuota::get_limits() const {
+  const MutexLock lock(mutex_);
+  return limits_;
+}
+
+TenantQuota::Limit TenantQuota::find_reached_limit(const Usage& usage) const {
+  if (usage.request_count >= limits_.max_requests) return Limit::max_requests;
+  return usage.request_bytes >= limits_.max_request_bytes ? Limit::max_request_bytes : Limit::none;
+}
+
+TenantQuota::Limit TenantQuota::try_charge_request(Channel channel, std::size_t bytes, WakeupHandler* waiter,
+                                                   Charge& charge) {
+  const MutexLock lock(mutex_);
+  Usage& usage = usages_[channel];
+  const auto position = std::ranges::find(usage.waiters, waiter);
+  if (const Limit limit = find_reached_limit(usage); limit != Limit::none) {
+    if (waiter != nullptr && position == usage.waiters.end()) usage.waiters.push_back(waiter);
+    return limit;
+  }
+  if (position != usage.waiters.end()) usage.waiters.erase(position);
+  ++usage.request_count;
+  usage.request_bytes += bytes;
+  charge.quota_ = this;
+  charge.bytes_ = static_cast<std::uint32_t>(bytes);
+  charge.channel_ = channel;
+  wake_waiter(usage);
+  return Limit::none;
+}
+
+void TenantQuota::cancel_wait(Channel channel, WakeupHandler& waiter) {
+  const MutexLock lock(mutex_);
+  std::erase(usages_[channel].waiters, &waiter);
+  wake_waiter(usages_[channel]);
+}
+
+std::string TenantQuota::describe_limit(Limit limit) const {
+  const TenantLimits limits = get_limits();
+  return limit == Limit::max_requests ? fmt::format("max_requests ({})", limits.max_requests)
+                                      : fmt::format("max_request_bytes ({})", limits.max_request_bytes);
+}
+
+void TenantQuota::wake_waiter(Usage& usage) {
+  if (!usage.waiters.empty() && find_reached_limit(usage) == Limit::none)
+    usage.waiters.front()->schedule_wakeup();
+}
+
+void TenantQuota::release_request(Channel channel, std::size_t bytes) {
+  const MutexLock lock(mutex_);
+  Usage& usage = usages_[channel];
+  --usage.request_count;
+  usage.request_bytes -= bytes;
+  wake_waiter(usage);
+}
+
+}  // namespace seqlink::flow

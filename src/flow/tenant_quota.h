@@ -1,0 +1,89 @@
+// Counts one tenant's requests in progress against max_requests and max_request_bytes of its TenantLimits.
+//
+// Each channel has its own count. So a request that waits for a higher channel cannot use up what the
+// messages of that channel need, and the channel rule still excludes a deadlock.
+//
+// Thread-safe. Its mutex is held during WakeupHandler::schedule_wakeup.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "common/mutex.h"
+#include "flow/wakeup_handler.h"
+#include "seqlink/tenant.h"
+#include "seqlink/types.h"
+
+namespace seqlink::flow {
+
+class TenantQuota {
+ public:
+  class Charge;
+
+  enum class Limit : std::uint8_t { none, max_requests, max_request_bytes };
+
+  void set_limits(const TenantLimits& limits);
+  [[nodiscard]] TenantLimits get_limits() const;
+  // A request that arrives while this is false is never counted.
+  [[nodiscard]] bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }
+
+  // Sets `charge`, or returns the limit that is reached. A `waiter` then gets a wakeup when it should retry.
+  [[nodiscard]] Limit try_charge_request(Channel channel, std::size_t bytes, WakeupHandler* waiter,
+                                         Charge& charge);
+  void cancel_wait(Channel channel, WakeupHandler& waiter);
+  // Such as "max_requests (16)". Precondition: `limit` is not none.
+  [[nodiscard]] std::string describe_limit(Limit limit) const;
+
+ private:
+  struct Usage {
+    std::uint64_t request_count = 0;
+    std::uint64_t request_bytes = 0;
+    std::vector<WakeupHandler*> waiters;  // The oldest is first.
+  };
+
+  [[nodiscard]] Limit find_reached_limit(const Usage& usage) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Wakes only the first one, whose retry wakes the next if room remains.
+  void wake_waiter(Usage& usage) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void release_request(Channel channel, std::size_t bytes);
+
+  std::atomic<bool> is_limited_ = false;
+  mutable Mutex mutex_;
+  TenantLimits limits_ ABSL_GUARDED_BY(mutex_);
+  std::array<Usage, kChannelCount> usages_ ABSL_GUARDED_BY(mutex_);
+};
+
+// One counted request, or none. The quota must outlive it.
+class TenantQuota::Charge {
+ public:
+  Charge() = default;
+  Charge(Charge&& other) noexcept
+      : quota_(std::exchange(other.quota_, nullptr)), bytes_(other.bytes_), channel_(other.channel_) {}
+  Charge& operator=(Charge&& other) noexcept {
+    release_request();
+    quota_ = std::exchange(other.quota_, nullptr);
+    bytes_ = other.bytes_;
+    channel_ = other.channel_;
+    return *this;
+  }
+  ~Charge() { release_request(); }
+
+  // Several threads may call this at once. Only the first call has an effect.
+  void release_request() {
+    const std::atomic_ref quota(quota_);
+    if (quota.load(std::memory_order_relaxed) == nullptr) [[likely]]
+      return;
+    if (TenantQuota* owner = quota.exchange(nullptr)) owner->release_request(channel_, bytes_);
+  }
+
+ private:
+  friend class TenantQuota;
+
+  TenantQuota* quota_ = nullptr;
+  std::uint32_t bytes_ = 0;
+  Channel channel_ = 0;
+};
+
+}  // namespace seqlink::flow
