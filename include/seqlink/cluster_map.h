@@ -52,7 +52,7 @@ enum class StallCause {
 // Why a daemon that is up should get no new work.
 enum class UnresponsiveCause {
   unanswered_probes,  // It has stopped answering peers on several hosts.
-  connecting,         // It has booted, and is still connecting to its peers.
+  connecting,         // It has booted or returned, and its sessions are not ready yet.
 };
 [[nodiscard]] std::string_view to_string(UnresponsiveCause cause);
 

@@ -124,6 +124,7 @@ struct SessionStatus {
   std::uint64_t oldest_work_number = 0;
   // The same among the deliveries after which a worker has confirmed a later one of their channel.
   std::uint64_t overtaken_work_number = 0;
+  std::uint64_t unwritten_messages = 0;  // The part of queued_messages that still waits for the connection.
 };
 
 // A channel whose oldest received message has stayed the same, and unconfirmed, for 5 s or more.

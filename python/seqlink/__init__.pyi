@@ -78,6 +78,7 @@ class SessionStatus:
     connection_count: int
     queued_messages: int
     queued_bytes: int
+    unwritten_messages: int
     deferred_messages: int
     deferred_bytes: int
     inbox_bytes: int

@@ -81,7 +81,8 @@ void Agent::handle_map_changes(const MapChanges& changes, TimePoint now) {
   const map::MapEntry* own_entry = map_.find_entry(config_.name);
   const bool has_own_change = std::ranges::count(changes.rows, map_.get_table().find_row(config_.name)) > 0;
   if (has_own_change && (state_ == MemberState::booting || own_entry->address != config_.address ||
-                         (recovery_ && own_entry->state == DaemonState::down))) {
+                         (recovery_ && own_entry->state == DaemonState::down) ||
+                         (map::is_connecting(*own_entry) && !connection_wait_.is_waiting()))) {
     next_status_time_ = now;  // The leader ignores a request that precedes the entry's latest change.
   }
   if (has_own_change) probe_reporter_.repeat_report(now);
@@ -102,6 +103,7 @@ void Agent::follow_own_entry(TimePoint now) {
   }
   if (entry == nullptr) return;
 
+  const bool had_probe_flag = std::exchange(has_probe_flag_, map::has_probe_flag(*entry));
   const bool is_own_retirement =
       entry->boot_nonce == config_.boot_nonce && entry->state == DaemonState::retired;
   if (!is_own_entry && !is_own_retirement) {
@@ -114,6 +116,7 @@ void Agent::follow_own_entry(TimePoint now) {
     if (recovery_ && recovery_->is_suspected) observer_.discard_evidence();
     recovery_.reset();
     set_state(MemberState::up);
+    if (map::has_probe_flag(*entry) && !had_probe_flag) connection_wait_.start_after_outage(now);
   } else if (is_shutting_down_) {
     set_state(MemberState::down);
   } else if (!recovery_ || recovery_->down_epoch != entry->state_epoch) {
@@ -146,7 +149,7 @@ void Agent::continue_boot(bool is_committed, TimePoint now) {
                 config_.incarnation.value, map_.get_epoch().value);
     observer_.discard_evidence();
     host_.mark_joined();
-    connection_wait_.start_timeout(now);
+    connection_wait_.start_after_boot(now);
     set_state(map_.find_entry(config_.name)->state == DaemonState::up ? MemberState::up : MemberState::down);
     host_.report_join(config_.incarnation);
   } else if (config_.incarnation <= floor) {
@@ -223,8 +226,19 @@ void Agent::continue_recovery(TimePoint now) {
   recovery_->has_reached_peers = observer_.has_reached_peers(
       host_.list_sessions(/*include_round_trip_time=*/false), host_.get_thread_metrics().last_pause_end, now);
   if (recovery_->has_reached_peers) next_status_time_ = now;
+  if (recovery_->has_reached_peers && recovery_->is_suspected) connection_wait_.start_after_outage(now);
   recovery_->next_step_time = now + recovery_->poll_interval;
   recovery_->poll_interval = std::min(recovery_->poll_interval * 5 / 4, kMaxReachPollInterval);
+}
+
+void Agent::continue_connection_wait(TimePoint now) {
+  connection_wait_.check_sessions(host_.list_sessions(/*include_round_trip_time=*/false), map_, now);
+  if (connection_wait_.is_waiting()) return;
+  if (has_probe_flag_) {
+    probe_reporter_.repeat_report(now);
+  } else {
+    schedule_urgent_status({}, now);
+  }
 }
 
 void Agent::set_state(MemberState state) {
@@ -297,11 +311,8 @@ void Agent::handle_timeout(TimePoint now) {
   const Duration lateness = now - next_status_time_;
   if (subscriber_.poll_monitor_change(now)) next_status_time_ = now;
   if (recovery_ && !recovery_->has_reached_peers && now >= recovery_->next_step_time) continue_recovery(now);
+  if (now >= connection_wait_.get_next_deadline()) continue_connection_wait(now);
   if (now >= probe_reporter_.get_next_deadline()) send_probe_report(now);
-  if (now >= connection_wait_.get_next_deadline()) {
-    connection_wait_.check_sessions(host_.list_sessions(/*include_round_trip_time=*/false), map_, now);
-    if (!connection_wait_.is_waiting()) schedule_urgent_status({}, now);
-  }
   const bool is_repeat_due = poll_refusal_repeats(now);
   const bool is_urgent = now >= get_urgent_status_time();
   if (now >= next_status_time_) {
@@ -363,14 +374,14 @@ void Agent::measure_responses(const std::vector<SessionStatus>& sessions, TimePo
   // The end of a session lowers the sum.
   const std::uint64_t previous_count = std::exchange(delivered_count_, count);
   if (count != previous_count)
-    response_report_ =
-        make_response_report(host_.take_response_samples(), count - std::min(count, previous_count));
+    response_report_ = make_response_report(
+        host_.take_response_samples(), count - std::min(count, previous_count), host_.get_probe_timeout());
 }
 
 void Agent::send_probe_report(TimePoint now) {
   const map::MapEntry* entry = map_.find_entry(config_.name);
   if (state_ != MemberState::up || !entry->supports_flags) return probe_reporter_.cancel_report();
-  probe_reporter_.send_report({entry, peer_count_}, now);
+  probe_reporter_.send_report({entry, peer_count_, connection_wait_.is_waiting()}, now);
 }
 
 void Agent::send_status(bool is_urgent, TimePoint now) {

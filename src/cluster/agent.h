@@ -116,6 +116,7 @@ class Agent {
   void advance_incarnation(TimePoint now, bool is_for_boot = true);
   void start_recovery(const map::MapEntry& entry, TimePoint now);
   void continue_recovery(TimePoint now);
+  void continue_connection_wait(TimePoint now);
   void set_state(MemberState state);
   [[nodiscard]] map::proto::DaemonStatus::Request get_request() const;
   [[nodiscard]] bool poll_refusal_repeats(TimePoint now);
@@ -141,6 +142,7 @@ class Agent {
   bool is_boot_automatic_ = false;  // The retirement by down_timeout justifies it, not the application.
   TimePoint boot_start_time_;
   ConnectionWait connection_wait_;
+  bool has_probe_flag_ = false;  // Of its own entry.
 
   TimePoint next_status_time_;
   std::uint64_t status_sequence_ = 0;

@@ -1,9 +1,9 @@
-// Keeps a daemon flagged as UnresponsiveCause::connecting from its boot until most of its sessions work, so
-// that no request waits for a certificate handshake. Sans-I/O, and owned by the agent's thread. See
+// Keeps a daemon flagged after its boot, and after its return from an outage, until most of its sessions are
+// ready: they are connected, and have written their backlog. Until then, a request would wait for a
+// handshake, or its reply for that backlog. Sans-I/O, and owned by the agent's thread. See
 // journal/connect-before-traffic.md.
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
 #include "map/daemon_requests.h"
@@ -13,42 +13,32 @@ namespace seqlink::cluster {
 
 class ConnectionWait {
  public:
-  // Unreachable peers, which the map may never show down, keep a daemon from its work for no longer.
+  // Unreachable peers, which the map may never show down, keep a daemon from its work for no longer. Nor does
+  // a backlog that has stopped shrinking.
   static constexpr Duration kTimeout = std::chrono::seconds(5);
+  static constexpr Duration kMaxDuration = std::chrono::seconds(30);
 
-  // Call when the boot is committed. The application has until the first check to open its sessions.
-  void start_timeout(TimePoint now) {
-    start_time_ = now;
-    next_check_time_ = now + kMinCheckInterval;
-  }
+  // The application has until the first check to open its sessions.
+  void start_after_boot(TimePoint now) { start_wait(now, kMinCheckInterval); }
+  void start_after_outage(TimePoint now) { start_wait(now, {}); }
 
   // Call at get_next_deadline.
-  void check_sessions(const std::vector<SessionStatus>& sessions, const map::DaemonMap& map, TimePoint now) {
-    std::size_t peer_count = 0;
-    std::size_t unconnected_count = 0;
-    for (const SessionStatus& session : sessions) {
-      const map::MapEntry* peer = map.find_entry(session.peer_name);
-      if (peer == nullptr || !(is_available(*peer) || map::is_connecting(*peer))) continue;
-      ++peer_count;
-      unconnected_count += session.connection.state == ConnectionState::disconnected ? 1 : 0;
-    }
-    const TimePoint end_time = start_time_ + kTimeout;
-    is_waiting_ = 100 * unconnected_count > kMaxUnconnectedPercent * peer_count && now < end_time;
-    const Duration interval = std::max(kMinCheckInterval, (now - start_time_) / 8);
-    next_check_time_ = is_waiting_ ? std::min(now + interval, end_time) : TimePoint::max();
-  }
+  void check_sessions(const std::vector<SessionStatus>& sessions, const map::DaemonMap& map, TimePoint now);
 
-  // Also before start_timeout.
+  // Also before the first start.
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
   [[nodiscard]] TimePoint get_next_deadline() const { return next_check_time_; }
 
  private:
   static constexpr Duration kMinCheckInterval = std::chrono::milliseconds(100);
-  // So few handshakes form no queue, and a first message starts its own at once.
-  static constexpr std::size_t kMaxUnconnectedPercent = 5;
+
+  void start_wait(TimePoint now, Duration check_delay);
+  void record_backlog(std::uint64_t message_count, TimePoint now);
 
   bool is_waiting_ = true;
   TimePoint start_time_;
+  TimePoint progress_time_;
+  std::uint64_t backlog_count_ = 0;  // The unwritten messages at that time.
   TimePoint next_check_time_ = TimePoint::max();
 };
 

@@ -78,8 +78,7 @@ std::set<std::string> ProbeReporter::list_reportable_peers(const Witness& witnes
 
 void ProbeReporter::send_report(const Witness& witness, TimePoint now) {
   std::set<std::string> peers = list_reportable_peers(witness);
-  const bool is_flagged =
-      witness.entry != nullptr && witness.entry->is_unresponsive && !map::is_connecting(*witness.entry);
+  const bool is_flagged = witness.entry != nullptr && map::has_probe_flag(*witness.entry);
   const bool should_repeat = is_flagged || !peers.empty();
   const bool has_change = has_urgent_change(peers);
   check_time_ = TimePoint::max();
@@ -110,6 +109,7 @@ void ProbeReporter::send_current_report(const Witness& witness, bool is_urgent, 
     report.set_map_epoch(host_.get_map().get_epoch().value);
     report.set_timeout_ms(static_cast<std::uint32_t>(timeout / std::chrono::milliseconds(1)));
     report.set_is_isolated(reported_peers_.size() > 1 && 3 * reported_peers_.size() > 2 * witness.peer_count);
+    report.set_is_connecting(witness.is_connecting);
     report.mutable_latest_query()->set_term(query_term_);
     report.mutable_latest_query()->set_time_ns(query_time_ns_);
   }
@@ -117,7 +117,7 @@ void ProbeReporter::send_current_report(const Witness& witness, bool is_urgent, 
     if (report.is_isolated()) break;
     report.add_unanswered_peers(map::get_peer_key(name));
     // The monitor may have failed together with that peer, and would then never send the verdict.
-    if (is_awaiting_verdict(name)) report.set_needs_ack(true);
+    if (!report.is_isolated() && is_awaiting_verdict(name)) report.set_needs_ack(true);
   }
   subscriber_.send_probe_message(message.SerializeAsString());
   if (report.needs_ack()) {

@@ -16,6 +16,7 @@ class ProbeReporter {
   struct Witness {
     const map::MapEntry* entry = nullptr;  // It records this process.
     std::size_t peer_count = 0;
+    bool is_connecting = false;  // See ConnectionWait.
   };
 
   // Both must outlive the reporter.

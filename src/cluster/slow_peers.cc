@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "map/path_report.h"
+#include "session/probe_timeout.h"
 
 namespace seqlink::cluster {
 namespace {
@@ -10,11 +11,26 @@ namespace {
 constexpr int kSlowMultiple = 4;
 // A peer's wake-up from a deep sleep state can take several times as long as a whole request to another.
 constexpr Duration kMinExcess = std::chrono::microseconds(500);
+constexpr int kInterquartileRangeMultiple = 15;
+
+// The reference is the upper quartile, because the peers of one host or zone may all be nearer than the
+// others. Where response times vary widely, some host is always several times as slow as that. So a slow peer
+// must also exceed the longest delay that the probes have recently seen, or lie far outside the spread of the
+// others. The second condition keeps a slow peer from hiding behind its own delays. Precondition: `times` is
+// not empty.
+Duration compute_slow_threshold(std::vector<Duration> times, Duration probe_timeout) {
+  std::ranges::sort(times);
+  const Duration lower_quartile = times[(times.size() - 1) / 4];
+  const Duration upper_quartile = times[(times.size() - 1) * 3 / 4];
+  const Duration noise = std::min((probe_timeout - session::ProbeTimeout::kMinTimeout) / 2,
+                                  kInterquartileRangeMultiple * (upper_quartile - lower_quartile));
+  return std::max(kSlowMultiple * upper_quartile, upper_quartile + std::max(kMinExcess, noise));
+}
 
 }  // namespace
 
 map::proto::ResponseReport make_response_report(const std::vector<session::PeerResponseSample>& samples,
-                                                std::uint64_t message_count) {
+                                                std::uint64_t message_count, Duration probe_timeout) {
   map::proto::ResponseReport report;
   report.set_message_count(message_count);
   std::vector<Duration> times;
@@ -23,10 +39,7 @@ map::proto::ResponseReport make_response_report(const std::vector<session::PeerR
     if (sample.response_count > 0) times.push_back(sample.min_response_time);
   }
   if (times.empty()) return report;
-  // Not the median: the peers of one host or zone may all be nearer than the others.
-  const auto reference = times.begin() + (std::ssize(times) - 1) * 3 / 4;
-  std::ranges::nth_element(times, reference);
-  const Duration threshold = std::max(kSlowMultiple * *reference, *reference + kMinExcess);
+  const Duration threshold = compute_slow_threshold(std::move(times), probe_timeout);
   for (const session::PeerResponseSample& sample : samples) {
     if (sample.response_count == 0 || sample.min_response_time < threshold) continue;
     map::proto::ResponseReport::SlowPeer& peer = *report.add_slow_peers();

@@ -10,6 +10,7 @@ namespace seqlink::cluster {
 
 // Compares the peers with each other. `message_count` messages were delivered in the period of `samples`.
 [[nodiscard]] map::proto::ResponseReport make_response_report(
-    const std::vector<session::PeerResponseSample>& samples, std::uint64_t message_count);
+    const std::vector<session::PeerResponseSample>& samples, std::uint64_t message_count,
+    Duration probe_timeout);
 
 }  // namespace seqlink::cluster

@@ -138,8 +138,12 @@ Result<void> validate_admin_change(std::string_view peer_name, const AdminReques
                       fmt::format("the request has {} abandoned_request_ids, expected at most {}",
                                   request.abandoned_request_ids_size(), kMaxAbandonedRequestCount));
   }
-  if (request.operation() == AdminRequest::CHANGE_VALUE)
-    return validate_value(request.key(), request.value().size());
+  if (request.operation() == AdminRequest::CHANGE_VALUE) {
+    if (request.names().empty()) return validate_value(request.key(), request.value().size());
+    // The leader postpones its verdicts about the named daemons, and any client with a grant can send this.
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("the change of a value has {} names, expected 0", request.names_size()));
+  }
   if (!peer_name.starts_with(kAdminPrefix)) {
     return make_error(ErrorCode::permission_denied,
                       fmt::format("{} may not change the map: the name must start with \"{}\"",

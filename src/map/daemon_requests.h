@@ -12,6 +12,10 @@ namespace seqlink::map {
 void set_unresponsive(MapEntry& entry, std::optional<UnresponsiveCause> cause);
 // Whether the flag is that of a boot, which is no verdict.
 [[nodiscard]] bool is_connecting(const DaemonInfo& daemon);
+// Whether it is unresponsive for unanswered probes.
+[[nodiscard]] inline bool has_probe_flag(const DaemonInfo& daemon) {
+  return daemon.is_unresponsive && !is_connecting(daemon);
+}
 
 // `entry` with `state` and `cause` in `epoch`. state_epoch changes only if the state does.
 [[nodiscard]] MapEntry change_state(MapEntry entry, DaemonState state, StateCause cause, MapEpoch epoch);

@@ -261,8 +261,11 @@ std::optional<Verdict> FailureDetector::check_recovery(const Observation& observ
   if (!has_current_status(observation) || observation.disconnect_time ||
       !observation.status->requests_mark_up)
     return std::nullopt;
-  return Verdict{entry.name, map_.get_epoch(), DaemonState::up,
-                 entry.cause == StateCause::boot ? StateCause::boot : StateCause::recovery};
+  return Verdict{.name = entry.name,
+                 .map_epoch = map_.get_epoch(),
+                 .state = DaemonState::up,
+                 .cause = entry.cause == StateCause::boot ? StateCause::boot : StateCause::recovery,
+                 .is_connecting = entry.supports_flags && observation.status->is_connecting};
 }
 
 std::optional<Verdict> FailureDetector::check_retirement(DaemonIndex index, const Evaluation& evaluation) {

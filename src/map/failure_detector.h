@@ -28,6 +28,7 @@ struct Verdict {
   std::string evidence;  // For the log.
   std::optional<StallCause> stall_cause;
   std::vector<std::string> stalled_peers;
+  bool is_connecting = false;  // Of a mark-up: the daemon's sessions are not ready yet.
 };
 
 // The daemons that their peers should be asked about.
@@ -78,6 +79,7 @@ class FailureDetector {
     std::uint64_t sequence = 0;
     MapEpoch map_epoch;
     bool requests_mark_up = false;
+    bool is_connecting = false;
     bool has_peers = false;
     std::size_t peer_host_count = 0;  // See DaemonStatus.
     bool is_discounted = false;

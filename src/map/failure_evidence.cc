@@ -165,6 +165,7 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
   observation.status = {.sequence = status.sequence(),
                         .map_epoch = map_epoch,
                         .requests_mark_up = status.request() == proto::DaemonStatus::MARK_UP,
+                        .is_connecting = status.is_connecting(),
                         .has_peers = status.peer_count() > 0,
                         .peer_host_count = status.peer_host_count(),
                         .is_discounted = status.is_discounted(),

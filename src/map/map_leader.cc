@@ -41,7 +41,7 @@ void log_change(const MapEntry& entry, std::string_view evidence) {
     SEQLINK_LOG(warning, "{}", describe_change());
     return;
   }
-  if (entry.is_slow || (entry.is_unresponsive && !is_connecting(entry))) {
+  if (entry.is_slow || has_probe_flag(entry)) {
     SEQLINK_LOG(warning, "{}", describe_change());
     return;
   }
@@ -196,6 +196,7 @@ void MapLeader::start_proposal(TimePoint now) {
     if (changes.contains(verdict.name) || admin_names.contains(verdict.name)) continue;
     MapEntry entry = change_state(current, verdict.state, verdict.cause, epoch);
     if (verdict.state != DaemonState::up) proposal.adverse_verdicts.emplace(verdict.name, verdict.state);
+    if (verdict.is_connecting) set_unresponsive(entry, UnresponsiveCause::connecting);
     entry.is_stalled = verdict.stall_cause.has_value();
     entry.stall_cause = verdict.stall_cause.value_or(StallCause{});
     entry.stalled_peers = std::move(verdict.stalled_peers);

@@ -21,7 +21,7 @@ constexpr Duration kMinFlagDuration = std::chrono::seconds(15);
 constexpr Duration kMaxFlagDuration = std::chrono::minutes(4);
 // Where long delays are common, the backlog after one looks like slowness. So the evidence must last for this
 // multiple of the time that they have added to the probe timeout.
-constexpr int kEvidenceDurationMultiple = 5;
+constexpr int kEvidenceDurationMultiple = 10;
 
 template <typename Value>
 Value find_median(std::vector<Value>& values) {

@@ -52,6 +52,7 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
   for (const ChannelState& channel : session.channels) {
     status.is_confirmation_requested |= channel.sender.is_waiting_for_ack();
     status.is_paused |= channel.receiver.is_paused();
+    status.unwritten_messages += channel.sender.get_unwritten_count();
     status.queued_bytes += channel.sender.get_account().get_used_bytes();
     status.deferred_bytes += channel.sender.get_account().get_deferred_bytes();
     status.inbox_bytes += channel.receiver.get_account().get_used_bytes();

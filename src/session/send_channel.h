@@ -49,6 +49,9 @@ class SendChannel {
   // Frees the calls and replies in the range. A plain message stays, because a notice returns a whole suffix.
   [[nodiscard]] Result<void> handle_selective_ack(const wire::SelectiveAck& ack);
   [[nodiscard]] bool has_unwritten_message() const { return cursor_.written < get_last_accepted(); }
+  [[nodiscard]] std::uint64_t get_unwritten_count() const {
+    return get_last_accepted().value - cursor_.written.value;
+  }
   // Precondition: has_unwritten_message().
   [[nodiscard]] const Message& get_next_message() const {
     return messages_[cursor_.written.value - last_overtaken_.value];

@@ -46,6 +46,9 @@ struct DaemonSlot {
   bool ignores_crash_queries = false;    // As if each were lost.
   Duration probe_timeout = 100ms;
   std::uint64_t load_factor = 1;  // Multiplies the messages that it receives.
+  // Each of its sessions has this many unwritten messages, and one more for each step until that time.
+  std::uint64_t constant_backlog_count = 0;
+  TimePoint backlog_end_time;
   // Each counts overlapping faults.
   int slowness_count = 0;       // Its answers take 20 times as long.
   int wrong_address_count = 0;  // Dials of its advertised address time out.

@@ -350,6 +350,10 @@ std::vector<SessionStatus> DaemonProcess::list_sessions(bool include_round_trip_
     if (peer.remote != nullptr && include_round_trip_time)
       session.round_trip_time = std::max(slot_.round_trip_time, slots_[peer_index].round_trip_time);
     session.queued_messages = has_traffic(peer_index) ? 1 : 0;
+    session.unwritten_messages =
+        slot_.constant_backlog_count +
+        static_cast<std::uint64_t>(std::max(slot_.backlog_end_time - environment_.get_time(), Duration()) /
+                                   kStep);
     session.queued_bytes = session.queued_messages * kMessageBytes;
     session.is_confirmation_requested = has_traffic(peer_index);
     session.messages_confirmed = peer.confirmed_count;

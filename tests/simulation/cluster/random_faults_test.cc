@@ -114,6 +114,8 @@ class RandomRun {
         world_.schedule_action(duration, start_daemon);
         break;
       case 1:
+        if (duration / 1ms % 2 == 0)  // Half of the pauses leave a backlog.
+          world_.get_slot(index).backlog_end_time = environment_.get_time() + duration + 3s;
         if (environment_.draw_index(4) == 0) {
           world_.starve_daemon(index, duration);
         } else {

@@ -56,7 +56,7 @@ TEST_P(SlowDaemonTest, BacklogAfterAPauseIsNoSlowness) {
 
 TEST_P(SlowDaemonTest, EvidenceMustLastLongerOnANetworkWithLongDelays) {
   start_settled_cluster();
-  for (const std::size_t index : make_indexes(15)) world->get_slot(index).probe_timeout = 900ms;
+  for (const std::size_t index : make_indexes(15)) world->get_slot(index).probe_timeout = 500ms;
   world->slow_down_daemon(0, 3s);
   EXPECT_FALSE(wait_until_slow(true, 10s));
   world->slow_down_daemon(0, 10s);

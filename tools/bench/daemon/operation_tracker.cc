@@ -306,6 +306,9 @@ void OperationTracker::finish_one_way_operation(std::uint32_t peer_index, const 
 
 void OperationTracker::finish_operation(Operation& operation, OperationOutcome outcome, Duration end_time) {
   if (operation.is_finished.exchange(true)) return;
+  // Giving up on a write that should have failed over must not look faster than waiting for it.
+  if (outcome == OperationOutcome::reset && can_fail_over(operation.stream_index))
+    outcome = OperationOutcome::refused;
   const TimePoint scheduled_at = context_.get_start_time() + operation.scheduled_time;
   const auto was_healthy = [&](const DaemonSlot& slot) { return slot.unhealthy_until.load() < scheduled_at; };
   const bool is_healthy = !operation.has_unhealthy_replica && was_healthy(context_.get_own_slot()) &&

@@ -1,0 +1,53 @@
+#include "cluster/connection_wait.h"
+
+#include <algorithm>
+
+namespace seqlink::cluster {
+namespace {
+
+// So few handshakes form no queue, and a first message starts its own at once.
+constexpr std::size_t kMaxUnreadyPercent = 5;
+constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(500);
+// The application of a daemon that was paused needs this long to send what has waited for it.
+constexpr Duration kBacklogGrowthTime = std::chrono::seconds(2);
+
+}  // namespace
+
+void ConnectionWait::start_wait(TimePoint now, Duration check_delay) {
+  is_waiting_ = true;
+  start_time_ = progress_time_ = now;
+  backlog_count_ = 0;
+  next_check_time_ = now + check_delay;
+}
+
+// Only a new minimum is progress, because the backlog of a permanently saturated link also varies.
+void ConnectionWait::record_backlog(std::uint64_t message_count, TimePoint now) {
+  if (10 * message_count < 9 * backlog_count_) {
+    backlog_count_ = message_count;
+    progress_time_ = now;
+  } else if (now - start_time_ <= kBacklogGrowthTime) {
+    backlog_count_ = std::max(backlog_count_, message_count);
+  }
+}
+
+void ConnectionWait::check_sessions(const std::vector<SessionStatus>& sessions, const map::DaemonMap& map,
+                                    TimePoint now) {
+  std::size_t peer_count = 0;
+  std::size_t unready_count = 0;
+  std::uint64_t message_count = 0;
+  for (const SessionStatus& session : sessions) {
+    const map::MapEntry* peer = map.find_entry(session.peer_name);
+    if (peer == nullptr || !(is_available(*peer) || map::is_connecting(*peer))) continue;
+    ++peer_count;
+    message_count += session.unwritten_messages;
+    if (session.connection.state == ConnectionState::disconnected || session.unwritten_messages > 0)
+      ++unready_count;
+  }
+  record_backlog(message_count, now);
+  const TimePoint end_time = std::min(progress_time_ + kTimeout, start_time_ + kMaxDuration);
+  is_waiting_ = 100 * unready_count > kMaxUnreadyPercent * peer_count && now < end_time;
+  const Duration interval = std::clamp((now - start_time_) / 8, kMinCheckInterval, kMaxCheckInterval);
+  next_check_time_ = is_waiting_ ? std::min(now + interval, end_time) : TimePoint::max();
+}
+
+}  // namespace seqlink::cluster
