@@ -138,6 +138,7 @@ std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
   const PeerLock lock(mutex_);
   if (is_slice_over || !peer_.has_event()) {
     is_dispatch_queued_ = false;
+    queue_transmit(shard_);  // A DispatchReport is due even if no handler has confirmed or sent anything.
     queue_events();
     return std::nullopt;
   }

@@ -1,4 +1,4 @@
-// A process that sends requests faster than its dispatch thread handles the answers.
+// Admission refuses messages while dispatch is late, and only then.
 #include "integration/messenger/fixture.h"
 
 namespace seqlink::test {
@@ -32,6 +32,37 @@ TEST_F(LateDispatchTest, SendIsRefusedBeforeAnswersWaitForSeconds) {
   EXPECT_TRUE(session.send_wait(make_message(sent_count), kTestTimeout));
   // The replica must not reply during the shutdown.
   EXPECT_TRUE(wait_until([&] { return answer_count == sent_count + 1; }));
+}
+
+// Bug 480. If the reports of the dispatches wait for a tick, the rate falls to 8 messages a second.
+TEST_F(LateDispatchTest, DeferredConfirmationsDoNotCountAsLateDispatch) {
+  constexpr std::uint64_t kMessageCount = 20'000;
+  std::vector<DeferredConfirmation> confirmations;
+  const TestNode receiver(make_config(1), {.on_message = [&](Delivery& delivery) {
+                            confirmations.push_back(delivery.defer_confirmation());
+                          }});
+  const TestNode sender(make_config(0));
+  const Session session = sender.connect_to(receiver);
+  std::uint64_t sent_count = 0;
+  // Each poll sends a few, so the stream lasts for several ticks.
+  EXPECT_TRUE(wait_until([&] {
+    for (int count = 0; count < 10 && session.send(make_message(sent_count)); ++count) ++sent_count;
+    return sent_count >= kMessageCount;
+  })) << sent_count;
+}
+
+// Bug 482, which only UndefinedBehaviorSanitizer shows. A session that has never stalled has no such time.
+TEST_F(LateDispatchTest, BacklogIsSampledWithoutABaseRoundTripTime) {
+  constexpr std::uint64_t kMessageCount = 64;
+  Gate gate;
+  const TestNode receiver(make_config(1), {.on_message = [&](Delivery& delivery) {
+                            if (get_message_index(delivery.message) == 1) gate.wait_for_open();
+                          }});
+  const TestNode sender(make_config(0));
+  const Session session = establish_session(sender, receiver);
+  send_messages(session, 1, kMessageCount - 1);
+  gate.open();
+  expect_clean_delivery(sender, session, receiver, kMessageCount);
 }
 
 }  // namespace
