@@ -132,8 +132,9 @@ Expected<void, ErrorCode> CallTracker::send_or_defer(SessionState& session, cons
     if (overdraft == Overdraft::one_message && budget.get_used_bytes() > budget.get_limit_bytes())
       return tl::unexpected(ErrorCode::resource_exhausted);
   }
+  // The wait for a client that is already stuck ends by its eviction, like one that has started earlier.
   if (!flow_.try_charge_deferred(session, message, is_exempt || overdraft != Overdraft::none))
-    return tl::unexpected(result.error());
+    return tl::unexpected(ErrorCode::would_block);
   if (!session.deferrals) session.deferrals = std::make_unique<Deferrals>();
   DeferredQueue& queue = session.deferrals->queues[message.channel];
   queue.messages.push_back({message, holds, ++session.last_deferral_ticket});

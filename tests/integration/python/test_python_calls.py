@@ -189,7 +189,11 @@ def test_notice_with_returned_messages_precedes_the_requests_of_other_peers(netw
     assert receive_event(server, seqlink.Delivery).payload == b"other"
 
 
-def test_clients_that_do_not_read_raise_nothing_in_the_server(network: Network) -> None:
+# With the slow server, the clients count as stuck before its first reply has to wait (bug 481).
+@pytest.mark.parametrize("request_time_s", [0, 0.1])
+def test_clients_that_do_not_read_raise_nothing_in_the_server(
+    network: Network, request_time_s: float
+) -> None:
     server = network.create_messenger("server")
     for _ in range(3):
         session = network.create_messenger("client.stuck").open_session("server")
@@ -199,6 +203,7 @@ def test_clients_that_do_not_read_raise_nothing_in_the_server(network: Network) 
     refused_count = 0
     while not isinstance(event := server.receive(TIMEOUT_SECONDS), seqlink.ResetNotice):
         assert isinstance(event, seqlink.Delivery)
+        time.sleep(request_time_s)
         refused_count += not event.reply(payload, timeout=TIMEOUT_SECONDS)
     assert event.reason == "evicted" and refused_count > 0
 
