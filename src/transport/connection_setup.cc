@@ -18,6 +18,9 @@ struct RetryAnswer {
 };
 static_assert(sizeof(RetryAnswer) == 12);
 
+constexpr std::string_view kQueueNotice = "seqqueue";
+static_assert(kQueueNotice.front() == RetryAnswer::kMagic.front());
+
 // Whether `input` is a proper prefix of a TLS record header, or of a handshake record.
 bool is_partial_tls_record(wire::Bytes input) {
   if (input.size() < SSL3_RT_HEADER_LENGTH) return true;
@@ -55,7 +58,8 @@ Result<ConnectionSetup::State> ConnectionSetup::receive_input(bool is_joined) {
   has_received_input_ = true;
   input_.insert(input_.end(), buffer.begin(), buffer.begin() + size);
   const std::string_view text = get_input_text();
-  if (is_dialer_ && !has_tls_input_ && text.front() == RetryAnswer::kMagic.front()) return read_retry_delay();
+  if (is_dialer_ && !has_tls_input_ && text.front() == RetryAnswer::kMagic.front())
+    return read_admission_answer();
   has_tls_input_ = tls_.has_value();
   if (tls_) return State::needs_tls_step;
   if (text == kNameQuery) return answer_name_query(is_joined, {});
@@ -88,11 +92,25 @@ bool ConnectionSetup::send_retry_delay(Duration delay) {
   const RetryAnswer answer{
       .delay_ms = static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(delay).count())};
   // The answer shares a packet with the close.
-  return (has_marker(kDaemonMarker) || has_marker(kOtherRoleMarker)) &&
-         send_flight(get_object_bytes(answer), MSG_MORE);
+  return can_dialer_read_admission_answers() && send_flight(get_object_bytes(answer), MSG_MORE);
 }
 
-Result<ConnectionSetup::State> ConnectionSetup::read_retry_delay() {
+bool ConnectionSetup::send_queue_notice() {
+  return can_dialer_read_admission_answers() &&
+         ::send(socket_.get(), kQueueNotice.data(), kQueueNotice.size(), MSG_NOSIGNAL) ==
+             std::ssize(kQueueNotice);
+}
+
+bool ConnectionSetup::can_dialer_read_admission_answers() const {
+  return has_marker(kDaemonMarker) || has_marker(kOtherRoleMarker);
+}
+
+Result<ConnectionSetup::State> ConnectionSetup::read_admission_answer() {
+  if (get_input_text().starts_with(kQueueNotice) && !std::exchange(has_queue_notice_, true)) {
+    input_.erase(input_.begin(), input_.begin() + std::ssize(kQueueNotice));
+    has_tls_input_ = !input_.empty();
+    return has_tls_input_ ? State::needs_tls_step : State::queued;
+  }
   RetryAnswer answer;
   if (input_.size() < sizeof(answer)) return State::needs_input;
   std::memcpy(&answer, input_.data(), sizeof(answer));

@@ -26,6 +26,7 @@ class ConnectionSetup {
     needs_refusal,   // The dialer's secret is unknown. Call refuse_secret.
     established,     // Call take_connection.
     answered,        // The input was a name or key query. Close the socket.
+    queued,          // The acceptor has sent a queue notice. Continue as for needs_input.
     postponed,       // The acceptor has no slot. Close the socket, and dial again after get_retry_delay.
   };
 
@@ -43,6 +44,8 @@ class ConnectionSetup {
   // Answers a ClientHello instead of run_tls_step. Returns false if the dialer did not get `delay`. In either
   // case, close the socket.
   [[nodiscard]] bool send_retry_delay(Duration delay);
+  // Tells the dialer that its ClientHello still waits for run_tls_step. Returns false if it did not get that.
+  [[nodiscard]] bool send_queue_notice();
   [[nodiscard]] EstablishedConnection take_connection() { return std::move(result_); }
 
   // A close with unread input sends a reset, which can overtake a refusal. So while this returns true, the
@@ -65,7 +68,8 @@ class ConnectionSetup {
   [[nodiscard]] bool has_marker(std::string_view marker) const {
     return get_input_text().find(marker) != std::string_view::npos;
   }
-  [[nodiscard]] Result<State> read_retry_delay();
+  [[nodiscard]] bool can_dialer_read_admission_answers() const;
+  [[nodiscard]] Result<State> read_admission_answer();
   [[nodiscard]] Result<State> answer_name_query(bool is_joined, std::string_view key_lines);
   [[nodiscard]] Result<State> accept_request();
   [[nodiscard]] Result<State> accept_connection(Authenticator::Authentication authentication,
@@ -83,6 +87,7 @@ class ConnectionSetup {
   Duration retry_delay_{};
   bool has_received_input_ = false;
   bool has_tls_input_ = false;
+  bool has_queue_notice_ = false;
   bool has_sent_flight_ = false;
   bool has_sent_refusal_ = false;
   bool is_resumed_ = false;

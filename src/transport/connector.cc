@@ -60,7 +60,10 @@ Connector::Attempt::~Attempt() {
 
 EstablishedConnection Connector::Attempt::take_connection() {
   is_taken = true;
-  return setup.take_connection();
+  EstablishedConnection established = setup.take_connection();
+  // The session's handshake gets the rest of the timeout.
+  established.started_at = std::min(get_timeout_start(), Clock::now());
+  return established;
 }
 
 Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator,
@@ -177,6 +180,7 @@ void Connector::add_metrics(MessengerMetrics& metrics) const {
   metrics.resumed_tls_handshakes += authenticator_->get_resumption_count();
   metrics.failed_handshakes += failed_accept_count_;
   metrics.accept_errors += accept_error_count_;
+  metrics.max_handshake_duration = std::max(metrics.max_handshake_duration, max_setup_duration_.load());
 }
 
 void Connector::run_loop() {
@@ -196,10 +200,11 @@ void Connector::run_loop() {
     while (accepts_.size() > max_accept_count_) evict_accepted_attempt();
     const TimePoint close_deadline = close_unneeded_dials(now);
     begin_due_dials(now);
-    TimePoint deadline = std::min(
-        {close_deadline, run_tls_steps(), send_deferred_answers(now), expire_attempts(dials_, now),
-         expire_attempts(accepts_, now), expire_attempts(admitted_accepts_, now), update_accepting(now),
-         now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
+    TimePoint deadline =
+        std::min({close_deadline, send_queue_notices(now), run_tls_steps(), send_deferred_answers(now),
+                  expire_attempts(dials_, now), expire_attempts(accepts_, now),
+                  expire_attempts(admitted_accepts_, now), update_accepting(now),
+                  now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
     for (const DialClass dial_class : kDialClasses) deadline = std::min(deadline, get_next_start(dial_class));
     // An event removes only its own attempt, so the other pointers in the batch stay valid.
     for (const epoll_event& event : poller_.wait_for_events_until(begin_sleep(deadline))) {
@@ -311,11 +316,37 @@ void Connector::evict_accepted_attempt() {
 
 Connector::Attempt& Connector::add_attempt(Attempts& attempts, FileDescriptor socket,
                                            const std::string& dialed_name) {
-  Attempt& attempt =
-      *attempts.emplace_back(std::make_shared<Attempt>(authenticator_, std::move(socket), dialed_name));
-  attempt.list = &attempts;
-  attempt.position = std::prev(attempts.end());
+  Attempts added{std::make_shared<Attempt>(authenticator_, std::move(socket), dialed_name)};
+  Attempt& attempt = *added.front();
+  attempt.list = &added;
+  attempt.position = added.begin();
+  move_attempt(attempt, attempts);
   return attempt;
+}
+
+void Connector::move_attempt(Attempt& attempt, Attempts& attempts) {
+  const auto earlier = std::ranges::find_if(attempts.rbegin(), attempts.rend(), [&](const auto& other) {
+    return other.get() != &attempt && other->get_timeout_start() <= attempt.get_timeout_start();
+  });
+  attempts.splice(earlier.base(), *attempt.list, attempt.position);
+  attempt.list = &attempts;
+}
+
+// With the tick that ends it, an attempt still takes less than twice handshake_timeout.
+void Connector::extend_attempt(Attempt& attempt) const {
+  attempt.extension = handshake_timeout_ / 10 * 9;
+  move_attempt(attempt, *attempt.list);
+}
+
+TimePoint Connector::send_queue_notices(TimePoint now) {
+  while (!unanswered_hellos_.empty()) {
+    Attempt& attempt = *unanswered_hellos_.begin()->second;
+    const TimePoint notice_time = attempt.connected_at + handshake_timeout_ / 2;
+    if (notice_time > now) return notice_time;
+    unanswered_hellos_.erase(unanswered_hellos_.begin());
+    if (now <= get_answer_deadline(attempt) && attempt.setup.send_queue_notice()) extend_attempt(attempt);
+  }
+  return TimePoint::max();
 }
 
 // Precondition: the queue is not empty.
@@ -338,6 +369,7 @@ TimePoint Connector::run_tls_steps() {
     const bool is_hello = next->first.first != TlsStep::continuation;
     const std::shared_ptr<Attempt> attempt = *tls_queue_.extract(next).mapped()->position;
     attempt->stage = Stage::running_tls_step;
+    unanswered_hellos_.erase({attempt->connected_at, attempt.get()});
     // Returns what remains to be done on this thread.
     const auto run_step = [this, attempt] {
       const TimePoint start_time = Clock::now();
@@ -353,7 +385,7 @@ TimePoint Connector::run_tls_steps() {
                    {ErrorCode::io_error, "the dialer closed the connection before its handshake began"});
     } else if (is_hello && Clock::now() > get_answer_deadline(*attempt)) {
       // Its dialer would time out before the handshake ends. In a long queue, every dialer would.
-      fail_attempt(*attempt, {ErrorCode::timed_out, "it waited for three quarters of handshake_timeout"});
+      fail_attempt(*attempt, {ErrorCode::timed_out, "it waited until its dialer was about to time out"});
     } else if (!workers_.submit_job([this, run_step] { post_task(run_step()); }, tls_queue_.size())) {
       run_step()();
       break;
@@ -365,7 +397,7 @@ TimePoint Connector::run_tls_steps() {
 TimePoint Connector::expire_attempts(Attempts& attempts, TimePoint now) {
   while (!attempts.empty()) {
     Attempt& attempt = *attempts.front();
-    const TimePoint deadline = attempt.started_at + handshake_timeout_;
+    const TimePoint deadline = attempt.get_timeout_start() + handshake_timeout_;
     if (deadline > now) return deadline;
     if (&attempts == &dials_ && attempt.setup.has_sent_flight() && !attempt.is_answered)
       dial_throttle_.record_answer(handshake_timeout_);
@@ -433,7 +465,7 @@ void Connector::handle_socket_event(Attempt& attempt) {
 }
 
 TimePoint Connector::get_answer_deadline(const Attempt& attempt) const {
-  return attempt.connected_at + handshake_timeout_ / 4 * 3;
+  return attempt.connected_at + attempt.extension + handshake_timeout_ / 4 * 3;
 }
 
 bool Connector::should_defer_answer(const Attempt& attempt, State state, TimePoint now) const {
@@ -457,7 +489,8 @@ void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state)
     attempt.deferred_state = *state;
     deferred_accepts_.insert(&attempt);
     wait_for_event(attempt, Stage::deferred, EPOLLRDHUP);
-  } else if (*state == State::needs_input) {
+  } else if (*state == State::needs_input || *state == State::queued) {
+    if (*state == State::queued) extend_attempt(attempt);
     wait_for_event(attempt, Stage::awaiting_input, EPOLLIN);
   } else if (*state == State::needs_tls_step) {
     queue_tls_step(attempt);
@@ -495,12 +528,8 @@ void Connector::admit_client_hello(Attempt& attempt) {
       return;
     }
     attempt.admitted_role = role;
-    // The list stays ordered by timeout.
-    const auto older =
-        std::ranges::find_if(admitted_accepts_.rbegin(), admitted_accepts_.rend(),
-                             [&](const auto& other) { return other->started_at <= attempt.started_at; });
-    admitted_accepts_.splice(older.base(), accepts_, attempt.position);
-    attempt.list = &admitted_accepts_;
+    move_attempt(attempt, admitted_accepts_);
+    unanswered_hellos_.emplace(attempt.connected_at, &attempt);
     // After a reset, the socket no longer has the address for the log line of a refused certificate.
     attempt.address = get_remote_address(attempt.socket).value_or(Address{});
     attempt.claimed_name = attempt.setup.find_claimed_name();
@@ -534,11 +563,14 @@ void Connector::wait_for_event(Attempt& attempt, Stage stage, std::uint32_t even
 }
 
 void Connector::finish_attempt(Attempt& attempt) {
-  if (Clock::now() - attempt.connected_at > handshake_timeout_) {
+  const Duration duration = Clock::now() - attempt.connected_at;
+  if (duration > handshake_timeout_ + attempt.extension) {
     // This process was paused. The peer has given up, and the pause must not count as handshake time.
     fail_attempt(attempt, {ErrorCode::timed_out, "handshake_timeout expired"});
     return;
   }
+  if (duration > handshake_timeout_ / 2) extend_attempt(attempt);
+  if (duration > handshake_timeout_) max_setup_duration_ = std::max(max_setup_duration_.load(), duration);
   const std::shared_ptr<Attempt> owner = remove_attempt(attempt);
   if (attempt.dialed_name.empty()) {
     callbacks_.on_accepted(attempt.take_connection());
@@ -585,6 +617,7 @@ std::shared_ptr<Connector::Attempt> Connector::remove_attempt(Attempt& attempt) 
   if (attempt.stage == Stage::awaiting_tls_step) tls_queue_.erase(attempt.tls_position);
   if (attempt.admitted_role) admission_.release_slot(*attempt.admitted_role);
   deferred_accepts_.erase(&attempt);
+  unanswered_hellos_.erase({attempt.connected_at, &attempt});
   if (attempt.is_polled) poller_.remove_descriptor(attempt.socket);
   dials_by_name_.erase(attempt.dialed_name);
   has_running_dial_ = !dials_by_name_.empty();

@@ -9,6 +9,10 @@
 // but clients keep a share. HandshakeAdmission bounds the queue. The listeners are always read, so that no
 // kind of connection waits behind another in the kernel.
 //
+// Under overload, an attempt that is discarded returns and costs more. So one that advances in the second
+// half of handshake_timeout is extended, once. A ClientHello that still waits then gets a notice, which
+// extends it on both sides. See journal/handshake-extension.md.
+//
 // Two peers that dial each other with certificates need only one handshake. So a dial yields to a ClientHello
 // that claims its peer's name, and continues only if that handshake fails. The claim is not authenticated, so
 // a dial yields only once, and for less than handshake_timeout. See journal/dial-congestion.md.
@@ -79,7 +83,7 @@ class Connector {
  private:
   enum class Stage { connecting, awaiting_input, awaiting_tls_step, running_tls_step, deferred, refused };
   struct Attempt;
-  using Attempts = std::list<std::shared_ptr<Attempt>>;  // Oldest first. A worker shares a running one.
+  using Attempts = std::list<std::shared_ptr<Attempt>>;  // By timeout. A worker shares a running one.
   // In order of priority.
   enum class TlsStep { continuation, server_hello, daemon_hello, client_hello };
   using TlsQueue = std::multimap<std::pair<TlsStep, TimePoint>, Attempt*>;
@@ -88,9 +92,11 @@ class Connector {
     Attempt(std::shared_ptr<Authenticator> authenticator, FileDescriptor descriptor, std::string name);
     ~Attempt();
     [[nodiscard]] EstablishedConnection take_connection();
+    [[nodiscard]] TimePoint get_timeout_start() const { return started_at + extension; }
 
     const std::string dialed_name;  // Empty for an accepted connection.
     const TimePoint started_at = Clock::now();
+    Duration extension{};  // Of all its deadlines.
     const int socket;
     ConnectionSetup setup;  // The only member that a worker uses.
     Address address;        // Empty for an accepted resumption.
@@ -115,6 +121,7 @@ class Connector {
   // Returns false if no dial to `peer_name` is running afterwards.
   [[nodiscard]] bool continue_running_dial(const std::string& peer_name, const Address& address);
   // These return when they next have work.
+  [[nodiscard]] TimePoint send_queue_notices(TimePoint now);
   [[nodiscard]] TimePoint run_tls_steps();
   [[nodiscard]] TimePoint expire_attempts(Attempts& attempts, TimePoint now);
   [[nodiscard]] TimePoint close_unneeded_dials(TimePoint now);
@@ -134,6 +141,9 @@ class Connector {
   [[nodiscard]] TlsQueue::iterator choose_tls_step();
   [[nodiscard]] Attempt& add_attempt(Attempts& attempts, FileDescriptor socket,
                                      const std::string& dialed_name);
+  // Moves `attempt` to the position of its timeout in `attempts`.
+  static void move_attempt(Attempt& attempt, Attempts& attempts);
+  void extend_attempt(Attempt& attempt) const;
   // After this time, the dialer would time out before its handshake ends.
   [[nodiscard]] TimePoint get_answer_deadline(const Attempt& attempt) const;
   [[nodiscard]] bool should_defer_answer(const Attempt& attempt, ConnectionSetup::State state,
@@ -167,6 +177,7 @@ class Connector {
   std::atomic<bool> has_running_dial_ = false;
   std::atomic<std::uint64_t> failed_accept_count_ = 0;
   std::atomic<std::uint64_t> accept_error_count_ = 0;
+  std::atomic<Duration> max_setup_duration_{};
 
   Mutex mutex_;  // A leaf lock.
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
@@ -185,6 +196,7 @@ class Connector {
   std::map<std::string, Attempt*> dials_by_name_;
   std::map<std::string, Attempt*> accepts_by_claimed_name_;  // The first of each name.
   TlsQueue tls_queue_;
+  std::set<std::pair<TimePoint, Attempt*>> unanswered_hellos_;  // By connected_at, until their notice.
   DialQueue dial_queue_;
   DialThrottle dial_throttle_;
   std::optional<RunQueueDelayReader> delay_reader_;

@@ -474,6 +474,67 @@ TEST_F(ConnectorTest, DoesNotAnswerADialerThatIsAboutToTimeOut) {
   EXPECT_FALSE(is_flight_answered(socket));
 }
 
+// The notice is due at 2 s, and useless after 3 s. A stall of this process in between changes that.
+TEST_F(ConnectorTest, ClientHelloThatStillWaitsGetsANoticeAndALongerTimeout) {
+  create_connector(4s);
+  const TimePoint start_time = Clock::now();
+  const int socket = queue_client_hello();
+  std::this_thread::sleep_for(2100ms);
+  unwrap_result(connector->start_thread());
+  wait_for_event(socket, POLLIN);
+  if (Clock::now() - start_time > 2900ms) GTEST_SKIP() << "the process was stalled";
+  EXPECT_TRUE(read_socket(socket).starts_with("seqqueue"));
+  wait_for_event(socket, POLLRDHUP);
+  EXPECT_GE(Clock::now() - start_time, 7s);
+}
+
+// The test accepts the connector's dial.
+class SlowAcceptorTest : public ConnectorTest {
+ protected:
+  static constexpr Duration kTimeout = 2s;
+
+  void SetUp() override {
+    create_connector(
+        kTimeout, {.on_dialed = [this](EstablishedConnection dialed) { result.set_value(dialed.started_at); },
+                   .on_dial_failed = [this](const std::string&, const Error&) { result.set_value({}); }});
+    unwrap_result(connector->start_thread());
+    const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
+    start_time = Clock::now();
+    connector->start_dial(second.name, unwrap_result(get_local_address(listener.get())), {}, true);
+    wait_for_event(listener.get(), POLLIN);
+    acceptor.emplace(second, ::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK), "");
+    wait_for_event(acceptor->socket, POLLIN);
+  }
+
+  TimePoint start_time;
+  std::optional<Endpoint> acceptor;
+  std::promise<std::optional<TimePoint>> result;  // The start of the session handshake's timeout.
+};
+
+TEST_F(SlowAcceptorTest, NoticeLetsADialOutlastItsTimeout) {
+  write_socket(acceptor->socket, "seqqueue");
+  if (Clock::now() - start_time > kTimeout / 2) GTEST_SKIP() << "the process was stalled";
+  std::this_thread::sleep_until(start_time + kTimeout + 100ms);
+  ASSERT_TRUE(acceptor->run_step());
+  const auto timeout_start = result.get_future().get();
+  if (!timeout_start && Clock::now() - start_time > kTimeout * 19 / 10)
+    GTEST_SKIP() << "the process was stalled";
+  EXPECT_TRUE(timeout_start);
+}
+
+TEST_F(SlowAcceptorTest, DialAcceptsOnlyOneNotice) {
+  write_socket(acceptor->socket, "seqqueueseqqueueseqqueue");
+  EXPECT_FALSE(result.get_future().get());
+}
+
+TEST_F(SlowAcceptorTest, LateAnswerRestartsTheTimeoutForTheSessionHandshake) {
+  std::this_thread::sleep_for(kTimeout / 2 + 50ms);
+  ASSERT_TRUE(acceptor->run_step());
+  const auto timeout_start = result.get_future().get();
+  if (!timeout_start && Clock::now() - start_time > kTimeout) GTEST_SKIP() << "the process was stalled";
+  EXPECT_GT(timeout_start, start_time + kTimeout / 2);
+}
+
 TEST_F(ConnectorTest, AnswersAResumptionBeforeEarlierCertificateHandshakes) {
   create_connector(1h);
   std::vector<int> hello_sockets(6);
