@@ -1,6 +1,7 @@
 #include "transport/connector.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -15,6 +16,10 @@ namespace {
 using std::chrono::milliseconds;
 using State = ConnectionSetup::State;
 
+// On Linux, nice applies to the calling thread, and the workers inherit it. A monitor's handshakes then weigh
+// about as much as one of its loops. Otherwise they delay its heartbeats, so that daemons change their
+// monitor and cause more handshakes. See journal/monitor-scale.md.
+constexpr int kMonitorNiceIncrement = 5;
 // A session reset cancels a dial and soon starts another. That one takes over the first one's ClientHello,
 // and its position in the peer's queue.
 constexpr Duration kCancelledDialLifetime = milliseconds(250);
@@ -74,6 +79,7 @@ Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator
       is_client_of_daemon_(config.is_client && get_peer_role(config.name) == PeerRole::daemon),
       peer_prefix_before_join_(config.peer_prefix_before_join),
       handshake_timeout_(config.handshake_timeout),
+      yields_to_sessions_(!config.is_client && get_peer_role(config.name) == PeerRole::monitor),
       max_accept_count_(get_descriptor_share(8, 256)),
       callbacks_(std::move(callbacks)),
       poller_(std::move(poller)),
@@ -82,6 +88,7 @@ Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator
 
 Result<void> Connector::start_thread() {
   auto thread = create_library_thread("seqlink-connect", [this] {
+    if (yields_to_sessions_) std::ignore = ::nice(kMonitorNiceIncrement);
     run_loop();
     release_openssl_thread_state();
   });

@@ -168,6 +168,7 @@ class Connector {
   const bool is_client_of_daemon_;
   const std::string peer_prefix_before_join_;
   const Duration handshake_timeout_;
+  const bool yields_to_sessions_;
   const std::size_t max_accept_count_;  // Of accepts_.
   const Callbacks callbacks_;
   SourceSelector source_selector_{source_ip_};

@@ -1,0 +1,31 @@
+# Monitors under 12,000 starting daemons
+
+## Problem
+
+With five monitors on three CPUs, 12,000 simultaneous boots took 30 s. Some daemons were shown as stalled because they had got no map update for 20 s,
+and the leader lost an election. All figures are single runs of `seqlink-map-benchmark --clients 0` on six CPUs of a 32-core virtual machine that was compiling.
+
+## Roofline
+
+In the profile, a handshake costs the monitors about 2.2 ms and the generator about 1.8 ms on this machine. A daemon's status costs the five monitors about 0.1 ms each second.
+So 10,000 daemons need 7 s of three CPUs for their handshakes alone, while the statuses of those that have joined take up to one of the three. Beyond that, the profile is flat.
+
+## Changes
+
+| Variant | Daemons | Boot, s | Slowest write, ms | Restart of all monitors, s | Unnecessary election |
+| --- | --- | --- | --- | --- | --- |
+| Before | 12,000 | 29.9 | 638 | 19.5 | Yes |
+| A refused update is sent again at `on_writable` | 12,000 | 53.4 | 1,731 | 52.3 | Yes |
+| The same | 10,000 | 12.7 | 468 | 9.4 | Yes |
+| And handshakes at nice 5 (kept) | 12,000 | 19.2 | 270 | 8.2 | No |
+| And handshakes at nice 10 | 12,000 | 38.2 | 363 | 13.3 | No |
+| The same | 10,000 | 9.3 | 228 | 8.1 | Not in the boot |
+
+**Wrong guess: that the stalled daemons came from refused updates alone.** A refused update did wait for the next status, while the send limit kept memory reserved for it. Repairing that
+gained nothing measurable, and the run was the worst of all.
+
+**The cause was the division of the CPU time among a monitor's threads.** Three threads computed handshakes, and the one loop that answers the daemons got as much as each of them.
+Its heartbeats came over 2 s late, so daemons changed their monitor, which caused more handshakes. A thread that held the node's mutex waited just as long, which caused the elections.
+With a lower priority for handshakes, established sessions go first. Nice 10 was not kept: on a host that other processes saturate, it would leave handshakes a ninth of a thread's share, not a third.
+
+The runs with 12,000 daemons vary by a factor of two, because the generator's three CPUs are saturated too.
