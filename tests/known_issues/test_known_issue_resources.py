@@ -8,7 +8,7 @@ from pathlib import Path
 
 import seqlink
 from known_issues import check_promise, known_issue
-from processes import ProcessGroup
+from processes import ProcessGroup, wait_until
 
 
 def read_resident_mib() -> int:
@@ -33,26 +33,19 @@ peer = seqlink.Messenger(
     name, credentials, data_directory=f"{directory}/{name}", peer_addresses={"server": address}
 )
 session = peer.open_session("server")
-message_count = 0
-try:
-    while True:
-        session.send(bytes(128), timeout=1)
-        message_count += 1
-except (seqlink.WouldBlockError, seqlink.TimedOutError):
-    print(message_count, flush=True)
+for _ in range(100_000):
+    session.send(bytes(128))
 sys.stdin.read()
 """
     group = ProcessGroup(tmp_path)
     with server, ExitStack() as stack:
         stack.callback(group.kill_processes)
         start_mib = read_resident_mib()
-        for name in (f"peer.{index}" for index in range(8)):
+        for name in (f"peer.{index}" for index in range(16)):
             authority.issue_credentials(name).save(tmp_path, name)
             group.start_program(sys.executable, "-c", program, tmp_path, name, server.listen_address)
-        remaining_count = 0
-        for sender in group.processes:
-            sender.wait_for_output_size(1)
-            remaining_count += int(sender.read_output())
+        wait_until(lambda: server.get_metrics().inbox_bytes >= 224 << 20)
+        remaining_count = 16 * 100_000
         while remaining_count > 0:
             remaining_count -= len(server.receive_batch())
         deadline = time.monotonic() + 15
