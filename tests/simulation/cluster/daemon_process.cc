@@ -152,9 +152,13 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
   if (can_exchange) session.last_contact_time = now;
 
   while (!session.to_daemon.empty() && environment_.can_send(monitor_index, slot_.machine)) {
-    if (slot_.update_loss_count > 0 &&
-        map::decode_map_message(session.to_daemon.front().payload.get_text())->has_update())
-      break;
+    const auto body = map::decode_map_message(session.to_daemon.front().payload.get_text()).value();
+    if (slot_.update_loss_count > 0 && body.has_update()) break;
+    // MapSubscriber ignores an update with a gap.
+    environment_.require_invariant(body.update().base_epoch() <= map_.get_epoch().value ||
+                                       session.epochs_after_refusals.contains(body.update().epoch()),
+                                   "{} got an update from epoch {} at epoch {}", slot_.name,
+                                   body.update().base_epoch(), map_.get_epoch().value);
     heartbeat_time_ = now;
     agent_.handle_message(monitor.name, session.to_daemon.front(), get_local_time());
     session.to_daemon.pop_front();
@@ -196,7 +200,7 @@ Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& 
   ++update_count_;
   const auto& history = monitors_.get_history();
   const std::uint64_t epoch = map_.get_epoch().value;
-  environment_.require_invariant(changes.has_value(), "{} got an update from epoch {} at epoch {}",
+  environment_.require_invariant(changes.has_value(), "{} cannot apply an update from epoch {} at epoch {}",
                                  slot_.name, update.base_epoch(), epoch);
   // A daemon needs the nonces of its own entry only.
   const auto is_same_entry = [this](const auto& committed, const auto& received) {

@@ -1,6 +1,7 @@
 #include "simulation/cluster/monitor_group.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "map/map_store.h"
 
@@ -38,7 +39,12 @@ bool SimulatedMonitor::send_map_message(const std::string& peer_name, const Mess
 // As in the server, the service learns of a refusal late, and may have sent further updates by then.
 bool SimulatedMonitor::send_map_update(const std::string& peer_name, const Message& update,
                                        MapEpoch known_epoch) {
-  if (!send_map_message(peer_name, update)) refused_updates.emplace_back(peer_name, known_epoch);
+  if (!send_map_message(peer_name, update)) {
+    refused_updates.emplace_back(peer_name, known_epoch);
+  } else if (std::ranges::count(refused_updates | std::views::keys, peer_name) > 0) {
+    sessions.at(peer_name)->epochs_after_refusals.insert(
+        map::decode_map_message(update.payload.get_text())->update().epoch());
+  }
   return true;
 }
 

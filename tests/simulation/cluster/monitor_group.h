@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "map/daemon_map.h"
@@ -20,6 +21,8 @@ struct MonitorSession {
   std::string client_name;
   std::deque<Message> to_monitor;
   std::deque<Message> to_daemon;
+  // Of the updates that the monitor has sent between a refusal and its report. Only those may have a gap.
+  std::set<std::uint64_t> epochs_after_refusals;
   Machine machine = 0;        // The daemon's.
   bool is_connected = false;  // On the daemon's side.
   bool is_open_at_monitor = false;
