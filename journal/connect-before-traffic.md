@@ -39,6 +39,40 @@ Those stages are unchanged.
 In one run of `storm` at the same size, quiet seconds had a p99 of 0.5 ms. `mark_down` had 0.6, `drop_connections` 1.4 and `mark_down_reset` 4.3, which misses three times the quiet figure.
 Its 2,146 resets delay writes for about 15 ms.
 
+## The return from an outage
+
+On 200 machines, the surviving writes waited 1.8 s in a pause and 3.6 s in a partition, although every peer had the flag after 0.8 and 1.6 s.
+The first guesses were the map's distribution, the retry budget and the generator. The histories, split by second, refuted all three:
+
+| Partition from 34.6 to 45.3 s | |
+| --- | --- |
+| Surviving writes that took over 537 ms, of 228,000 in second 35 | 357 |
+| The same in second 48 | 10,082 |
+| The targets are up again, at the median of each host | 47.5 to 48.4 s |
+| 90% of their sessions have written their backlog | 49.5 to 54.7 s |
+
+The worst second was after the fault. Each target had queued its own writes for 11 s, about 245 MB on each host. It was marked up as soon as it reached two hosts, and its replies
+then waited behind that backlog. The pause had the same shape. One machine never showed it, because loopback carries such a backlog in a fraction of a second.
+
+So `ConnectionWait` also runs after an outage, and a session with unwritten messages is not ready. The report now has the surviving p99 of each second.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What shows a backlog? | Unwritten messages | The state `replaying`: a short pause leaves the connections open. Unconfirmed messages: an ack can take 2 s |
+| How long? | While the backlog reaches a new minimum every 5 s, for at most 30 s | A fixed 5 s: the slowest hosts needed 14 s. No limit: a saturated daemon would never return |
+| Delay the mark-up instead? | No | Applications copy the data of a daemon that stays down |
+
+`return-with-backlog.toml` reproduces it with a packet rate limit, on three cores of a busy machine:
+
+| | Partition of 11 s: worst-second p99, ms | Until recovery, s |
+| --- | --- | --- |
+| Before | 2,550 | 5.3 |
+| After | 78 | 4.2 |
+
+**The recovery of 24 s** on 200 machines is that of one session. Seven of the ten hosts had written their backlog after 10 s, and the other three after 15 s, each with nearly all
+its long sessions at once, which suggests the capacity of those hosts' tunnels. Two sessions of the slowest one then took 18 and 24 s. Their receivers were on two of the fleet's
+slowest hosts, whose own writes took up to 400 ms. Whether BBR or `ReplayLimiter` held those two back is not known. The flag keeps new requests off a host that is draining.
+
 ## Retry budgets
 
 A failover on the map's verdict is bounded by the monitors' cap. Any other retry spends a `RetryBudget`, which earns a tenth of a retry for each request.

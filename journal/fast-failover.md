@@ -65,7 +65,11 @@ The first run showed 21 s. The load generator had recorded both zones as one sou
 ## On 200 machines
 
 One run of `fleet-failover.toml` with 2,400 daemons had no retry storm (0.4% retried) and no false mark-down. The `replication` stream waited 1,778 ms for the pause,
-although every peer had the flag after 799 ms, and 3,557 ms for a partition that took up to 1.9 s to install. Neither wait is explained.
+although every peer had the flag after 799 ms, and 3,557 ms for a partition that took up to 1.9 s to install. Both waits came [after the daemons had returned](connect-before-traffic.md#the-return-from-an-outage).
 
 It had 439 false verdicts in 75 s. The monitors' rate-limited logs show 313 verdicts, true ones included: 270 set `is_slow`, often on the same hosts again, and 43 set `is_unresponsive`.
-Where a line names the probe timeout, that is 136 to 745 ms. The run preceded [the longer evidence for `is_slow`](slow-daemons.md#what-failed), which has not run on those machines.
+Where a line names the probe timeout, that is 136 to 745 ms. The run preceded [the stricter evidence for `is_slow`](slow-daemons.md#on-200-machines).
+
+The false `is_unresponsive` verdicts hit 35 daemons on seven hosts, for 0.2 to 2.7 s. On the five hosts that were checked, three quarters of their own writes took over 300 ms in such a
+second. A witness has one sample a second of such a host, and the host's own daemons have hundreds. So a suspect now gets its own probe timeout, up to twice the median.
+On a quiet network that costs at most 100 ms, and only for a daemon that has just seen a delay of that size.

@@ -32,3 +32,20 @@ One run each. The seventh target may have been a peak source, which is exempt. T
 The first version flagged on one second of evidence. On the `fleet` profile with saturated CPUs, it flagged daemons in each of three runs, most of them
 while they worked through their backlog after a partition. A daemon is now exempt for 5 s after its return, and the evidence must last longer
 where the probes have seen long delays.
+
+## On 200 machines
+
+Daemons that no fault had touched were flagged 264 times, on 23 hosts. Those hosts were in fact slower than the others, by their own writes:
+
+| Host | Flags | Lower quartile of its writes in a typical flagged second, ms |
+| --- | --- | --- |
+| A typical one | 0 | 4 to 10 |
+| 100 | 25 | 35 |
+| 122 | 22 | 50 |
+| 104 | 31 | 80, and at times 300 |
+
+But the cluster's p99 was 155 ms without a fault, so they did not stand out from what the network did anyway. They also used up the limit of 5%.
+
+A witness now reports a peer only if it exceeds the upper quartile by the longest recent delay, which the probe timeout gives. That alone would let a very slow daemon raise the timeout
+and hide behind it. So 15 interquartile ranges also suffice, which keeps a daemon that is 20 times as slow above the threshold in every case. A larger fixed multiple was rejected:
+on a quiet network, a handler of 1 ms is only about seven times the upper quartile.

@@ -114,10 +114,11 @@ void ProbeReporter::send_current_report(const Witness& witness, bool is_urgent, 
     report.mutable_latest_query()->set_time_ns(query_time_ns_);
   }
   for (const std::string& name : reported_peers_) {
-    if (report.is_isolated()) break;
     report.add_unanswered_peers(map::get_peer_key(name));
     // The monitor may have failed together with that peer, and would then never send the verdict.
-    if (!report.is_isolated() && is_awaiting_verdict(name)) report.set_needs_ack(true);
+    const bool is_evidence = !report.is_isolated() || map::get_label(*find_peer(name), "zone") !=
+                                                          map::get_label(*witness.entry, "zone");
+    if (is_evidence && is_awaiting_verdict(name)) report.set_needs_ack(true);
   }
   subscriber_.send_probe_message(message.SerializeAsString());
   if (report.needs_ack()) {

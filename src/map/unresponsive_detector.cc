@@ -24,6 +24,9 @@ constexpr Duration kMinAnswerTimeout = milliseconds(20);
 constexpr int kAnswerDelayMultiple = 3;
 // The delays that have raised a probe's timeout can also affect that answer.
 constexpr int kProbeTimeoutDivisor = 5;
+// A suspect has seen more of its own host's delays than any witness. So it gets its own probe timeout, up to
+// this multiple of the cluster's median.
+constexpr int kMaxOwnTimeoutMultiple = 2;
 // A query can be lost, and a daemon that has answered can fail later.
 constexpr Duration kMinRepeatInterval = milliseconds(125);
 constexpr Duration kMaxRepeatInterval = kStatusInterval;
@@ -84,7 +87,7 @@ void UnresponsiveDetector::follow_entry(DaemonIndex index) {
 
 void UnresponsiveDetector::follow_flag(DaemonIndex index) {
   Daemon& daemon = daemons_[index];
-  if (!daemon.entry->is_unresponsive || is_connecting(*daemon.entry)) {
+  if (!has_probe_flag(*daemon.entry)) {
     flagged_.erase(index);
   } else if (flagged_.insert(index).second) {
     const bool is_flapping = clock_ - std::exchange(daemon.flag_time, clock_) < kFlapInterval;
@@ -122,6 +125,7 @@ void UnresponsiveDetector::record_report(const proto::ProbeReport& message, Time
   report.sequence = message.sequence();
   report.map_epoch = {message.map_epoch()};
   report.is_isolated = message.is_isolated();
+  report.is_connecting = message.is_connecting();
   if (clock_ - std::exchange(report.arrival_time, clock_) > kReportLifetime) daemon.return_time = kNever;
   if (daemon.return_time == kNever && report.map_epoch >= daemon.flag_epoch) daemon.return_time = clock_;
   const TimePoint query{Duration(message.latest_query().time_ns())};
@@ -136,7 +140,7 @@ void UnresponsiveDetector::record_report(const proto::ProbeReport& message, Time
     if (peer && daemons_[*peer].entry->state_epoch <= report.map_epoch) peers.push_back(*peer);
   }
   std::ranges::sort(peers);
-  set_unanswered_peers(*index, std::move(peers));
+  set_unanswered_peers(*index, std::move(peers), report.is_isolated);
 }
 
 void UnresponsiveDetector::record_client_suspect(std::uint64_t peer_key) {
@@ -146,8 +150,11 @@ void UnresponsiveDetector::record_client_suspect(std::uint64_t peer_key) {
   if (index && !inquiries_.contains(*index)) suspects_.insert(*index);
 }
 
-void UnresponsiveDetector::set_unanswered_peers(DaemonIndex reporter_index, std::vector<DaemonIndex> peers) {
-  std::vector<DaemonIndex>& previous_peers = daemons_[reporter_index].report.unanswered_peers;
+void UnresponsiveDetector::set_unanswered_peers(DaemonIndex reporter_index, std::vector<DaemonIndex> peers,
+                                                bool is_isolated) {
+  Report& report = daemons_[reporter_index].report;
+  report.isolated_peers = is_isolated ? std::exchange(peers, {}) : std::vector<DaemonIndex>();
+  std::vector<DaemonIndex>& previous_peers = report.unanswered_peers;
   for (const DaemonIndex peer : previous_peers) {
     if (!std::ranges::binary_search(peers, peer)) daemons_[peer].reporters.erase(reporter_index);
   }
@@ -155,7 +162,7 @@ void UnresponsiveDetector::set_unanswered_peers(DaemonIndex reporter_index, std:
     if (!std::ranges::binary_search(previous_peers, peer)) daemons_[peer].reporters.insert(reporter_index);
     if (may_be_flagged(*daemons_[peer].entry) && is_witness(reporter_index)) suspects_.insert(peer);
   }
-  if (peers.empty()) {
+  if (peers.empty() && report.isolated_peers.empty()) {
     reporters_.erase(reporter_index);
   } else {
     reporters_.insert(reporter_index);
@@ -277,10 +284,12 @@ void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquir
   findings.reported.insert(index);
   if (has_answered(index, inquiry)) return;
   const TimePoint oldest_query = std::max(inquiry.first_query, last_evaluation_time_ - kReportLifetime);
-  const auto get_answer_timeout = [this](const Daemon& witness) {
+  const Duration total_timeout =
+      std::clamp(daemon.probe_timeout, median_timeout_, kMaxOwnTimeoutMultiple * median_timeout_);
+  const auto get_answer_timeout = [&](const Daemon& witness) {
     return std::max({kMinAnswerTimeout, witness.probe_timeout / kProbeTimeoutDivisor,
                      kAnswerDelayMultiple * witness.report.answer_delay,
-                     median_timeout_ - witness.probe_timeout});
+                     total_timeout - witness.probe_timeout});
   };
   const std::vector<DaemonIndex> witnesses = list_witnesses([&](const Daemon& witness) {
     return witness.report.latest_query >= oldest_query &&
@@ -328,7 +337,8 @@ void UnresponsiveDetector::check_zone_links() {
   std::vector<ZoneLinkDetector::BadPath> paths;
   for (const DaemonIndex index : reporters_) {
     if (!is_running(daemons_[index])) continue;
-    for (const DaemonIndex peer : daemons_[index].report.unanswered_peers) {
+    const Report& report = daemons_[index].report;
+    for (const DaemonIndex peer : report.is_isolated ? report.isolated_peers : report.unanswered_peers) {
       if (is_running(daemons_[peer]) && daemons_[peer].zone != daemons_[index].zone)
         paths.push_back({make_end(index), make_end(peer)});
     }
@@ -367,6 +377,7 @@ bool UnresponsiveDetector::has_recovered(const Daemon& daemon) const {
     return clock_ - daemon.flag_time >= kMaxReconnectTime && !has_witness(daemon) &&
            detector_.is_heard_by_peer(*daemon.entry);
   }
+  if (report.is_connecting) return false;  // ConnectionWait limits that time.
   const bool has_all_connections =
       !report.is_isolated && !has_witness(daemon) &&
       std::ranges::none_of(report.unanswered_peers, [this](DaemonIndex index) { return is_witness(index); });

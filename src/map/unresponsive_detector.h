@@ -69,7 +69,9 @@ class UnresponsiveDetector {
     std::uint64_t sequence = 0;
     MapEpoch map_epoch;
     bool is_isolated = false;
-    std::vector<DaemonIndex> unanswered_peers;  // Sorted.
+    bool is_connecting = false;
+    std::vector<DaemonIndex> unanswered_peers;  // Sorted. Empty if it is isolated.
+    std::vector<DaemonIndex> isolated_peers;    // That list of an isolated daemon.
     Duration arrival_time = kNever;
     TimePoint latest_query;  // The latest one that it has answered.
     Duration answer_delay{};
@@ -109,7 +111,8 @@ class UnresponsiveDetector {
   void follow_map();
   void follow_entry(DaemonIndex index);
   void follow_flag(DaemonIndex index);
-  void set_unanswered_peers(DaemonIndex reporter_index, std::vector<DaemonIndex> peers);
+  void set_unanswered_peers(DaemonIndex reporter_index, std::vector<DaemonIndex> peers,
+                            bool is_isolated = false);
   [[nodiscard]] std::optional<DaemonIndex> find_process(std::string_view name, std::uint64_t incarnation,
                                                         std::uint64_t boot_nonce);
   void expire_reports();
@@ -154,7 +157,7 @@ class UnresponsiveDetector {
   std::size_t max_flag_count_ = 0;
   std::set<DaemonIndex> flagged_;
 
-  std::set<DaemonIndex> reporters_;  // Those with unanswered peers.
+  std::set<DaemonIndex> reporters_;  // Those with unanswered peers, also if they are isolated.
   std::set<DaemonIndex> suspects_;   // Reported since the last evaluation.
   Duration median_timeout_{};
   Duration median_timeout_time_ = kNever;

@@ -13,6 +13,7 @@ struct SurvivingLatency {
   LatencyHistogram total;
   std::optional<double> worst_second_p99_ms;
   std::optional<double> after_verdict_p99_ms;
+  std::vector<std::pair<std::size_t, double>> p99_ms_by_second;
 };
 
 // Leaves out the records whose source is unknown.
@@ -92,6 +93,7 @@ std::vector<SurvivingLatency> measure_fault(const History& history, const Livene
       if (histograms[index].get_count() == 0) continue;
       const double p99_ms = histograms[index].compute_percentile_ms(0.99);
       SurvivingLatency& stream = streams[index];
+      stream.p99_ms_by_second.emplace_back(second, p99_ms);
       stream.worst_second_p99_ms = std::max(stream.worst_second_p99_ms.value_or(0), p99_ms);
       if (is_after_verdict(history, liveness, fault_index, second))
         stream.after_verdict_p99_ms = std::max(stream.after_verdict_p99_ms.value_or(0), p99_ms);
@@ -113,12 +115,13 @@ void add_fault_latencies(const History& history, const LivenessSummary& liveness
     Report& fault = report["faults"][fault_index];
     for (std::size_t index = 0; index < streams.size(); ++index) {
       const std::string& name = history.run.traffic_names[index];
-      const auto& [total, p99_ms, after_verdict_p99_ms] = streams[index];
+      const auto& [total, p99_ms, after_verdict_p99_ms, p99_ms_by_second] = streams[index];
       // Null, not 0, so that a stream without a surviving source cannot seem to meet a target.
       const bool has_operations = total.get_count() > 0;
       fault["surviving_worst_second_p99_ms"][name] = p99_ms ? Report(*p99_ms) : Report();
       fault["surviving_after_verdict_p99_ms"][name] =
           after_verdict_p99_ms ? Report(*after_verdict_p99_ms) : Report();
+      fault["surviving_p99_ms_by_second"][name] = p99_ms_by_second;
       fault["surviving_max_ms"][name] = has_operations ? Report(total.compute_percentile_ms(1)) : Report();
       fault["surviving_refused"][name] = has_operations ? Report(total.get_refused_count()) : Report();
       fault["surviving_reset"][name] = has_operations ? Report(total.get_reset_count()) : Report();

@@ -79,7 +79,7 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
   };
   append_names(unresponsive_names, "unresponsive, so work fails over");
   append_names(slow_names, "slow, so work may avoid them");
-  append_names(connecting_names, "connecting to peers after a boot");
+  append_names(connecting_names, "connecting to peers after a boot or an outage");
   append_names(daemons->unheard_daemons,
                fmt::format("up without a status for {} s",
                            std::chrono::duration<double>(settings.status_timeout).count()));

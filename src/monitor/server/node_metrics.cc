@@ -91,7 +91,8 @@ std::vector<metrics::Metric> collect_metrics(const Node& node, std::uint64_t ref
   add_gauge("seqlink_monitor_slow_daemons", "Daemons that are up, and flagged because they answer slowly.",
             map.slow_count);
   add_gauge("seqlink_monitor_connecting_daemons",
-            "Daemons that have booted, and get no work until they have connected.", map.connecting_count);
+            "Daemons that have booted or returned, and get no work until their sessions are ready.",
+            map.connecting_count);
   add_gauge(
       "seqlink_monitor_unhealthy_daemons",
       "Daemons that are unheard, unverified, stalled, unresponsive, down, or retired other than by an "

@@ -165,6 +165,18 @@ TEST_P(UnresponsiveTest, WitnessesWithShortTimeoutsWaitForTheMedianOfTheCluster)
   EXPECT_TRUE(wait_until_flag(0, true, 1500ms + kFlagBound));
 }
 
+TEST_P(UnresponsiveTest, DaemonThatHasSeenLongDelaysGetsUpToTwiceTheMedianTimeout) {
+  start_cluster();
+  for (const std::size_t index : make_indexes(15)) world->get_slot(index).probe_timeout = 1s;
+  world->get_slot(0).probe_timeout = 10s;
+  world->run_for(2s);
+  world->pause_daemon(0, 1800ms);
+  world->run_for(5s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+  world->pause_daemon(0, 2900ms);
+  EXPECT_TRUE(wait_until_flag(0, true, 2s + kFlagBound));
+}
+
 TEST_P(UnresponsiveTest, FlappingDaemonStaysFlaggedForLongerEachTime) {
   start_cluster();
   for (int count = 0; count < 20; ++count) {
@@ -229,6 +241,28 @@ TEST_P(ZoneLinkTest, OneOfTwoZonesWithoutALinkIsFlaggedAndThenStaysDown) {
     EXPECT_EQ(world->count_changes(StateCause::down_timeout), 0);
     ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
   }
+}
+
+TEST_P(ZoneLinkTest, OneZoneYieldsIfNearlyAllPeersAreAcrossTheLink) {
+  create_world({.host_count = 8, .daemons_per_host = 2, .hosts_per_zone = 4});
+  for (const std::size_t index : make_indexes(2 * kZoneSize)) {
+    // Its only peer in its own zone is on the next or the previous host.
+    std::erase_if(world->get_slot(index).peer_indexes, [&](std::size_t peer) {
+      return peer / kZoneSize == index / kZoneSize && peer != (index ^ 2U);
+    });
+  }
+  world->start_all_daemons();
+  world->run_for(15s);
+  const std::array<std::size_t, 3> expected_counts{0, kZoneSize, 0};
+  world->cut_zones_apart(0, 1, 60s);
+  world->run_for(5s);
+  EXPECT_EQ(count_daemons(is_available), expected_counts);
+  for (int second = 5; second < 60; ++second) {
+    world->run_for(1s);
+    ASSERT_EQ(count_daemons(is_available), expected_counts) << "after " << second + 1 << " s";
+  }
+  EXPECT_EQ(list_down_daemons().size(), kZoneSize);
+  world->require_convergence();
 }
 
 TEST_P(ZoneLinkTest, ShortCutMarksNobodyDown) {

@@ -120,6 +120,7 @@ TEST_F(VerdictTest, LatencyAfterTheVerdictCoversTheRestOfTheFault) {
   const Report fault = finish_and_report()["faults"][0];
   EXPECT_EQ(fault["surviving_worst_second_p99_ms"]["writes"], 40);
   EXPECT_EQ(fault["surviving_after_verdict_p99_ms"]["writes"], 3);
+  EXPECT_EQ(fault["surviving_p99_ms_by_second"]["writes"].dump(), "[[6,40.0],[7,2.0],[14,3.0],[15,20.0]]");
 }
 
 TEST_F(VerdictTest, AfterTheLossOfALinkTheSideWithoutVerdictsSurvives) {

@@ -21,7 +21,7 @@ TEST(DaemonReportTest, NamesBothKindsOfFlagAndOnlyAVerdictIsUnhealthy) {
   EXPECT_EQ(summary.at("unhealthy").at(0).at("is_unresponsive"), true);
   EXPECT_EQ(summary.at("unhealthy").at(0).at("unresponsive_cause"), "unanswered_probes");
   EXPECT_THAT(report.text, testing::HasSubstr("unresponsive (unanswered_probes)"));
-  EXPECT_THAT(report.text, testing::HasSubstr("1 connecting to peers after a boot: daemon.2\n"));
+  EXPECT_THAT(report.text, testing::HasSubstr("1 connecting to peers after a boot or an outage: daemon.2\n"));
 }
 
 TEST(DaemonReportTest, NamesASlowDaemonWhichStaysHealthy) {

@@ -154,6 +154,17 @@ TEST_F(AdminRetryTest, CopyIsRefusedOnceItsEpochIsNotRetained) {
   EXPECT_EQ(reply.error().code, ErrorCode::timed_out);
 }
 
+TEST_F(AdminRetryTest, ChangeOfAValueMayNameNoDaemon) {
+  AdminRequest change;
+  change.set_operation(AdminRequest::CHANGE_VALUE);
+  change.set_key("counter");
+  change.set_value("1");
+  change.add_names("daemon.0");
+  const Result<AdminReply> reply = execute_request(change);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::invalid_argument);
+}
+
 TEST_F(AdminRetryTest, HistoryHasExactlyTheLastEpochsAfterARestart) {
   AdminRequest change;
   change.set_operation(AdminRequest::CHANGE_VALUE);

@@ -1,0 +1,77 @@
+// A daemon that returns from an outage with a backlog. See cluster/connection_wait.h.
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_fixture.h"
+
+namespace seqlink::cluster::simulation {
+namespace {
+
+// The shorter outage sets only the flag, and the longer one marks the daemon down.
+constexpr std::array<Duration, 2> kOutageDurations{2s, 12s};
+
+class ReturnTest : public ClusterScenarioTest {
+ protected:
+  // Returns at the end of the pause.
+  void pause_with_backlog(Duration pause_duration, Duration drain_duration) {
+    world->pause_daemon(0, pause_duration);
+    world->run_for(pause_duration - kStep);
+    ASSERT_FALSE(is_available(world->get_entry(0)));
+    world->get_slot(0).backlog_end_time = world->get_environment().get_time() + drain_duration;
+  }
+  bool wait_until_available(Duration timeout) {
+    return world->run_until([&] { return is_available(world->get_entry(0)); }, timeout);
+  }
+};
+
+TEST_P(ReturnTest, DaemonIsUpButUnavailableUntilItHasWrittenItsBacklog) {
+  for (const Duration duration : kOutageDurations) {
+    start_cluster();
+    pause_with_backlog(duration, 15s);
+    EXPECT_FALSE(wait_until_available(kLivenessBound));
+    EXPECT_EQ(world->get_entry(0).state, DaemonState::up);
+    EXPECT_FALSE(wait_until_available(15s - kLivenessBound));
+    EXPECT_TRUE(wait_until_available(1s));
+  }
+}
+
+TEST_P(ReturnTest, BacklogThatDoesNotShrinkKeepsTheFlagOnlyUntilTheTimeout) {
+  for (const Duration duration : kOutageDurations) {
+    start_cluster();
+    world->get_slot(0).constant_backlog_count = 100;
+    pause_with_backlog(duration, {});
+    EXPECT_FALSE(wait_until_available(ConnectionWait::kTimeout));
+    EXPECT_TRUE(wait_until_available(3s));
+  }
+}
+
+TEST_P(ReturnTest, LongBacklogKeepsTheFlagOnlyForTheMaximumDuration) {
+  start_cluster();
+  pause_with_backlog(2s, 40s);
+  EXPECT_FALSE(wait_until_available(ConnectionWait::kMaxDuration));
+  EXPECT_TRUE(wait_until_available(2s));
+}
+
+TEST_P(ReturnTest, FlagForABacklogSurvivesAChangeOfLeader) {
+  for (const Duration duration : kOutageDurations) {
+    start_cluster();
+    pause_with_backlog(duration, 15s);
+    world->run_for(4s);
+    world->restart_monitor(world->get_monitors().get_leader().value(), 5s);
+    EXPECT_FALSE(wait_until_available(11s));
+    EXPECT_TRUE(wait_until_available(1s));
+  }
+}
+
+TEST_P(ReturnTest, MarkDownByAnAdministratorIsNoOutage) {
+  start_cluster();
+  world->get_slot(0).constant_backlog_count = 100;
+  world->send_admin_request(map::proto::AdminRequest::MARK_DOWN, {0});
+  ASSERT_TRUE(wait_until_state(0, DaemonState::down));
+  ASSERT_TRUE(wait_until_state(0, DaemonState::up));
+  EXPECT_TRUE(is_available(world->get_entry(0)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReturnTest, testing::Range<std::uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace seqlink::cluster::simulation
