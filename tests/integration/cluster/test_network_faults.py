@@ -3,7 +3,7 @@
 import signal
 import subprocess
 import sys
-import time
+import threading
 
 import pytest
 from host_network import (
@@ -127,9 +127,13 @@ def check_pause_sets_and_clears_is_unresponsive():
     # On a saturated machine, the timeout of the probes can exceed one pause.
     def is_flagged_during_pause() -> bool:
         network.daemons[0].child.send_signal(signal.SIGSTOP)
-        time.sleep(3)
-        is_flagged: bool = list_daemons()[0]["unresponsive_cause"] == "unanswered_probes"
-        network.daemons[0].child.send_signal(signal.SIGCONT)
+        # A timer ends the pause, so that a slow command cannot extend it until the daemon is stalled.
+        timer = threading.Timer(3, network.daemons[0].child.send_signal, [signal.SIGCONT])
+        timer.start()
+        is_flagged = False
+        while timer.is_alive() and not is_flagged:
+            is_flagged = list_daemons()[0]["unresponsive_cause"] == "unanswered_probes"
+        timer.join()
         return is_flagged
 
     poll_until(is_flagged_during_pause)
