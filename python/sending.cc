@@ -196,7 +196,7 @@ std::uint64_t start_queued_call(const QueueSession& session, Channel channel, co
 }
 
 ErrorCode parse_error_code(std::string_view name) {
-  for (int value = 0; value <= static_cast<int>(ErrorCode::cancelled); ++value) {
+  for (int value = 0; value <= static_cast<int>(kLastErrorCode); ++value) {
     if (to_string(static_cast<ErrorCode>(value)) == name) return static_cast<ErrorCode>(value);
   }
   raise_error({ErrorCode::invalid_argument, fmt::format("error '{}' is not the name of an ErrorCode", name)});

@@ -13,9 +13,6 @@
 
 namespace seqlink {
 
-// Counts the committed changes of the map. The empty map has epoch 0.
-using MapEpoch = Counter<struct MapEpochTag>;
-
 enum class DaemonState {
   up,
   down,     // Suspected. Its sessions stay open.
@@ -128,6 +125,23 @@ struct MapValue {
   friend bool operator==(const MapValue&, const MapValue&) = default;
 };
 
+inline constexpr std::chrono::seconds kMinBlocklistDuration{1};
+inline constexpr std::chrono::seconds kDefaultBlocklistDuration = std::chrono::hours(1);
+inline constexpr std::chrono::seconds kMaxBlocklistDuration = std::chrono::days(30);
+// The second half is for the certificate names that have fewer than kReservedBlocklistEntriesPerName.
+inline constexpr std::size_t kMaxBlocklistEntryCount = 8192;
+inline constexpr std::size_t kReservedBlocklistEntriesPerName = 16;
+
+// A client process that the daemons and the monitors refuse.
+struct BlocklistEntry {
+  ClientId client_id;
+  Duration duration{};        // From `epoch` until it expires. 0 in a change that removes the entry.
+  MapEpoch epoch;             // Of its latest change.
+  Duration remaining_time{};  // Set only by MonitorClient::list_blocklist.
+
+  friend bool operator==(const BlocklistEntry&, const BlocklistEntry&) = default;
+};
+
 // The map at `epoch`, or the part of it that changed. Sorted by name.
 struct DaemonList {
   MapEpoch epoch;
@@ -140,6 +154,7 @@ struct DaemonList {
   std::vector<std::string> unverified_daemons;
   std::vector<MapValue> values;              // Sorted by key.
   std::vector<std::string> removed_daemons;  // Only in a change: an administrator has removed these names.
+  std::vector<BlocklistEntry> blocklist;     // Sorted by client_id.
 };
 
 // All that one epoch has changed. Each list is sorted.
@@ -149,6 +164,7 @@ struct MapChange {
   std::vector<std::string> removed_daemons;
   std::vector<MapValue> values;
   std::optional<ClusterSettings> settings;  // Empty if they are those of the previous epoch.
+  std::vector<BlocklistEntry> blocklist;
 
   friend bool operator==(const MapChange&, const MapChange&) = default;
 };

@@ -80,6 +80,9 @@ struct MessengerConfig {
   // A client only dials. Any number of clients may share a name: peers see NAME#INSTANCE, with a new
   // random instance for each session, and forget it when the session ends.
   bool is_client = false;
+  // The clients of one process that have the same name and client_index have the same ClientId, so one
+  // blocklist entry fences them together. With another index, a fenced process can start over.
+  std::uint64_t client_index = 0;
   Security security = Security::encrypted;
   JoinPolicy join_policy = JoinPolicy::first_session;
   // Until it has joined, the process connects only to names with this prefix.

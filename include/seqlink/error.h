@@ -28,7 +28,11 @@ enum class ErrorCode {
   resource_exhausted,  // A limit on memory, threads or descriptors was reached. The operation had no effect.
   used_after_fork,     // The object belongs to the parent process. A child creates its own.
   cancelled,           // CallHandle::cancel, or the reset of the session for which a deferred call was made.
+  fenced,              // This client is on the blocklist. A call that was already sent may have taken effect.
+  stale_map_epoch,     // For DeliveryContext::reject: the request was made for an outdated map.
 };
+
+inline constexpr ErrorCode kLastErrorCode = ErrorCode::stale_map_epoch;
 
 [[nodiscard]] std::string_view to_string(ErrorCode code);
 

@@ -140,12 +140,21 @@ struct CallTag {
 };
 }  // namespace detail
 
+// How long a received message waits for its min_map_epoch.
+inline constexpr std::chrono::seconds kMapEpochTimeout{4};
+
 struct Message {
   Payload payload;
   MessageHeader header;
   Channel channel = 0;
   // Up to kMaxMetadataBytes in a separate buffer, so that the payload is not copied and stays aligned.
   Payload metadata{};
+  // The receiver dispatches the message only once its map has this epoch, and on_map_change has seen it.
+  // Only the later messages of this channel and session wait too. After kMapEpochTimeout, a call is rejected
+  // with unavailable, and any other message resets the session. Unless the receiver is a ClusterMember or a
+  // ClusterClient of release 0.5.0 or later, the send or the call fails with protocol_error. If the session
+  // has not connected yet, it is reset then.
+  MapEpoch min_map_epoch{};
   detail::CallTag call_tag{};
 };
 

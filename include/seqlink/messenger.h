@@ -33,6 +33,7 @@
 namespace seqlink {
 
 namespace detail {
+class MapAccess;
 class PauseHold;
 class PeerDirectory;
 class PendingDelivery;
@@ -102,7 +103,8 @@ class Session {
   // Queues `message` and returns its sequence number on message.channel. Never blocks or calls a handler.
   // On a dispatch thread, the socket write follows after the handler has returned. See also SendBatch.
   // Errors: would_block, or unavailable if the peer is stuck and memory is short (on_writable follows both);
-  // session_reset, message_too_large, shutting_down, invalid_argument (message.channel >= kChannelCount).
+  // session_reset, message_too_large, shutting_down, invalid_argument (message.channel >= kChannelCount),
+  // fenced (in place of session_reset, if that was the reason), protocol_error (see Message::min_map_epoch).
   [[nodiscard]] SendResult send(const Message& message) const;
 
   // Whether `channel` has refused a message because its queues exceed target_queueing_delay, and still has no
@@ -120,7 +122,7 @@ class Session {
   [[nodiscard]] CallHandle call(const Message& request, Duration timeout, CallCallback callback) const;
 
   // Waits until every message accepted or deferred before the call is confirmed or withdrawn.
-  // Errors: timed_out, session_reset, shutting_down, called_in_handler.
+  // Errors: timed_out, session_reset, fenced, shutting_down, called_in_handler.
   [[nodiscard]] Expected<void, ErrorCode> flush(Duration timeout) const;
 
   // Asks the peer to confirm the accepted messages as soon as it delivers them, without waiting. Otherwise
@@ -143,6 +145,11 @@ class Session {
   void abort_connection() const;
 
   [[nodiscard]] const std::string& get_peer_name() const;
+  // Empty unless the peer is a client of release 0.5.0 or later.
+  [[nodiscard]] ClientId get_peer_client_id() const;
+  // Whether the peer's work must be dropped: it has been blocklisted since this session began, or the key of
+  // its latest connection is revoked. Call it under the lock that orders the writes. It takes no lock itself.
+  [[nodiscard]] bool is_fenced() const;
   // The role that the peer's certificate proves.
   [[nodiscard]] PeerRole get_peer_role() const;
   // The key_fingerprint of each certificate in the chain of the peer's latest connection, also after that has
@@ -220,6 +227,9 @@ class DeliveryContext {
 
   // Whether the peer sent the message with call.
   [[nodiscard]] bool is_call() const;
+
+  // Session::is_fenced of the session that carried the message.
+  [[nodiscard]] bool is_fenced() const;
 
  protected:
   DeliveryContext() = default;
@@ -389,7 +399,8 @@ class Messenger {
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
 
   // Replaces the set of revoked keys (CertificateInfo::key_fingerprint). A peer with one of them in its
-  // certificate chain loses its connections at once, and is refused, as when a certificate expires.
+  // certificate chain loses its connections at once, and is refused, as when a certificate expires. Its
+  // undispatched messages are dropped. It replays them if it continues the session with another key.
   void set_revoked_keys(std::set<std::string> key_fingerprints);
   // The process's certificate, its intermediates, then its authorities.
   [[nodiscard]] std::vector<CertificateInfo> list_certificates() const;
@@ -433,6 +444,8 @@ class Messenger {
   void shutdown();
 
   [[nodiscard]] const std::string& get_name() const;
+  // Empty unless MessengerConfig::is_client is set.
+  [[nodiscard]] ClientId get_client_id() const;
   [[nodiscard]] Incarnation get_incarnation() const;
   [[nodiscard]] Address get_listen_address() const;
   // The largest payload that `channel` carries. Precondition: channel < kChannelCount.
@@ -448,6 +461,7 @@ class Messenger {
 
  private:
   friend class ApplicationLoop;
+  friend class detail::MapAccess;
   friend class detail::PeerDirectory;
   friend class detail::ProbeAccess;
   explicit Messenger(std::shared_ptr<detail::Runtime> runtime);

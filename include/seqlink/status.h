@@ -13,17 +13,21 @@
 namespace seqlink {
 
 enum class ResetReason {
-  peer_restarted,       // The peer has a higher incarnation.
-  peer_retired,         // The peer's incarnation was retired.
-  peer_closed,          // The peer closed the session, or its session_timeout expired.
-  local_close,          // Session::close.
-  session_timeout,      // No connection for session_timeout, or only ones that pass no message data.
-  incarnation_changed,  // This process took a new incarnation.
-  superseded,           // A peer knows a higher incarnation of this process's name.
-  message_too_large,    // A message exceeds the receiver's maximum.
-  shutdown,             // Messenger::shutdown.
-  delivery_abandoned,   // The receiver dropped a DeferredConfirmation, or has no on_message.
-  evicted,              // The peer is a stuck client, and held memory that other sessions needed.
+  peer_restarted,         // The peer has a higher incarnation.
+  peer_retired,           // The peer's incarnation was retired.
+  peer_closed,            // The peer closed the session, or its session_timeout expired.
+  local_close,            // Session::close.
+  session_timeout,        // No connection for session_timeout, or only ones that pass no message data.
+  incarnation_changed,    // This process took a new incarnation.
+  superseded,             // A peer knows a higher incarnation of this process's name.
+  message_too_large,      // A message exceeds the receiver's maximum.
+  shutdown,               // Messenger::shutdown.
+  delivery_abandoned,     // The receiver dropped a DeferredConfirmation, or has no on_message.
+  evicted,                // The peer is a stuck client, and held memory that other sessions needed.
+  fenced,                 // The peer has this client on its blocklist.
+  peer_fenced,            // The peer is a client on the blocklist. Its undispatched messages are discarded.
+  map_epoch_timeout,      // The receiver did not get the min_map_epoch of a message in time.
+  map_epoch_unsupported,  // A message has a min_map_epoch, and the peer follows no map or runs release 0.4.0.
 };
 [[nodiscard]] std::string_view to_string(ResetReason reason);
 

@@ -29,6 +29,8 @@ struct Counter {
 using SequenceNumber = Counter<struct SequenceNumberTag>;
 // Grows each time a process of one name starts. 0 means unknown.
 using Incarnation = Counter<struct IncarnationTag>;
+// Counts the committed changes of the cluster map. The empty map has epoch 0.
+using MapEpoch = Counter<struct MapEpochTag>;
 
 // Each channel of a session has its own order, sequence numbers and credit. Work for a message on channel c
 // may wait only for channels above c; a program that follows this rule cannot deadlock.
@@ -52,6 +54,13 @@ struct Address {
 
 // Removes a client's instance suffix: "admin.ops#5f2c" gives "admin.ops", the name in its certificate.
 [[nodiscard]] std::string_view get_certificate_name(std::string_view peer_name);
+
+// Identifies one client process at every daemon and monitor: its certificate's name, '@' and 16 random
+// hexadecimal digits, such as "client.0@5f2c07d1e9a3b846". See docs/guides/fencing.md.
+using ClientId = std::string;
+// Empty if `peer_name` is that of a server, or of a client of release 0.4.0.
+[[nodiscard]] ClientId get_client_id(std::string_view peer_name);
+[[nodiscard]] Result<void> validate_client_id(std::string_view client_id);
 
 // The role that a certificate's name grants: "monitor.*", "admin.*", "client.*", and daemon for any other.
 enum class PeerRole { daemon, monitor, admin, client };

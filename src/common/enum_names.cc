@@ -43,6 +43,10 @@ std::string_view to_string(ErrorCode code) {
       return "used_after_fork";
     case ErrorCode::cancelled:
       return "cancelled";
+    case ErrorCode::fenced:
+      return "fenced";
+    case ErrorCode::stale_map_epoch:
+      return "stale_map_epoch";
   }
   return "unknown";
 }
@@ -71,6 +75,14 @@ std::string_view to_string(ResetReason reason) {
       return "delivery_abandoned";
     case ResetReason::evicted:
       return "evicted";
+    case ResetReason::fenced:
+      return "fenced";
+    case ResetReason::peer_fenced:
+      return "peer_fenced";
+    case ResetReason::map_epoch_timeout:
+      return "map_epoch_timeout";
+    case ResetReason::map_epoch_unsupported:
+      return "map_epoch_unsupported";
   }
   return "unknown";
 }

@@ -5,6 +5,7 @@ seqlink_add_library(messenger
     delivery.cc
     event_dispatch.cc
     incarnation_file.cc
+    map_epoch_source.cc
     memory_fit.cc
     messenger.cc
     peer_link.cc
@@ -14,6 +15,7 @@ seqlink_add_library(messenger
     pending_flush.cc
     probe_access.cc
     runtime.cc
+    runtime_fencing.cc
     runtime_identity.cc runtime_tenants.cc
     send_batch.cc
     session.cc

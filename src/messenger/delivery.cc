@@ -135,6 +135,8 @@ Expected<void, ErrorCode> DeliveryContext::reject(ErrorCode error, std::string_v
 
 bool DeliveryContext::is_call() const { return state_->call_id.value != 0; }
 
+bool DeliveryContext::is_fenced() const { return state_->handle->link->is_fenced(); }
+
 TimePoint DeliveryContext::get_deadline() const { return state_->deadline; }
 
 void DeferredConfirmation::confirm() const { state_->confirm_message(); }

@@ -29,11 +29,15 @@ class WithdrawalHold {
   const session::CallId call_id_;
 };
 
+void reject_unhandled_call(const Delivery& call, ErrorCode error, std::string_view reason) {
+  // Otherwise the call would be confirmed, although it was neither handled nor answered.
+  if (!call.reject(error, reason)) call.session.close();
+}
+
 void reject_call_of_tenant(const Delivery& call, const flow::Tenant& tenant, flow::TenantQuota::Limit limit) {
   const std::string reason = fmt::format("{} is at its limit {} on channel {}", tenant.name,
                                          tenant.quota.describe_limit(limit), call.message.channel);
-  // Otherwise the call would be confirmed, although it was neither handled nor answered.
-  if (!call.reject(ErrorCode::resource_exhausted, reason)) call.session.close();
+  reject_unhandled_call(call, ErrorCode::resource_exhausted, reason);
 }
 
 void run_message_handler(const Handlers& handlers, const std::shared_ptr<PendingDelivery>& state,
@@ -50,6 +54,10 @@ void run_message_handler(const Handlers& handlers, const std::shared_ptr<Pending
   if (event.tenant_verdict.reached_limit != flow::TenantQuota::Limit::none) [[unlikely]] {
     reject_call_of_tenant(*delivery, *state->handle->channels.get_tenant(),
                           event.tenant_verdict.reached_limit);
+  } else if (event.lacks_map_epoch) [[unlikely]] {
+    reject_unhandled_call(*delivery, ErrorCode::unavailable,
+                          fmt::format("the receiver has not got map epoch {} within {} s",
+                                      delivery->message.min_map_epoch.value, kMapEpochTimeout.count()));
   } else if (!session::is_reply_tag(call_tag)) {
     handlers.on_message(*delivery);
   } else if (event.callback) {

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/allocation.h"
+#include "common/client_id.h"
 #include "common/deadline.h"
 #include "common/fallback_memory.h"
 #include "common/log.h"
@@ -177,7 +178,7 @@ Result<void> Messenger::replace_credentials(const Credentials& credentials) {
 
 void Messenger::set_revoked_keys(std::set<std::string> key_fingerprints) {
   if (is_in_child(*runtime_)) return;
-  runtime_->get_connector().get_authenticator().set_revoked_keys(std::move(key_fingerprints));
+  runtime_->set_revoked_keys(std::move(key_fingerprints));
 }
 
 std::vector<CertificateInfo> Messenger::list_certificates() const {
@@ -233,6 +234,11 @@ void Messenger::shutdown() {
 }
 
 const std::string& Messenger::get_name() const { return runtime_->get_config().name; }
+
+ClientId Messenger::get_client_id() const {
+  const std::uint64_t number = runtime_->get_first_shard().get_peer_settings().client_number;
+  return number == 0 ? ClientId() : make_client_id(get_name(), number);
+}
 
 Incarnation Messenger::get_incarnation() const {
   if (is_in_child(*runtime_)) return {};

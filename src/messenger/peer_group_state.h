@@ -1,6 +1,7 @@
 // What the peers of one PeerGroup share. The Runtime's table mutex guards the tenants and the counts.
 #pragma once
 
+#include "common/client_id.h"
 #include "common/deadline.h"
 #include "common/incarnation.h"
 #include "messenger/event_dispatch.h"
@@ -32,7 +33,8 @@ struct PeerGroupState {
                       &get_max_incarnation,
                       config.receive_buffers,
                       config.target_queueing_delay,
-                      [] { return get_running_delivery() != nullptr; }} {}
+                      [] { return get_running_delivery() != nullptr; },
+                      config.is_client ? get_client_number(config.client_index) : 0} {}
 
   [[nodiscard]] std::size_t get_queue_limit(std::size_t config_limit_bytes) const {
     return group.fitted_limits ? group.fitted_limits->queue_limit_bytes : config_limit_bytes;

@@ -112,6 +112,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
     return peer_key_fingerprints_;
   }
 
+  [[nodiscard]] bool is_fenced() const { return is_blocklisted_ || is_revoked_; }
+
   // For SendBatch.
   void transmit_batch();
 
@@ -123,6 +125,9 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void handle_rebind();
   void set_may_connect(bool may_connect);
   void change_identity(std::optional<session::Identity> identity, ResetReason reason);
+  void fence_client();
+  // Call after the runtime's revoked keys have grown.
+  void apply_revocations();
   // Makes sends and waits fail with shutting_down.
   void begin_shutdown();
   void add_metrics(MessengerMetrics& metrics) const;
@@ -162,6 +167,9 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
     return may_connect_ && !is_shutting_down_;
   }
   session::ProbeTimers* get_probe_timers() override { return &shard_.get_probe_timers(); }
+  std::optional<MapEpoch> get_map_epoch() const override;
+  void fetch_map_epoch(MapEpoch known_epoch, MapEpoch awaited_epoch) override
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) override;
 
@@ -187,6 +195,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void set_polling_write(LinkConnection& connection, bool is_polling) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void exchange_listen_ports(const LinkConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void update_address(const Address& address) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] bool has_revoked_key(const transport::Connection& connection) const;
   [[nodiscard]] LinkConnection* register_connection(std::unique_ptr<transport::Connection> connection)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] LinkConnection* find_connection(session::ConnectionId id) const
@@ -194,6 +203,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
 
   const std::shared_ptr<Runtime> runtime_;
   Shard& shard_;
+  std::atomic<bool> is_blocklisted_ = false;  // Permanent: a client has one link for each session.
+  std::atomic<bool> is_revoked_ = false;      // One of peer_key_fingerprints_ is.
 
   // A submission changes only these two, so they have cache lines of their own.
   alignas(64) bool is_transmit_queued_ ABSL_GUARDED_BY(mutex_) = false;
@@ -225,6 +236,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   bool is_address_configured_ ABSL_GUARDED_BY(mutex_) = false;
   bool may_connect_ ABSL_GUARDED_BY(mutex_) = false;
   std::uint64_t stalled_handshake_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  MapEpoch wakeup_epoch_ ABSL_GUARDED_BY(mutex_);  // The MapEpochSource wakes the link when it reaches this.
   std::condition_variable_any waiter_condition_;
 };
 

@@ -39,7 +39,7 @@ LinkConnection* PeerLink::register_connection(std::unique_ptr<transport::Connect
   entry.front() = std::make_unique<LinkConnection>(LinkConnection{
       .link = shared_from_this(), .id = last_connection_id_, .connection = std::move(*connection)});
   LinkConnection* added = entry.front().get();
-  if (!may_connect_ || is_shutting_down_) return nullptr;
+  if (!may_connect_ || is_shutting_down_ || has_revoked_key(added->connection)) return nullptr;
   if (auto result = shard_.get_poller().add_descriptor(added->connection.get_socket(), EPOLLIN, added);
       !result) {
     SEQLINK_LOG(warning, "connection with {}: {}", get_name(), result.error().message);
@@ -189,6 +189,7 @@ void PeerLink::set_active_connection(session::ConnectionId id) {
   active_ = id.value != 0 ? find_connection(id) : nullptr;
   if (active_ == nullptr) return;
   active_->closes_gracefully = false;
+  is_revoked_ = false;
   peer_key_fingerprints_.clear();
   for (const CertificateInfo& certificate : active_->connection.get_peer_chain())
     peer_key_fingerprints_.push_back(certificate.key_fingerprint);

@@ -122,6 +122,10 @@ void Runtime::run_maintenance() {
   resume_log();
   resume_release_queue();
   resolver_.resume_lookups();
+  {
+    const MutexLock lock(table_mutex_);
+    std::erase_if(removed_links_, [](const auto& link) { return link.expired(); });
+  }
   get_first_shard().schedule_task(release_idle_payload_memory(Clock::now()), [this] { run_maintenance(); });
 }
 
@@ -215,6 +219,7 @@ void Runtime::remove_link(const std::shared_ptr<PeerLink>& link) {
   link->get_shard().get_link_table().remove_link(link.get());
   links_snapshot_.reset();
   links_.erase(link->get_name());
+  removed_links_.push_back(link);
   PeerGroupState& group = get_group(link->get_name());
   if (group.tenants.remove_client(link->get_name())) --group.link_count;
 }
@@ -364,6 +369,11 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
   {
     const MutexLock lock(table_mutex_);
     if (is_shutting_down_ || is_superseded_ || !may_connect_to(identify->name)) return {};
+    if (is_blocklisted(identify->name)) {
+      established.connection->send_record(
+          [](wire::FrameWriter& writer) { writer.write_frame(wire::Close{wire::Close::Cause::fenced}); });
+      return {};
+    }
     PeerAdmission admission = admit_peer(identify->name);
     const Result<std::shared_ptr<PeerLink>>& link = admission.link;
     limit_description = std::move(admission.limit_description);

@@ -12,6 +12,7 @@
 #include "common/fork.h"
 #include "messenger/application_driver.h"
 #include "messenger/incarnation_file.h"
+#include "messenger/map_epoch_source.h"
 #include "messenger/peer_directory.h"
 #include "messenger/peer_group_state.h"
 #include "messenger/peer_link.h"
@@ -54,6 +55,12 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Result<void> set_tenant_limits(TenantLimitTable table);
   [[nodiscard]] std::vector<TenantStatus> list_tenants() const;
 
+  // runtime_fencing.cc
+  void update_blocklist(std::span<const BlocklistEntry> changes);
+  void set_revoked_keys(std::set<std::string> key_fingerprints);
+  // The caller may hold a link's mutex.
+  [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const;
+
   // runtime_identity.cc
   [[nodiscard]] Incarnation get_incarnation() const;
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor, bool keeps_unopened_sessions);
@@ -78,6 +85,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] ApplicationDriver& get_application_driver(std::size_t shard_index) {
     return *shards_[shard_index].application_driver;
   }
+  [[nodiscard]] MapEpochSource& get_map_epoch_source() { return map_epoch_source_; }
   [[nodiscard]] session::ProbeResults& get_probe_results() { return probe_results_; }
   [[nodiscard]] UnfinishedSessions& get_unfinished_sessions() { return unfinished_sessions_; }
 
@@ -111,6 +119,8 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] PeerAdmission admit_peer(std::string_view peer_name)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] bool may_connect_to(std::string_view peer_name) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
+  [[nodiscard]] bool is_blocklisted(std::string_view peer_name) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] bool may_connect_to_any_peer() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_) {
     return may_connect_to({});
@@ -151,6 +161,10 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::atomic<std::uint16_t> listen_port_ = 0;
   std::atomic<std::uint64_t> protocol_error_count_ = 0;
   UnfinishedSessions unfinished_sessions_;
+  MapEpochSource map_epoch_source_;
+
+  mutable Mutex revoked_keys_mutex_;  // No other mutex is taken under it.
+  std::set<std::string> revoked_keys_ ABSL_GUARDED_BY(revoked_keys_mutex_);
 
   Mutex peer_update_mutex_;  // Serializes update_peer. Before the mutex of resolver_.
   Mutex shutdown_mutex_;     // Held while the threads are joined.
@@ -168,6 +182,9 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::map<std::string, AddressBookEntry, std::less<>> address_book_
       ABSL_GUARDED_BY(table_mutex_);  // Names without a link. An entry overrides peer_lookup_.
   PeerDirectory::Lookup peer_lookup_ ABSL_GUARDED_BY(table_mutex_);
+  std::set<ClientId> blocklist_ ABSL_GUARDED_BY(table_mutex_);
+  // Of clients whose sessions have ended. The application may still hold their requests.
+  std::vector<std::weak_ptr<PeerLink>> removed_links_ ABSL_GUARDED_BY(table_mutex_);
   std::uint64_t refused_peer_count_ ABSL_GUARDED_BY(table_mutex_) = 0;
   MessengerMetrics removed_link_metrics_ ABSL_GUARDED_BY(table_mutex_);
 

@@ -96,6 +96,10 @@ void Session::abort_connection() const {
 
 const std::string& Session::get_peer_name() const { return handle_->link->get_name(); }
 
+ClientId Session::get_peer_client_id() const { return get_client_id(get_peer_name()); }
+
+bool Session::is_fenced() const { return handle_->link->is_fenced(); }
+
 PeerRole Session::get_peer_role() const { return seqlink::get_peer_role(get_peer_name()); }
 
 std::vector<std::string> Session::get_peer_key_fingerprints() const {

@@ -61,6 +61,7 @@ void SubmissionQueue::update_reservations(session::Peer& peer) {
   // An ended session may have been destroyed, so only its address is used.
   if (static_cast<SessionHandle*>(peer.get_current_session()) != session_) return close_channels();
   last_call_id_ = session_->calls.get_last_id();
+  is_map_epoch_supported_ = peer.is_map_epoch_supported();
   for (unsigned remaining = open_channels_; remaining != 0; remaining &= remaining - 1) {
     const auto channel = static_cast<Channel>(std::countr_zero(remaining));
     reserved_bytes_[channel] = std::min<std::size_t>(peer.reserve_send_capacity(*session_, channel),

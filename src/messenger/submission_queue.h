@@ -35,7 +35,8 @@ class SubmissionQueue {
 
   [[nodiscard]] bool can_submit(const SessionHandle& session, const Message& message) const {
     return is_open_for(session) && message.channel < kChannelCount &&
-           flow::get_message_cost(message) <= reserved_bytes_[message.channel];
+           flow::get_message_cost(message) <= reserved_bytes_[message.channel] &&
+           (message.min_map_epoch.value == 0 || is_map_epoch_supported_);
   }
   // Precondition: can_submit.
   [[nodiscard]] SequenceNumber submit_message(const Message& message);
@@ -72,6 +73,7 @@ class SubmissionQueue {
   session::CallId last_call_id_;
   std::vector<Release> releases_;
   std::uint8_t open_channels_ = 0;  // A bitmask.
+  bool is_map_epoch_supported_ = false;
   std::array<SequenceNumber, kChannelCount> last_sequences_{};
 };
 

@@ -11,6 +11,7 @@ seqlink_add_library(session
     liveness_tracker.cc
     peer.cc
     peer_events.cc
+    peer_fencing.cc
     peer_probe.cc
     peer_status.cc
     probe_timers.cc

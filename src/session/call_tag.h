@@ -36,8 +36,7 @@ inline constexpr std::uint64_t kRejectionTagBit = std::uint64_t{1} << 63U;
 // Returns protocol_error for a code that this release lacks.
 [[nodiscard]] inline ErrorCode get_rejection_error(const Message& rejection) {
   std::uint8_t index = 0;
-  const bool is_known =
-      rejection.header.copy_to(index) && index <= static_cast<std::uint8_t>(ErrorCode::cancelled);
+  const bool is_known = rejection.header.copy_to(index) && index <= static_cast<std::uint8_t>(kLastErrorCode);
   return is_known ? static_cast<ErrorCode>(index) : ErrorCode::protocol_error;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/client_id.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "seqlink/version.h"
@@ -24,11 +25,14 @@ void send_frame(PeerHost& host, ConnectionId connection, FrameType frame) {
   host.send_frames(connection, writer.get_written_bytes());
 }
 
-std::vector<std::byte> encode_parameters(const PeerSettings& settings, const Handshake& handshake,
+std::vector<std::byte> encode_parameters(const PeerContext& context, const Handshake& handshake,
                                          TimePoint now) {
+  const PeerSettings& settings = context.settings;
   wire::Parameters parameters{std::string(kVersion), settings.connection_timeout, settings.limits};
   if (settings.target_queueing_delay == Duration::zero())
     parameters.frame_types &= ~(std::uint64_t{1} << wire::kFrameType<wire::DispatchRequest>);
+  if (!context.host.get_map_epoch())
+    parameters.frame_types &= ~(std::uint64_t{1} << wire::kFrameType<wire::EpochData>);
   if (settings.is_client) {
     if (const auto start = handshake.get_peer_start_time())
       (start->is_upper_bound ? parameters.min_receiver_age : parameters.receiver_age) = now - start->time;
@@ -57,10 +61,12 @@ Result<void> check_incarnation(Identity identity, Incarnation max_incarnation) {
 // After a change of incarnation, a Restart or the next handshake gives the peer the exact reason.
 std::optional<wire::Close::Cause> get_close_cause(ResetReason reason) {
   if (reason == ResetReason::local_close || reason == ResetReason::shutdown ||
-      reason == ResetReason::session_timeout)
+      reason == ResetReason::session_timeout || reason == ResetReason::map_epoch_unsupported)
     return wire::Close::Cause::closed;
   if (reason == ResetReason::message_too_large) return wire::Close::Cause::message_too_large;
   if (reason == ResetReason::delivery_abandoned) return wire::Close::Cause::delivery_abandoned;
+  if (reason == ResetReason::peer_fenced) return wire::Close::Cause::fenced;
+  if (reason == ResetReason::map_epoch_timeout) return wire::Close::Cause::map_epoch_timeout;
   return std::nullopt;
 }
 
@@ -104,9 +110,10 @@ void ConnectionManager::add_dialed_connection(ConnectionId connection, std::uint
   // Otherwise the dial finished before its cancellation took effect: the session has ended or is connected.
   if (!dialer_.is_dialing()) return context_.host.close_connection(connection);
   if (!add_candidate(connection, started_at)) return;
-  const std::string name = context_.settings.is_client
-                               ? fmt::format("{}#{:016x}", context_.settings.local_name, instance_)
-                               : context_.settings.local_name;
+  const std::string name =
+      context_.settings.is_client
+          ? make_client_peer_name(context_.settings.local_name, context_.settings.client_number, instance_)
+          : context_.settings.local_name;
   FlightBuffer buffer;
   wire::FrameWriter writer(buffer);
   writer.write_frame(wire::Identify{name, listen_port, peer_record_token_});
@@ -119,7 +126,7 @@ void ConnectionManager::add_dialed_connection(ConnectionId connection, std::uint
     handshake_.open_connection(nullptr);
     activate_connection(connection, ActiveConnection::State::awaiting_resume, Origin::own_first_flight);
   } else {
-    writer.write_frame(handshake_.make_hello(true, encode_parameters(context_.settings, handshake_, now)));
+    writer.write_frame(handshake_.make_hello(true, encode_parameters(context_, handshake_, now)));
     activate_connection(connection, ActiveConnection::State::awaiting_accept, Origin::own_first_flight);
   }
   if (has_waiting_message()) dialer_.limit_delay({});  // If this flight fails, it still waits.
@@ -146,7 +153,7 @@ void ConnectionManager::write_request(wire::FrameWriter& writer, Candidate& cand
   if (handshake_.is_controller()) {
     writer.write_frame(wire::HelloRequest{});
   } else {
-    writer.write_frame(handshake_.make_hello(false, encode_parameters(context_.settings, handshake_, now)));
+    writer.write_frame(handshake_.make_hello(false, encode_parameters(context_, handshake_, now)));
   }
 }
 
@@ -160,7 +167,7 @@ void ConnectionManager::send_request(Candidate& candidate, TimePoint now) {
 // The controller's Resume always follows an Accept.
 void ConnectionManager::write_resume(wire::FrameWriter& writer, bool is_early, TimePoint now) {
   if (handshake_.is_controller())
-    writer.write_frame(handshake_.make_accept(encode_parameters(context_.settings, handshake_, now)));
+    writer.write_frame(handshake_.make_accept(encode_parameters(context_, handshake_, now)));
   writer.write_frame(stream_.make_resume(is_early, record_token_, now));
 }
 
@@ -256,7 +263,7 @@ Result<void> ConnectionManager::handle_offer(Candidate& candidate, const wire::H
     // A Reject has no room for the age of the process that this client knows.
     if (hello != nullptr && parameters->sender_age && handshake_.get_peer_start_time()) {
       send_frame(context_.host, connection,
-                 handshake_.make_accept(encode_parameters(context_.settings, handshake_, now)));
+                 handshake_.make_accept(encode_parameters(context_, handshake_, now)));
     } else {
       send_frame(context_.host, connection, wire::Reject{handshake_.get_peer_incarnation()});
     }
@@ -291,6 +298,12 @@ Result<void> ConnectionManager::handle_resume(const wire::Resume& resume, TimePo
   using State = ActiveConnection::State;
   if (resume.is_early != 0 && active_.origin != Origin::peer_first_flight) return {};
   if (active_.state == State::awaiting_accept) return wire::make_protocol_error("RESUME before ACCEPT");
+  if (context_.session->has_sent_map_epoch && !is_map_epoch_supported()) {
+    last_connection_error_ = {ErrorCode::protocol_error,
+                              "min_map_epoch needs a peer that follows the map and has release 0.5.0"};
+    reset_session(ResetReason::map_epoch_unsupported, Disposal::close, now);
+    return {};
+  }
   const Result<Duration> failure_time = stream_.rewind_channels(resume, now);
   SEQLINK_RETURN_IF_ERROR(failure_time);
   if (*failure_time >= context_.settings.session_timeout) {

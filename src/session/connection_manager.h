@@ -110,6 +110,10 @@ class ConnectionManager {
   [[nodiscard]] const std::string& get_peer_software_version() const {
     return peer_parameters_.software_version;
   }
+  // By the peer of the last handshake.
+  [[nodiscard]] bool is_map_epoch_supported() const {
+    return (peer_parameters_.frame_types >> wire::kFrameType<wire::EpochData> & 1U) != 0;
+  }
   [[nodiscard]] const std::optional<Error>& get_last_error() const { return last_connection_error_; }
 
  private:

@@ -13,6 +13,7 @@ using Disposal = ConnectionManager::Disposal;
 ResetReason get_reset_reason(const wire::Close& close) {
   if (close.cause == wire::Close::Cause::message_too_large) return ResetReason::message_too_large;
   if (close.cause == wire::Close::Cause::delivery_abandoned) return ResetReason::delivery_abandoned;
+  if (close.cause == wire::Close::Cause::map_epoch_timeout) return ResetReason::map_epoch_timeout;
   return ResetReason::peer_closed;
 }
 
@@ -107,6 +108,8 @@ void Peer::handle_close(ConnectionId connection, const wire::Close& close, TimeP
         connection,
         {ErrorCode::resource_exhausted, "this certificate name is at its limit max_sessions on the peer"},
         now);
+  } else if (close.cause == wire::Close::Cause::fenced && context_.settings.is_client && context_.session) {
+    connections_.reset_session(ResetReason::fenced, Disposal::close, now);
   } else if (is_established(connection)) {
     connections_.reset_session(get_reset_reason(close), Disposal::keep_as_spare, now);
   }
@@ -190,6 +193,7 @@ void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
 }
 
 void Peer::handle_wakeup(TimePoint now) {
+  if (context_.session) update_epoch_waits(now);
   if (!context_.session) return;
   if (flow_.should_evict_client(now)) {
     context_.settings.send_budget->record_eviction(now);

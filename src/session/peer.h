@@ -31,6 +31,8 @@ struct Event {
   std::unique_ptr<ResetNotice> notice;       // reset
   std::unique_ptr<Completions> completions;  // completions, and possibly reset
   ConnectionChange connection;               // connection_change
+  // message: it is a call whose min_map_epoch has not arrived. The host rejects it, and runs no handler.
+  bool lacks_map_epoch = false;
 };
 
 class Peer {
@@ -159,6 +161,12 @@ class Peer {
   [[nodiscard]] bool is_established(ConnectionId connection) const {
     return connection == get_active_connection() && connections_.is_streaming();
   }
+  // Ends the session of a blocklisted client, and stops the Peer. No further message is dispatched.
+  void fence_client(TimePoint now);
+  // Closes the active connection, whose key is revoked, and drops what has not been dispatched. The session
+  // stays, so a peer that returns with another key replays those messages.
+  void revoke_connection(TimePoint now);
+  [[nodiscard]] bool is_map_epoch_supported() const { return connections_.is_map_epoch_supported(); }
   // Records an incarnation that the cluster map reports. A retired incarnation n counts as n + 1.
   void observe_incarnation(Incarnation incarnation, bool is_retired, TimePoint now) {
     connections_.observe_incarnation(incarnation, is_retired, now);
@@ -224,6 +232,8 @@ class Peer {
   [[nodiscard]] Result<void> handle_frame_before_resume(const wire::Frame& frame, TimePoint now);
   void handle_close(ConnectionId connection, const wire::Close& close, TimePoint now);
   void handle_memory_tick(Duration elapsed, TimePoint now);
+  void update_epoch_waits(TimePoint now);
+  void discard_ended_sessions_messages();
   [[nodiscard]] std::unique_ptr<ResetNotice> make_reset_notice(SessionState& session);
   void record_message_ages(TimePoint now);
   void add_age_metrics(MessengerMetrics& metrics) const;

@@ -35,6 +35,7 @@ struct PeerSettings {
   Duration target_queueing_delay = MessengerConfig().target_queueing_delay;
   // Whether the calling thread runs on_message or the callback for a reply.
   bool (*is_in_message_handler)() = [] { return false; };
+  std::uint64_t client_number = 0;  // Of a client. See common/client_id.h.
   std::shared_ptr<flow::RequestScheduler> request_scheduler = std::make_shared<flow::RequestScheduler>();
   std::shared_ptr<flow::TenantRegistry> tenants = std::make_shared<flow::TenantRegistry>();
 
@@ -74,6 +75,13 @@ struct PeerContext {
   ChannelState& use_channel(SessionState& state, Channel channel) const {
     return state.channels.use_channel(channel, *settings.send_budget, *settings.inbox_budget,
                                       settings.max_requests_in_progress);
+  }
+
+  void update_epoch_wait(MapEpochWait& wait) const {
+    if (!wait.is_active()) return;
+    const MapEpoch epoch = host.get_map_epoch().value_or(MapEpoch{});
+    wait.set_known_epoch(epoch);
+    if (wait.is_active()) host.fetch_map_epoch(epoch, wait.get_awaited_epoch());
   }
 
   const PeerSettings& settings;

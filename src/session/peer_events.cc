@@ -27,7 +27,7 @@ void Peer::set_paused(SessionState& session, Channel channel, bool is_paused, bo
 std::unique_ptr<ResetNotice> Peer::make_reset_notice(SessionState& session) {
   auto notice = std::make_unique<ResetNotice>(ResetNotice{.reason = *session.reset_reason});
   for (ChannelState& channel : session.channels) {
-    channel.receiver.discard_undispatched();  // What remains is paused, limited or behind the gate.
+    channel.receiver.discard_undispatched();  // What remains is paused, limited, or waits for a gate.
     const SequenceNumber last_accepted = channel.sender.get_last_accepted();
     notice->channels[channel.index] = channel.sender.take_unconfirmed();
     calls_.return_deferred_messages(session, channel.index, last_accepted,
@@ -73,6 +73,7 @@ Event Peer::take_event() {
   } else if (!has_ended && std::exchange(session.has_writable_event, false)) {
     event.kind = Event::Kind::writable;
   } else if (ChannelState* channel = select_channel()) {
+    event.lacks_map_epoch = channel->receiver.is_next_ahead_of_map();
     event.sequence = flow_.take_message(session, *channel, event.message, event.tenant_verdict);
     if (event.tenant_verdict.reached_limit != flow::TenantQuota::Limit::none) [[unlikely]]
       context_.settings.tenants->record_refusal(*session.channels.get_tenant());

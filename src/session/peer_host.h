@@ -66,6 +66,10 @@ class PeerHost : public Dialer, public flow::WakeupHandler {
   [[nodiscard]] virtual bool may_connect() const { return true; }
   // Those of the thread that polls this peer. With null, the peer is not probed.
   [[nodiscard]] virtual ProbeTimers* get_probe_timers() { return nullptr; }
+  // The epoch up to which messages may be dispatched. Empty if the process follows no map.
+  [[nodiscard]] virtual std::optional<MapEpoch> get_map_epoch() const { return std::nullopt; }
+  // Asks the monitors for `awaited_epoch`. A wakeup follows once get_map_epoch exceeds `known_epoch`.
+  virtual void fetch_map_epoch(MapEpoch /*known_epoch*/, MapEpoch /*awaited_epoch*/) {}
   // Sends one record, after everything written to that connection so far.
   virtual void send_frames(ConnectionId connection, wire::Bytes frames) = 0;
   // The last record tells the peer that the session has ended, and no later connection may repeat that. So

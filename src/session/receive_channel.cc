@@ -79,7 +79,8 @@ bool ReceiveChannel::try_grant_early_credit(const wire::Data& data) {
   return true;
 }
 
-Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadline, const BufferPool& pool) {
+Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadline, const BufferPool& pool,
+                                         MapEpoch min_map_epoch) {
   const SequenceNumber expected = get_received().get_next();
   if (partial_ || data.sequence != expected) {
     return wire::make_protocol_error("sequence {} on channel {}, expected {}{}", data.sequence.value,
@@ -111,6 +112,10 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadl
   PayloadBuffer payload;
   if (!try_allocate_buffers(data, pool, alignment_bytes, metadata, payload))
     return make_error(ErrorCode::resource_exhausted, "out of memory");
+  if (min_map_epoch.value != 0) {
+    entry.message.min_map_epoch = min_map_epoch;
+    entry.arrival_time = epoch_wait_.add_message(min_map_epoch);
+  }
   if (data.metadata_size > 0 || data.fragment.size() < data.payload_size) {
     partial_ = std::make_unique<PartialMessage>(
         PartialMessage{std::move(metadata), std::move(payload), std::move(entry)});
@@ -140,7 +145,7 @@ inline void ReceiveChannel::add_entry(Entry&& entry) {
 
 void ReceiveChannel::admit_messages() {
   for (; unadmitted_count_ > 0; --unadmitted_count_) {
-    auto& [message, cost, verdict] = entries_[entries_.size() - unadmitted_count_];
+    auto& [message, cost, arrival_time, verdict] = entries_[entries_.size() - unadmitted_count_];
     if (is_reply_tag(message.call_tag)) continue;
     const bool is_call = is_request_tag(message.call_tag);
     const flow::TenantQuota::Limit limit = account_.get_tenant()->quota.try_charge_request(
@@ -260,6 +265,7 @@ void ReceiveChannel::write_selective_acks(wire::FrameWriter& writer) {
 void ReceiveChannel::handle_tick(const flow::PeerCondition& peer, Duration elapsed, TimePoint now) {
   if (!entries_.empty() && !is_paused_ && is_request_limited()) held_.add_stall_time(elapsed);
   if (!entries_.empty() && dispatch_work_number_ == 0) dispatch_work_number_ = take_work_number();
+  epoch_wait_.handle_tick(elapsed, !entries_.empty() || partial_);
   if (!peer.is_connected) {
     if (needed_bytes_ == 0) return_surplus();
   } else {
@@ -308,6 +314,14 @@ void ReceiveChannel::discard_undispatched() {
 void ReceiveChannel::discard_partial_message() {
   if (!partial_) return;
   account_.remove_used_bytes(std::exchange(partial_, nullptr)->entry.cost, /*is_oldest=*/false);
+  return_surplus();
+}
+
+void ReceiveChannel::rewind_to_dispatched() {
+  cancel_tenant_wait();
+  discard_partial_message();
+  while (!entries_.empty()) account_.remove_used_bytes(entries_.pop_front().cost, /*is_oldest=*/false);
+  if (!is_paused_) dispatch_work_number_ = 0;
   return_surplus();
 }
 

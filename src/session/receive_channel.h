@@ -14,6 +14,7 @@
 #include "flow/memory_account.h"
 #include "seqlink/config.h"
 #include "session/held_messages.h"
+#include "session/map_epoch_wait.h"
 
 namespace seqlink::session {
 
@@ -51,7 +52,7 @@ class ReceiveChannel {
   // standing credit.
   [[nodiscard]] bool try_grant_early_credit(const wire::Data& data);
   [[nodiscard]] Result<void> handle_data(const wire::Data& data, TimePoint deadline = TimePoint::max(),
-                                         const BufferPool& pool = {});
+                                         const BufferPool& pool = {}, MapEpoch min_map_epoch = {});
   [[nodiscard]] Result<void> handle_continuation(wire::Bytes fragment);
   void handle_ack_request(SequenceNumber sequence) { prompt_ack_end_ = sequence; }
   void handle_credit_request(const wire::CreditRequest& request, const flow::PeerCondition& peer);
@@ -83,17 +84,30 @@ class ReceiveChannel {
   [[nodiscard]] wire::MutableBytes get_unfilled_bytes() const;
   // The sender replays it. Precondition: no connection is active.
   void discard_partial_message();
+  // The same for every message that has not been dispatched.
+  void rewind_to_dispatched();
   // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.
   [[nodiscard]] bool needs_tick() const {
     return needed_bytes_ > 0 || partial_ || held_.is_limit_reached() || account_.is_borrowing() ||
-           account_.is_blocked();
+           account_.is_blocked() || epoch_wait_.is_active();
   }
 
   // The application.
 
   [[nodiscard]] bool can_dispatch() const {
-    return entries_.size() > unadmitted_count_ && !is_paused_ && !is_request_limited();
+    return entries_.size() > unadmitted_count_ && !is_paused_ && !is_request_limited() &&
+           (!is_next_ahead_of_map() || (has_epoch_wait_expired() && is_call_next()));
   }
+  // If so, can_dispatch() says that the next message is a call which must be rejected.
+  [[nodiscard]] bool is_next_ahead_of_map() const {
+    return epoch_wait_.is_active() && !entries_.empty() && epoch_wait_.is_ahead(entries_[0].message);
+  }
+  // Whether the next message has not got its epoch in time, and cannot be rejected.
+  [[nodiscard]] bool needs_epoch_reset() const {
+    return is_next_ahead_of_map() && has_epoch_wait_expired() && !is_call_next();
+  }
+  [[nodiscard]] MapEpochWait& get_epoch_wait() { return epoch_wait_; }
+  [[nodiscard]] const MapEpochWait& get_epoch_wait() const { return epoch_wait_; }
   // Precondition: can_dispatch(). Returns the sequence number of `message`.
   SequenceNumber take_message(Message& message, std::uint64_t ticket = 0, TenantVerdict* verdict = nullptr);
   // Precondition: the message is dispatched and not released.
@@ -153,6 +167,7 @@ class ReceiveChannel {
   struct Entry {
     Message message;
     std::uint32_t cost = 0;  // With the padding.
+    MapEpochWait::Milliseconds arrival_time = 0;
     TenantVerdict verdict{};
   };
 
@@ -167,7 +182,11 @@ class ReceiveChannel {
   void cancel_tenant_wait();
   // The whole messages that use memory.
   [[nodiscard]] std::size_t get_message_count() const { return held_.get_count() + entries_.size(); }
-  // Precondition: !entries_.empty().
+  // These three need !entries_.empty().
+  [[nodiscard]] bool is_call_next() const { return is_request_tag(entries_[0].message.call_tag); }
+  [[nodiscard]] bool has_epoch_wait_expired() const {
+    return epoch_wait_.has_expired(entries_[0].arrival_time);
+  }
   [[nodiscard]] bool is_request_limited() const { return held_.is_limit_reached() && is_request_next(); }
   [[nodiscard]] std::size_t get_credit_factor() const { return account_.get_budget().get_credit_factor(); }
   // At most the cost of a maximum-size message, which is the room that the watermarks keep.
@@ -183,6 +202,7 @@ class ReceiveChannel {
   void return_borrowed_surplus();
 
   RingQueue<Entry> entries_;  // Received and not dispatched.
+  MapEpochWait epoch_wait_;
   HeldMessages held_;
   SequenceNumber acked_;                // The last delivered sequence number that was sent to the peer.
   SequenceNumber prompt_ack_end_;       // The peer's last AckRequest.

@@ -200,8 +200,10 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
   const bool is_metadata = cursor_.offset < metadata.size();
   const Payload& part = is_metadata ? metadata : payload;
   const std::size_t part_offset = is_metadata ? cursor_.offset : cursor_.offset - metadata.size();
-  const std::size_t fragment_size = std::min(
-      {part.size() - part_offset, max_fragment_bytes, writer.get_free_size() - wire::kMaxDataOverheadBytes});
+  const bool has_epoch = cursor_.offset == 0 && message.min_map_epoch.value != 0;
+  const std::size_t overhead_bytes = wire::kMaxDataOverheadBytes + (has_epoch ? sizeof(MapEpoch) : 0);
+  const std::size_t fragment_size =
+      std::min({part.size() - part_offset, max_fragment_bytes, writer.get_free_size() - overhead_bytes});
   const auto write_frame = [&](const auto& frame) {
     writer.write_frame(frame, part, part_offset, fragment_size);
   };
@@ -227,8 +229,13 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
                           static_cast<std::uint32_t>(metadata.size()),
                           static_cast<std::uint32_t>(payload.size()),
                           message.header.get_bytes()};
-    if (deadline != TimePoint::max()) {
-      write_frame(wire::CallData{data, static_cast<std::uint64_t>((std::max(deadline, now) - now).count())});
+    const std::uint64_t timeout_ns =
+        deadline == TimePoint::max() ? wire::EpochData::kNoTimeout
+                                     : static_cast<std::uint64_t>((std::max(deadline, now) - now).count());
+    if (has_epoch) {
+      write_frame(wire::EpochData{{data, timeout_ns}, message.min_map_epoch});
+    } else if (deadline != TimePoint::max()) {
+      write_frame(wire::CallData{data, timeout_ns});
     } else {
       write_frame(data);
     }
@@ -246,7 +253,7 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
 std::size_t SendChannel::write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes,
                                               TimePoint now) {
   // A message's cost covers the frames of its metadata and of its payload.
-  static_assert(kMessageOverheadBytes >= 2 * wire::kMaxDataOverheadBytes);
+  static_assert(kMessageOverheadBytes >= 2 * wire::kMaxDataOverheadBytes + sizeof(MapEpoch));
   cursor_ = {.written = last_overtaken_, .credit_bytes = std::min(credit_bytes, writer.get_free_size())};
   std::size_t replay_count = 0;
   while (has_credited_message()) replay_count += write_fragment(writer, now).is_replay ? 1 : 0;

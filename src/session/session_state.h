@@ -239,6 +239,11 @@ class SessionState {
   [[nodiscard]] bool is_replaying() const {
     return channels.has_channel([](const ChannelState& channel) { return channel.sender.is_replaying(); });
   }
+  // What a send fails with. Precondition: reset_reason is set.
+  [[nodiscard]] ErrorCode get_reset_error() const {
+    if (reset_reason == ResetReason::shutdown) return ErrorCode::shutting_down;
+    return reset_reason == ResetReason::fenced ? ErrorCode::fenced : ErrorCode::session_reset;
+  }
   void set_connection_state(ConnectionState state, TimePoint now) {
     if (state == ConnectionState::disconnected) {
       if (connection.state == state) return;
@@ -283,7 +288,8 @@ class SessionState {
   bool has_lost_messages = false;  // The reset left messages unconfirmed.
   bool has_writable_event = false;
   bool has_connection_event = false;
-  Incarnation peer_incarnation;  // 0 while the handle is unbound.
+  bool has_sent_map_epoch = false;  // The application has passed it a message with a min_map_epoch.
+  Incarnation peer_incarnation;     // 0 while the handle is unbound.
   // Data and Continuation frames. The difference of the last two is in flight, as of the peer's last report.
   std::uint64_t received_fragment_count = 0;
   std::uint64_t written_fragment_count = 0;

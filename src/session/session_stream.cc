@@ -22,6 +22,9 @@ bool has_urgent_frame(const ChannelState& channel) {
 
 TimePoint get_deadline(const wire::Frame& frame, TimePoint now) {
   const auto* call = std::get_if<wire::CallData>(&frame);
+  if (const auto* data = std::get_if<wire::EpochData>(&frame);
+      data != nullptr && data->timeout_ns != wire::EpochData::kNoTimeout)
+    call = data;
   if (call == nullptr) return TimePoint::max();
   return now + Duration(std::min<std::uint64_t>(call->timeout_ns, kMaxTimeout.count()));
 }
@@ -99,8 +102,11 @@ Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early
       return {};
     }
     is_skipping_early_message_ = false;
+    const auto* epoch_data = std::get_if<wire::EpochData>(&frame);
     SEQLINK_RETURN_IF_ERROR(
-        receiver.handle_data(*data, get_deadline(frame, now), context_.settings.receive_buffers));
+        receiver.handle_data(*data, get_deadline(frame, now), context_.settings.receive_buffers,
+                             epoch_data != nullptr ? epoch_data->min_map_epoch : MapEpoch{}));
+    if (epoch_data != nullptr) context_.update_epoch_wait(receiver.get_epoch_wait());
     ++context_.session->received_fragment_count;  // Not after a failure: the count shows progress.
     liveness_.get_peer_probe().record_received_message();
     return {};

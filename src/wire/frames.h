@@ -134,6 +134,17 @@ struct CallData : Data {
 };
 inline constexpr std::size_t kMaxDataOverheadBytes = 42 + MessageHeader::kMaxBytes;
 
+// Starts a message that has a min_map_epoch. Only for a peer that lists this frame's type.
+struct EpochData : CallData {
+  static constexpr std::uint64_t kNoTimeout = ~std::uint64_t{0};
+
+  MapEpoch min_map_epoch;  // In addition to kMaxDataOverheadBytes.
+  void visit_fields(auto&& visit) {
+    visit(channel, sequence, call_tag, timeout_ns, min_map_epoch, metadata_size, payload_size, header,
+          fragment);
+  }
+};
+
 struct Continuation {
   Channel channel = 0;
   Bytes fragment;
@@ -208,9 +219,17 @@ struct Pong {
 static_assert(kChannelCount == 8);
 
 // Ends the session. Both sides may keep the connection for the next one. With a limit as its cause, it
-// refuses a handshake instead.
+// refuses a handshake instead. With fenced, it can do either.
 struct Close {
-  enum class Cause : std::uint8_t { closed, message_too_large, delivery_abandoned, peer_limit, tenant_limit };
+  enum class Cause : std::uint8_t {
+    closed,
+    message_too_large,
+    delivery_abandoned,
+    peer_limit,
+    tenant_limit,
+    fenced,
+    map_epoch_timeout
+  };
 
   Cause cause = Cause::closed;
   void visit_fields(auto&& visit) { visit(cause); }
@@ -238,9 +257,10 @@ struct DispatchReport {
 };
 
 // A frame's type byte is its index here. Those before Resume belong to the handshake.
-using Frame = std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
-                           Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping,
-                           Pong, Close, CallData, SelectiveAck, Observe, DispatchRequest, DispatchReport>;
+using Frame =
+    std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
+                 Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping, Pong,
+                 Close, CallData, SelectiveAck, Observe, DispatchRequest, DispatchReport, EpochData>;
 
 template <typename FrameType>
 inline constexpr auto kFrameType = static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index());
@@ -252,7 +272,8 @@ inline constexpr auto kFrameType = static_cast<std::uint8_t>(Frame(std::in_place
 // Returns null unless `frame` starts a message.
 [[nodiscard]] inline const Data* get_data(const Frame& frame) {
   if (const auto* data = std::get_if<Data>(&frame)) return data;
-  return std::get_if<CallData>(&frame);
+  if (const auto* data = std::get_if<CallData>(&frame)) return data;
+  return std::get_if<EpochData>(&frame);
 }
 
 template <typename... Arguments>

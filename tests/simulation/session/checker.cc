@@ -370,6 +370,11 @@ void Checker::check_reset_cause(const SessionRecord& session) {
       }
       has_cause &= get_certificate_name(session.link->peer_name) != session.link->peer_name;
       break;
+    case ResetReason::fenced:
+    case ResetReason::peer_fenced:
+    case ResetReason::map_epoch_timeout:
+    case ResetReason::map_epoch_unsupported:
+      break;
     case ResetReason::incarnation_changed:
     case ResetReason::superseded:
     case ResetReason::shutdown:

@@ -1,0 +1,24 @@
+// What a Messenger needs from the cluster map, for the cluster library. Thread-safe.
+#pragma once
+
+#include <span>
+
+#include "seqlink/cluster_map.h"
+#include "seqlink/messenger.h"
+
+namespace seqlink::detail {
+
+class MapAccess {
+ public:
+  // Runs on any thread until the shutdown, with the messenger's locks held, and often with the same epoch.
+  using EpochFetcher = std::function<void(MapEpoch)>;
+
+  // Lets peers send messages with a min_map_epoch. Call it in Handlers::on_start.
+  static void follow_map(Messenger& messenger, EpochFetcher fetch_epoch);
+  // Dispatches the messages that wait for `epoch` or an earlier one.
+  static void set_map_epoch(Messenger& messenger, MapEpoch epoch);
+  // When this returns, the added clients' sessions are fenced, and new ones are refused.
+  static void update_blocklist(Messenger& messenger, std::span<const BlocklistEntry> changes);
+};
+
+}  // namespace seqlink::detail

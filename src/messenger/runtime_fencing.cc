@@ -1,0 +1,106 @@
+// The peers whose messages a Runtime no longer dispatches: blocklisted clients and revoked keys.
+#include "common/client_id.h"
+#include "messenger/map_access.h"
+#include "messenger/runtime.h"
+
+namespace seqlink::detail {
+
+void MapAccess::follow_map(Messenger& messenger, EpochFetcher fetch_epoch) {
+  messenger.runtime_->get_map_epoch_source().set_fetcher(std::move(fetch_epoch));
+}
+
+void MapAccess::set_map_epoch(Messenger& messenger, MapEpoch epoch) {
+  messenger.runtime_->get_map_epoch_source().set_epoch(epoch);
+}
+
+void MapAccess::update_blocklist(Messenger& messenger, std::span<const BlocklistEntry> changes) {
+  messenger.runtime_->update_blocklist(changes);
+}
+
+// handle_accepted holds the table's mutex too, so no session of an added client starts afterward.
+void Runtime::update_blocklist(std::span<const BlocklistEntry> changes) {
+  const MutexLock lock(table_mutex_);
+  for (const BlocklistEntry& entry : changes) {
+    if (entry.duration == Duration::zero()) {
+      blocklist_.erase(entry.client_id);
+      continue;
+    }
+    blocklist_.insert(entry.client_id);
+    const std::string prefix = get_peer_name_prefix(entry.client_id);
+    for (auto next = links_.lower_bound(prefix); next != links_.end() && next->first.starts_with(prefix);
+         ++next)
+      next->second->fence_client();
+  }
+  for (const auto& weak_link : removed_links_) {
+    if (const auto link = weak_link.lock(); link && is_blocklisted(link->get_name())) link->fence_client();
+  }
+}
+
+bool Runtime::is_blocklisted(std::string_view peer_name) const {
+  return !blocklist_.empty() && blocklist_.contains(get_client_id(peer_name));
+}
+
+void Runtime::set_revoked_keys(std::set<std::string> key_fingerprints) {
+  // A link checks each connection that it adds after this, and the loops below check the earlier ones.
+  const MutexLock lock(table_mutex_);
+  bool has_new_key = false;
+  {
+    const MutexLock keys_lock(revoked_keys_mutex_);
+    has_new_key = !std::ranges::includes(revoked_keys_, key_fingerprints);
+    revoked_keys_ = key_fingerprints;
+  }
+  connector_->get_authenticator().set_revoked_keys(std::move(key_fingerprints));
+  if (!has_new_key) return;
+  for (const auto& [name, link] : links_) link->apply_revocations();
+  for (const auto& weak_link : removed_links_) {
+    if (const auto link = weak_link.lock()) link->apply_revocations();
+  }
+}
+
+bool Runtime::is_key_revoked(const std::string& key_fingerprint) const {
+  const MutexLock lock(revoked_keys_mutex_);
+  return revoked_keys_.contains(key_fingerprint);
+}
+
+void PeerLink::fence_client() {
+  is_blocklisted_ = true;
+  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (!peer.is_removable()) peer.fence_client(Clock::now());
+  });
+}
+
+bool PeerLink::has_revoked_key(const transport::Connection& connection) const {
+  return std::ranges::any_of(connection.get_peer_chain(), [&](const CertificateInfo& certificate) {
+    return runtime_->is_key_revoked(certificate.key_fingerprint);
+  });
+}
+
+void PeerLink::apply_revocations() {
+  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    const bool is_revoked = std::ranges::any_of(
+        peer_key_fingerprints_, [&](const std::string& key) { return runtime_->is_key_revoked(key); });
+    if (is_revoked && !is_revoked_.exchange(true)) peer.revoke_connection(Clock::now());
+    // Their sockets are shut down, but can still have unread messages.
+    std::vector<session::ConnectionId> revoked_ids;
+    for (const auto& connection : connections_) {
+      if (has_revoked_key(connection->connection)) revoked_ids.push_back(connection->id);
+    }
+    for (const session::ConnectionId id : revoked_ids) {
+      peer.handle_connection_error(id, {ErrorCode::permission_denied, "the peer's certificate is revoked"},
+                                   Clock::now());
+    }
+  });
+}
+
+std::optional<MapEpoch> PeerLink::get_map_epoch() const {
+  return runtime_->get_map_epoch_source().get_epoch();
+}
+
+void PeerLink::fetch_map_epoch(MapEpoch known_epoch, MapEpoch awaited_epoch) {
+  MapEpochSource& source = runtime_->get_map_epoch_source();
+  if (std::exchange(wakeup_epoch_, known_epoch.get_next()) <= known_epoch)
+    source.add_waiter({shared_from_this(), static_cast<flow::WakeupHandler*>(this)}, known_epoch);
+  source.fetch_epoch(awaited_epoch);
+}
+
+}  // namespace seqlink::detail
