@@ -52,7 +52,7 @@ tl::expected<void, ErrorCode> PeerLink::flush_session(SessionHandle& session,
   };
   if (target != nullptr && (is_accepted() || wait_for(is_accepted)) && wait_for(is_confirmed)) return {};
   if (is_shutting_down_) return tl::unexpected(ErrorCode::shutting_down);
-  return tl::unexpected(session.reset_reason ? ErrorCode::session_reset : ErrorCode::timed_out);
+  return tl::unexpected(session.reset_reason ? session.get_reset_error() : ErrorCode::timed_out);
 }
 
 void PeerLink::close_session(SessionHandle& session) {

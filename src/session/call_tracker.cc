@@ -77,12 +77,15 @@ inline SendResult CallTracker::accept_message(SessionState& session, const Messa
 }
 
 SendResult CallTracker::send_message(SessionState& session, const Message& message, Retry retry) {
-  if (session.reset_reason) {
-    const bool is_shutdown = session.reset_reason == ResetReason::shutdown;
-    return tl::unexpected(is_shutdown ? ErrorCode::shutting_down : ErrorCode::session_reset);
-  }
+  if (session.reset_reason) return tl::unexpected(session.get_reset_error());
   if (message.channel >= kChannelCount) return tl::unexpected(ErrorCode::invalid_argument);
   if (!flow_.is_within_send_limits(message)) return tl::unexpected(ErrorCode::message_too_large);
+  if (message.min_map_epoch.value != 0) {
+    // The first handshake decides on the messages that precede it.
+    if (session.connection.connection_count > 0 && !connections_.is_map_epoch_supported())
+      return tl::unexpected(ErrorCode::protocol_error);
+    session.has_sent_map_epoch = true;
+  }
   if (session.deferrals && !session.deferrals->queues[message.channel].messages.empty()) {
     if (retry == Retry::when_writable) return send_behind_deferrals(session, message);
     return tl::unexpected(flow_.get_refusal_code(session, message.channel));
@@ -327,14 +330,17 @@ void CallTracker::return_deferred_messages(SessionState& session, Channel channe
 
 void CallTracker::end_calls(SessionState& session, const ResetNotice& notice) {
   session.deferrals.reset();
+  ErrorCode error = ErrorCode::session_reset;
+  if (notice.reason == ResetReason::fenced) error = ErrorCode::fenced;
+  if (notice.reason == ResetReason::map_epoch_unsupported) error = ErrorCode::protocol_error;
   for (const ResetNotice::ChannelNotice& channel : notice.channels) {
     for (const auto& [sequence, state, message] : channel.unconfirmed) {
       if (state == DeliveryState::never_sent && is_request_tag(message.call_tag))
-        fail_call(session, get_call_id(message.call_tag), ErrorCode::session_reset, /*is_never_sent=*/true);
+        fail_call(session, get_call_id(message.call_tag), error, /*is_never_sent=*/true);
     }
   }
   while (const std::optional<CallId> id = session.calls.get_oldest_call())
-    fail_call(session, *id, ErrorCode::session_reset, /*is_never_sent=*/false);
+    fail_call(session, *id, error, /*is_never_sent=*/false);
   if (session.completions) std::ranges::sort(session.completions->failed_calls, {}, &FailedCall::id);
 }
 

@@ -9,9 +9,11 @@ void Peer::fence_client(TimePoint now) {
 }
 
 void Peer::revoke_connection(TimePoint now) {
-  // An earlier Resume of this side has promised the peer that it need not replay those messages.
-  connections_.close_connection(get_active_connection(),
-                                {ErrorCode::permission_denied, "the peer's certificate is revoked"}, now);
+  // Only the Resume of a later connection can tell the peer to replay what is dropped here.
+  if (connections_.has_active_connection()) {
+    connections_.close_connection(get_active_connection(),
+                                  {ErrorCode::permission_denied, "the peer's certificate is revoked"}, now);
+  }
   discard_ended_sessions_messages();
   if (!context_.session) return;
   for (ChannelState& channel : context_.session->channels) channel.receiver.rewind_to_dispatched();

@@ -213,6 +213,7 @@ bool Application::try_send(const Send& send) {
   Message message = Checker::make_message(*send.session, send.channel, send.payload_bytes,
                                           send.metadata_bytes, send.remaining_hops);
   if (world.options.has_calls || world.options.tenant_limits) message.call_tag = {};
+  message.min_map_epoch = world.fencing.draw_min_map_epoch();
   SendResult result;
   get_link(*send.session).update_peer([&](Peer& peer) {
     // A quarter of the sizes take the path of another shard.
@@ -314,6 +315,7 @@ bool Application::dispatch_event() {
     event = peer.take_event();
     auto& session = static_cast<SessionRecord&>(*event.session);
     Checker::record_handle(session);
+    if (event.kind == Event::Kind::message) world.fencing.check_dispatch(get_link(session), event);
     if (event.kind == Event::Kind::reset) world.checker.record_notice(session, *event.notice);
   });
   auto& session = static_cast<SessionRecord&>(*event.session);

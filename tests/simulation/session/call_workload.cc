@@ -41,7 +41,9 @@ Duration CallWorkload::draw_timeout() {
 Message CallWorkload::make_message(const SessionRecord& session, Channel channel, std::size_t payload_bytes,
                                    std::uint32_t replica_count) const {
   payload_bytes = std::min<std::size_t>(payload_bytes, process_.settings.limits.payload_bytes[channel]);
-  return Checker::make_message(session, channel, payload_bytes, 0, replica_count);
+  Message message = Checker::make_message(session, channel, payload_bytes, 0, replica_count);
+  message.min_map_epoch = process_.world.fencing.draw_min_map_epoch();
+  return message;
 }
 
 void CallWorkload::start_call(SessionRecord& session, std::size_t payload_bytes, std::uint32_t replica_count,
@@ -147,7 +149,9 @@ void CallWorkload::handle_failure(SessionRecord& session, const FailedCall& fail
                    (call.is_cancelled || (is_source_reset && failure.is_never_sent));
   if (!call.is_cancelled) {
     has_cause |= failure.error == ErrorCode::timed_out && world.scheduler.get_time() >= call.deadline;
-    has_cause |= failure.error == ErrorCode::session_reset && session.has_notice;
+    has_cause |= session.has_notice &&
+                 failure.error == (session.reset_reason == ResetReason::fenced ? ErrorCode::fenced
+                                                                               : ErrorCode::session_reset);
     has_cause |= failure.error == ErrorCode::outcome_unknown && call.source && !failure.is_never_sent &&
                  get_link(session).blocked_inbox_at[kReplication] >= call.started_at;
     const TimePoint shortage_at =

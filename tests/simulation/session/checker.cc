@@ -45,8 +45,9 @@ void check_payload(const SessionRecord& sender, std::size_t index, const Message
       make_expected_message(tag, message.channel, sent.payload_bytes, sent.metadata_bytes);
   check_that(message.payload.get_text() == expected.payload.get_text() &&
                  message.metadata.get_text() == expected.metadata.get_text() &&
-                 message.call_tag.value == sent.call_tag.value,
-             "P1: message {} of session {} has a wrong payload, metadata or call tag", tag.index, sender.id);
+                 message.call_tag.value == sent.call_tag.value && message.min_map_epoch == sent.min_map_epoch,
+             "P1: message {} of session {} has a wrong payload, metadata, call tag or epoch", tag.index,
+             sender.id);
 }
 
 // A deadline is never early, and never lost.
@@ -58,8 +59,9 @@ void check_deadline(const SessionRecord& receiver, TimePoint sent_deadline, Time
 
 void submit_message(SessionRecord& session, const Message& message) {
   SessionRecord::Stream& stream = session.streams[message.channel];
-  stream.deferred.push_back(
-      {message.payload.size(), message.metadata.size(), message.call_tag, stream.submitted_count++});
+  stream.deferred.push_back({message.payload.size(), message.metadata.size(), message.call_tag,
+                             stream.submitted_count++, message.min_map_epoch});
+  session.max_sent_epoch = std::max(session.max_sent_epoch, message.min_map_epoch);
   session.max_payload_bytes = std::max(session.max_payload_bytes, message.payload.size());
 }
 
@@ -132,6 +134,8 @@ void Statistics::add_statistics(const Statistics& other) {
   rejected_calls += other.rejected_calls;
   deferred_messages += other.deferred_messages;
   worker_waits += other.worker_waits;
+  revoked_messages += other.revoked_messages;
+  epoch_rejections += other.epoch_rejections;
   for (const auto& [error, count] : other.withdrawals) withdrawals[error] += count;
   for (const auto& [reason, count] : other.notices) notices[reason] += count;
   link_ticks += other.link_ticks;
@@ -202,6 +206,7 @@ void Checker::record_activation(LinkRecord& link, ConnectionId connection, Conne
   scheduler_.write_trace("{} activates connection {} for session {}", link.process->label, connection.value,
                          session.id);
   ++statistics.activations;
+  link.is_revoked = false;
   session.activation_connection_count = session.connection.connection_count;
   // The controller activates first.
   std::vector<Activation>& remote_activations = activations_[remote_connection];
@@ -371,8 +376,15 @@ void Checker::check_reset_cause(const SessionRecord& session) {
       has_cause &= get_certificate_name(session.link->peer_name) != session.link->peer_name;
       break;
     case ResetReason::fenced:
+      has_cause = process.is_fenced;
+      break;
     case ResetReason::peer_fenced:
+      has_cause = session.link->is_fenced;
+      break;
     case ResetReason::map_epoch_timeout:
+      has_cause = counterpart != nullptr && (counterpart->max_sent_epoch > process.map_epoch ||
+                                             counterpart->reset_reason == ResetReason::map_epoch_timeout);
+      break;
     case ResetReason::map_epoch_unsupported:
       break;
     case ResetReason::incarnation_changed:

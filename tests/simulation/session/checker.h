@@ -19,6 +19,8 @@ struct ProcessRecord {
   Identity identity;
   bool is_client = false;
   bool is_alive = true;
+  bool is_fenced = false;  // It has been added to the blocklist.
+  MapEpoch map_epoch;
   std::size_t max_message_bytes = 0;
   std::size_t queued_bytes = 0;  // Accepted, and neither confirmed nor returned in a notice.
 };
@@ -37,6 +39,8 @@ struct LinkRecord {
   Incarnation retired_incarnation;
   TimePoint retirement_learned_at = TimePoint::min();  // Only if it includes the incarnation that was known.
   std::array<std::size_t, kChannelCount> queued_bytes{};
+  bool is_fenced = false;   // The process has blocklisted this client.
+  bool is_revoked = false;  // No connection has been activated since the revocation.
 };
 
 struct SessionRecord : SessionState {
@@ -45,6 +49,7 @@ struct SessionRecord : SessionState {
     std::size_t metadata_bytes = 0;
     CallTag call_tag;
     std::uint32_t serial = 0;  // The index in its header. Withdrawals make it differ from its position.
+    MapEpoch min_map_epoch;
     bool is_withdrawn = false;
     bool is_settled = false;   // Confirmed, or returned in the notice.
     bool is_released = false;  // By the receiving application.
@@ -93,6 +98,7 @@ struct SessionRecord : SessionState {
   bool has_notice = false;
 
   std::size_t max_payload_bytes = 0;
+  MapEpoch max_sent_epoch;
 };
 
 // The header of every simulated message.
@@ -118,6 +124,8 @@ struct Statistics {
   std::uint64_t rejected_calls = 0;
   std::uint64_t deferred_messages = 0;
   std::uint64_t worker_waits = 0;
+  std::uint64_t revoked_messages = 0;  // Dropped from an inbox.
+  std::uint64_t epoch_rejections = 0;
   std::map<ErrorCode, std::uint64_t> withdrawals;
   std::map<ResetReason, std::uint64_t> notices;
   std::uint64_t link_ticks = 0;

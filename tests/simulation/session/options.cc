@@ -160,6 +160,10 @@ Options draw_options(std::uint64_t seed) {
   Options options = draw_workload_and_faults(random);
   if (seed % 8 == 7) options.send_limit_factor = random.draw_from({2, 4, 8});
   options.has_probes = seed % 3 == 0;
+  options.has_fencing = seed >= kFirstFencingSeed && options.stuck_daemon_count == 0 &&
+                        options.primary_trouble == PrimaryTrouble::none;
+  if (options.has_fencing && !options.is_ring())
+    options.client_count = std::max<std::size_t>(options.client_count, 1);
   if (seed % 5 == 0) options.target_queueing_delay = 10ms;
   if (seed % 7 == 3 && options.primary_trouble == PrimaryTrouble::none) {
     options.tenant_limits = {.max_requests = random.draw_from<std::uint64_t>({1, 3, 20}),

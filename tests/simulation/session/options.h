@@ -73,6 +73,7 @@ struct Options {
 
   unsigned observed_percent = 0;  // Peers that a process observes closely.
   bool has_probes = false;        // See PeerProbe.
+  bool has_fencing = false;       // See FencingModel.
 
   Duration latency = 1ms;
   std::size_t record_bytes = 4096;
@@ -122,6 +123,9 @@ struct Options {
   [[nodiscard]] std::size_t get_send_limit_bytes() const { return limit_bytes * send_limit_factor; }
   [[nodiscard]] bool is_ring() const { return forwarding == Forwarding::ring; }
 };
+
+// From this seed on, the runs with random faults have has_fencing.
+inline constexpr std::uint64_t kFirstFencingSeed = 1'000'000'000;
 
 // Each seed enables a random subset of the faults and features, so that none hides the effect of another.
 [[nodiscard]] Options draw_options(std::uint64_t seed);

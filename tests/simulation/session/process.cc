@@ -49,7 +49,8 @@ std::string format_frames(wire::Bytes frames) {
                                                                                             "SelectiveAck",
                                                                                             "Observe",
                                                                                             "DispatchRequest",
-                                                                                            "DispatchReport"};
+                                                                                            "DispatchReport",
+                                                                                            "EpochData"};
   std::string text;
   while (!frames.empty()) {
     wire::Frame frame = wire::decode_frame(frames).value();
@@ -92,6 +93,10 @@ Link::Link(Process& host_process, const std::string& name)
       owner(host_process),
       peer(owner.settings, *this, name, owner.identity, owner.world.scheduler.draw_number()),
       max_share_bytes_(flow::MemoryBudget(owner.world.options.limit_bytes, 0).get_standing_bytes(0)) {}
+
+void Link::fetch_map_epoch(MapEpoch /*known_epoch*/, MapEpoch /*awaited_epoch*/) {
+  owner.world.fencing.fetch_map_epoch(*this);
+}
 
 void Link::begin_step() {
   if (owner.is_memory_short()) owner.memory_short_at = get_time();
@@ -495,7 +500,8 @@ Process::Process(World& shared_world, std::size_t node_index, const std::string&
                .channel_weights = world.options.channel_weights,
                .max_requests_in_progress = world.options.max_requests_in_progress,
                .receive_buffers = node_index % 2 == 0 ? create_small_pool() : BufferPool(),
-               .target_queueing_delay = world.options.target_queueing_delay},
+               .target_queueing_delay = world.options.target_queueing_delay,
+               .client_number = world.options.has_fencing ? identity.nonce | 1U : 0},
       stored_incarnation(incarnation),
       node_index_(node_index) {
   settings.dial_spread->window_per_peer = world.options.dial_window_per_peer;
@@ -770,6 +776,13 @@ void Process::accept_connection(Socket& socket, wire::Bytes frames) {
   if (socket.is_closed || !may_connect) return world.network.close_socket(socket);
   const auto identify = std::get<wire::Identify>(wire::decode_frame(frames).value());
   const TimePoint now = world.scheduler.get_time();
+  if (world.fencing.is_blocklisted(*this, identify.name)) {
+    std::array<std::byte, 2> buffer{};
+    wire::FrameWriter writer(buffer);
+    writer.write_frame(wire::Close{wire::Close::Cause::fenced});
+    world.network.send_record(socket, writer.get_written_bytes());
+    return world.network.close_socket(socket);
+  }
   Link& link = get_link(std::string(identify.name));
   socket_links[socket.id] = &link;
   link.connections.push_back(socket.id);

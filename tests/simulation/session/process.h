@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "simulation/session/application.h"
+#include "simulation/session/fencing_model.h"
 #include "simulation/session/network.h"
 
 namespace seqlink::session::simulation {
@@ -25,6 +26,7 @@ struct World {
   std::vector<std::string> daemon_names;
   std::deque<Process> processes;  // Dead ones stay, because scheduled steps refer to them.
   Checker checker{scheduler, options.session_timeout};  // Its sessions hold memory of the processes.
+  FencingModel fencing{*this};
   bool has_faults = true;
   bool is_workload_running = true;
   DialFault dial_fault = DialFault::none;
@@ -66,6 +68,8 @@ class Link final : public PeerHost, public LinkRecord {
   }
   [[nodiscard]] bool may_connect() const override;
   ProbeTimers* get_probe_timers() override;
+  [[nodiscard]] std::optional<MapEpoch> get_map_epoch() const override { return process->map_epoch; }
+  void fetch_map_epoch(MapEpoch known_epoch, MapEpoch awaited_epoch) override;
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) override;
 
@@ -78,6 +82,7 @@ class Link final : public PeerHost, public LinkRecord {
   std::array<TimePoint, kChannelCount> blocked_inbox_at{};
   // The last step at which each channel had deferred over 1/32 of the send limit.
   std::array<TimePoint, kChannelCount> large_backlog_at{};
+  bool awaits_map_epoch = false;
   std::uint8_t ready_channels = 0xff;  // Of the last Pong.
   TimePoint last_prompt_record_at;     // The same as the next, without Idle frames.
   TimePoint last_record_at;            // On the active connection.

@@ -21,6 +21,7 @@ Simulation::Simulation(std::uint64_t seed, Options options, bool is_tracing)
   }
   for (std::size_t index = 0; index < nodes_.size(); ++index) start_process(index);
   if (!world_.options.faults.empty()) inject_fault();
+  world_.fencing.inject_fault();
 }
 
 void Simulation::start_process(std::size_t node_index) {
