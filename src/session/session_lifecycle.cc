@@ -48,8 +48,11 @@ void SessionLifecycle::end_session(ResetReason reason, TimePoint now) {
     SEQLINK_LOG(warning, "{}", describe_reset());
   }
   // A session that the application never saw, and that has no message for it, needs no notice.
-  if (session->is_observed || session->channels.has_channel(can_dispatch))
+  if (session->is_observed || session->channels.has_channel(can_dispatch)) {
     ended_.push_back(std::move(session));
+  } else {
+    for (ChannelState& channel : session->channels) channel.receiver.discard_undispatched();
+  }
 }
 
 }  // namespace seqlink::session
