@@ -12,11 +12,11 @@ Message make_expected_message(const MessageTag& tag, Channel channel, std::size_
     return Payload::adopt_string(std::move(bytes));
   }();
   const std::size_t offset = (tag.session_id * 131 + tag.index) % kOffsetCount;
-  return {pattern.make_slice(offset, payload_bytes),
-          MessageHeader::copy_from(tag),
-          channel,
-          pattern.make_slice(offset + 1, metadata_bytes),
-          {offset % 3 == 0 ? 0 : offset}};
+  return {.payload = pattern.make_slice(offset, payload_bytes),
+          .header = MessageHeader::copy_from(tag),
+          .channel = channel,
+          .metadata = pattern.make_slice(offset + 1, metadata_bytes),
+          .call_tag = {offset % 3 == 0 ? 0 : offset}};
 }
 
 // The second segment is a copy, so that a read past its end gets wrong bytes.
