@@ -12,7 +12,6 @@ namespace seqlink::cli {
 namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(10);
-constexpr auto kTerminationTimeout = std::chrono::seconds(5);
 
 struct LockArguments {
   std::string key;
@@ -45,15 +44,18 @@ Result<int> hold_until_signal(const Lock& lock, const StopSignal& stop, bool is_
 
 Result<int> hold_during_program(const Lock& lock, const StopSignal& stop,
                                 const std::vector<std::string>& program) {
-  auto process = deploy::ChildProcess::start_foreground_program(
-      program, fmt::format("SEQLINK_FENCING_TOKEN={}", lock.get_fencing_token()));
+  std::vector<std::string> arguments{"/proc/self/exe", "supervise", "--"};  // See supervise_command.cc.
+  const std::string variable = fmt::format("SEQLINK_FENCING_TOKEN={}", lock.get_fencing_token());
+  arguments.push_back(variable);
+  arguments.insert(arguments.end(), program.begin(), program.end());
+  auto process = deploy::ChildProcess::start_foreground_program(arguments, variable);
   SEQLINK_RETURN_IF_ERROR(process);
   bool is_held = true;
   while (is_held && process->is_running() && stop.check_not_stopped(kPollInterval)) is_held = lock.is_held();
   process->send_signal(SIGTERM);
-  const std::optional<int> exit_status = process->wait_for_exit(kTerminationTimeout);
+  const std::optional<int> exit_status = process->wait_for_exit(Duration::max());
   if (!is_held) return make_loss_error(lock);
-  return exit_status.value_or(deploy::ChildProcess::kSignalStatusBase + SIGKILL);
+  return exit_status.value_or(1);
 }
 
 Result<Report> run_lock(const ClientContext& context, const LockArguments& arguments) {

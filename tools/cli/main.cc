@@ -28,7 +28,9 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
     command_line += " " + command->get_name();
   }
   std::vector<std::string> names;
-  for (const CLI::App* subcommand : command->get_subcommands({})) names.push_back(subcommand->get_name());
+  for (const CLI::App* subcommand : command->get_subcommands({})) {
+    if (!subcommand->get_group().empty()) names.push_back(subcommand->get_name());
+  }
   std::string cause = error.what();
   if (!names.empty() && dynamic_cast<const CLI::ValidationError*>(&error) == nullptr) {
     const std::vector<std::string> remaining = command->remaining();

@@ -6,3 +6,4 @@ seqlink_add_test(cli_test LABEL integration PROCESSORS 2
 add_dependencies(cli_test seqlink_cli seqlink-load seqlink-monitor)
 seqlink_add_pytest(test_failed_output.py integration)
 seqlink_add_pytest(test_arguments.py integration)
+seqlink_add_pytest(test_lock_program.py integration)
