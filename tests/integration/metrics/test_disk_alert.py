@@ -1,4 +1,4 @@
-"""The documented alert on a damaged disk outlasts the automatic repair."""
+"""The alert on a damaged disk outlasts the automatic repair."""
 
 import re
 import tomllib
@@ -9,8 +9,8 @@ from volumes import find_volume
 
 
 def list_firing_series(metrics_address):
-    manual = (SOURCE_DIRECTORY / "docs/operating/metrics.md").read_text()
-    (rule,) = re.findall(r"^\| `(seqlink_monitor_disk_damaged.*?)`", manual, re.MULTILINE)
+    rules = (SOURCE_DIRECTORY / "packaging/monitoring/alerts.yml").read_text()
+    (rule,) = re.findall(r"expr: (seqlink_monitor_disk_damaged.*)", rules)
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"http://{metrics_address}/metrics", timeout=100) as response:
         lines = response.read().decode().splitlines()
