@@ -10,7 +10,7 @@ set_target_properties(seqlink_python_event_queue PROPERTIES CXX_VISIBILITY_PRESE
 
 # The extension is the package's __init__, so PYTHONPATH=build/release/python makes `import seqlink` work.
 Python_add_library(seqlink_python MODULE WITH_SOABI
-  bind_credentials.cc bind_lease.cc bind_map.cc bind_messenger.cc bind_monitor_client.cc bind_session.cc bind_transaction.cc
+  bind_credentials.cc bind_lease.cc bind_map.cc bind_messenger.cc bind_monitor_client.cc bind_operations.cc bind_session.cc bind_transaction.cc
   call_site.cc module.cc queue_messenger.cc receive_tickets.cc sending.cc support.cc thread_entry.cc)
 seqlink_set_compile_options(seqlink_python)
 target_link_libraries(seqlink_python PRIVATE seqlink::client seqlink::cluster seqlink::python_event_queue pybind11::headers)

@@ -164,12 +164,6 @@ void bind_results(py::module_& module) {
       .def_readonly("previous_version", &WriteResult::previous_version)
       .def("__bool__", [](const WriteResult& self) { return self.is_applied; });
 
-  py::class_<QuotaUsage>(module, "QuotaUsage")
-      .def_readonly("name", &QuotaUsage::name)
-      .def_readonly("stored_bytes", &QuotaUsage::stored_bytes)
-      .def_readonly("max_bytes", &QuotaUsage::max_bytes);
-  add_representation(module.attr("QuotaUsage"));
-
   py::class_<BackupStatus>(module, "BackupStatus")
       .def_readonly("monitor_name", &BackupStatus::monitor_name)
       .def_readonly("version", &BackupStatus::version)
@@ -271,25 +265,6 @@ void bind_key_value_calls(py::class_<ClosableClient>& python_class) {
           "prefix"_a = "", py::kw_only(), "after_version"_a = py::none(), py::keep_alive<0, 1>());
 }
 
-void bind_quota_calls(py::class_<ClosableClient>& python_class) {
-  python_class
-      .def(
-          "set_quota",
-          [](Self self, const std::string& name, std::uint64_t max_bytes) {
-            self.call_client([&](MonitorClient& client) { return client.set_quota({name, max_bytes}); });
-          },
-          "name"_a, "max_bytes"_a)
-      .def(
-          "remove_quota",
-          [](Self self, const std::string& name) {
-            self.call_client([&](MonitorClient& client) { return client.remove_quota(name); });
-          },
-          "name"_a)
-      .def("list_quota_usages", [](Self self) {
-        return self.call_client([](MonitorClient& client) { return client.list_quotas(); }).usages;
-      });
-}
-
 void bind_administration_calls(py::class_<ClosableClient>& python_class) {
   using Names = const std::vector<std::string>&;
   python_class
@@ -339,7 +314,7 @@ void bind_monitor_client(py::module_& module) {
       .def("__exit__", [](ClosableClient& self, const py::args&) { self.close(); });
   bind_key_value_calls(client);
   bind_lease_calls(module, client);
-  bind_quota_calls(client);
+  bind_operation_calls(module, client);
   bind_administration_calls(client);
   bind_map(module, client);
 }

@@ -72,5 +72,6 @@ class ClosableClient {
 };
 
 void bind_lease_calls(py::module_& module, py::class_<ClosableClient>& client_class);
+void bind_operation_calls(py::module_& module, py::class_<ClosableClient>& client_class);
 
 }  // namespace seqlink::python

@@ -17,7 +17,7 @@ inline constexpr std::chrono::seconds kMinLeaseTtl{1};
 inline constexpr std::chrono::seconds kMaxLeaseTtl{86400};
 inline constexpr std::size_t kMaxKeysPerLease = 1000;
 inline constexpr std::size_t kMaxLeasedValueBytes = std::size_t{64} << 10;
-inline constexpr std::size_t kMaxLeasesPerName = 16384;  // Of one certificate name.
+inline constexpr std::size_t kMaxLeasesPerName = 16384;  // Of one certificate name, unless it has a Quota.
 // Of the cluster. Its second half is for the names that have fewer than kReservedLeasesPerName.
 inline constexpr std::size_t kMaxLeaseCount = 262144;
 inline constexpr std::size_t kReservedLeasesPerName = 32;

@@ -24,8 +24,10 @@
 #include <vector>
 
 #include "seqlink/cluster_map.h"
+#include "seqlink/events.h"
 #include "seqlink/lease.h"
 #include "seqlink/process_config.h"
+#include "seqlink/quota.h"
 
 namespace seqlink {
 
@@ -43,11 +45,6 @@ inline constexpr std::size_t kMaxTransactionReadBytes = std::size_t{1}
 inline constexpr std::size_t kMaxPrefixDeleteKeyCount = 10000;
 inline constexpr std::size_t kMaxPrefixDeleteKeyBytes = std::size_t{4} << 20;
 inline constexpr std::size_t kMaxPrefixDeleteValueBytes = std::size_t{64} << 20;
-
-// What each certificate name besides admin.* may store, unless a Quota matches it. A write that would add to
-// its keys beyond that fails with resource_exhausted.
-inline constexpr std::uint64_t kDefaultQuotaBytes = std::uint64_t{128} << 20;
-inline constexpr std::size_t kStoredKeyOverheadBytes = 128;  // Counts for each key, with its value.
 
 struct KeyValue {
   std::string key;
@@ -184,23 +181,6 @@ struct AccessPolicy {
   std::vector<RevokedCertificate> revoked_certificates;
 };
 
-// Applies to each matching name separately. An exact name takes precedence, and then the longest pattern.
-struct Quota {
-  std::string name;  // As in a Grant.
-  std::uint64_t max_bytes = 0;
-};
-
-struct QuotaUsage {
-  std::string name;
-  std::uint64_t stored_bytes = 0;  // Of the keys that this name has written last.
-  std::uint64_t max_bytes = 0;
-};
-
-struct QuotaList {
-  std::vector<Quota> quotas;
-  std::vector<QuotaUsage> usages;
-};
-
 struct MonitorStatus {
   std::string name;
   Address address;
@@ -323,7 +303,7 @@ class MonitorClient {
 
   // Watches the keys under `prefix` for changes with versions above `after_version`, such as a
   // ListPage::index. By default it starts at the time of the call. Fails with resource_exhausted while this
-  // client has kMaxWatchesPerClient.
+  // client has kMaxWatchesPerClient, or its certificate name has reached its Quota.
   [[nodiscard]] Result<Watch> watch_prefix(std::string prefix,
                                            std::optional<std::uint64_t> after_version = std::nullopt);
 
@@ -357,10 +337,13 @@ class MonitorClient {
   [[nodiscard]] Result<void> remove_grant(const std::string& name, const std::string& prefix);
   [[nodiscard]] Result<void> revoke_certificate(const RevokedCertificate& certificate);
   [[nodiscard]] Result<AccessPolicy> get_access_policy();
+  // Keeps the limits of that name that `quota` does not set.
   [[nodiscard]] Result<void> set_quota(const Quota& quota);
   [[nodiscard]] Result<void> remove_quota(const std::string& name);
   // Without an admin.* certificate, it returns only the caller's usage.
   [[nodiscard]] Result<QuotaList> list_quotas();
+  // Needs an admin.* certificate. While a monitor runs a release before 0.5.0, it fails with unavailable.
+  [[nodiscard]] Result<EventList> list_events(const EventFilter& filter = {});
 
   // Replaces `path` by a backup with every write that was confirmed before the call. It needs an admin.*
   // certificate, and a quorum at its start. If its monitor fails or is silent for request_timeout, it starts

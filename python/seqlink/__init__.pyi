@@ -324,10 +324,40 @@ class WriteResult:
     def __bool__(self) -> bool:
         """Returns is_applied."""
 
+class Quota:
+    """A limit is None where this quota does not set it."""
+
+    name: str
+    max_bytes: int | None
+    max_leases: int | None
+    max_watches: int | None
+
 class QuotaUsage:
     name: str
     stored_bytes: int  # Of the keys that this certificate name has written last.
-    max_bytes: int
+    result_bytes: int  # Of its stored transaction results.
+    lease_count: int
+    watch_count: int
+    limits: Quota  # Those that apply to it, including the defaults.
+
+class QuotaList:
+    quotas: list[Quota]
+    usages: list[QuotaUsage]
+
+class ClusterEvent:
+    number: int
+    time: float  # Seconds since 1970, from the leader's clock.
+    kind: str  # daemon, settings, map_value, blocklist, monitors, access or quota.
+    subjects: list[str]
+    change: str
+    cause: str  # Empty for a request.
+    actor: str  # The certificate name that has requested the change, if any.
+    details: str
+    map_epoch: int  # 0 unless it has changed the map.
+
+class EventList:
+    events: list[ClusterEvent]  # Oldest first.
+    discarded_time: float | None  # Of the latest discarded event that might match.
 
 class BackupStatus:
     monitor_name: str  # The monitor that provides the store.
@@ -548,11 +578,22 @@ class MonitorClient:
         self, key: _Text, *, after_token: int = 0, timeout: float | None = None
     ) -> ElectedLeader:
         """Returns the current leader, once its fencing token exceeds `after_token`."""
-    def set_quota(self, name: str, max_bytes: int) -> None:
-        """`name` is a certificate name, or the start of one followed by "*". Needs an admin.* certificate."""
+    def set_quota(
+        self,
+        name: str,
+        *,
+        max_bytes: int | None = None,
+        max_leases: int | None = None,
+        max_watches: int | None = None,
+    ) -> None:
+        """`name` is a certificate name, or the start of one followed by "*". None keeps a limit."""
     def remove_quota(self, name: str) -> None: ...
-    def list_quota_usages(self) -> list[QuotaUsage]:
-        """Without an admin.* certificate, returns only the caller's."""
+    def list_quotas(self) -> QuotaList:
+        """Without an admin.* certificate, returns only the caller's usage."""
+    def list_events(
+        self, *, min_time: float = 0, after_number: int = 0, kind: str | None = None, subject: str = ""
+    ) -> EventList:
+        """Needs an admin.* certificate."""
     def get_monitor_statuses(self) -> list[MonitorStatus]: ...
     def write_backup(
         self, path: StrPath, *, on_progress: Callable[[BackupStatus], object] | None = None

@@ -1,7 +1,8 @@
-// MonitorClient's calls for grants and revoked certificates.
+// MonitorClient's calls for grants, quotas and revoked certificates.
 #include <fmt/core.h>
 
 #include "client/monitor_client_state.h"
+#include "client/quota_table.h"
 
 namespace seqlink {
 
@@ -41,9 +42,7 @@ Result<void> MonitorClient::revoke_certificate(const RevokedCertificate& certifi
 
 Result<void> MonitorClient::set_quota(const Quota& quota) {
   Request request;
-  client::proto::Quota& body = *request.mutable_change_access()->mutable_set_quota();
-  body.set_name(quota.name);
-  body.set_max_bytes(quota.max_bytes);
+  *request.mutable_change_access()->mutable_set_quota() = client::encode_quota(quota);
   SEQLINK_RETURN_IF_ERROR(client::call_leader(*state_->router, std::move(request)));
   return {};
 }
@@ -64,9 +63,11 @@ Result<QuotaList> MonitorClient::list_quotas() {
   SEQLINK_RETURN_IF_ERROR(response);
   QuotaList list;
   for (const auto& quota : response->access_policy().quotas())
-    list.quotas.push_back({quota.name(), quota.max_bytes()});
-  for (const auto& usage : response->quota_usages())
-    list.usages.push_back({usage.name(), usage.stored_bytes(), usage.max_bytes()});
+    list.quotas.push_back(client::decode_quota(quota));
+  for (const auto& usage : response->quota_usages()) {
+    list.usages.push_back({usage.quota().name(), usage.stored_bytes(), usage.result_bytes(),
+                           usage.lease_count(), usage.watch_count(), client::decode_quota(usage.quota())});
+  }
   return list;
 }
 

@@ -75,11 +75,10 @@ tl::unexpected<Error> make_limit_error(const proto::TransactionResult& details) 
     case proto::TransactionResult::DUPLICATE_LEASE:
       return make_error(ErrorCode::already_exists, fmt::format("lease {} exists", to_string(lease_id)));
     case proto::TransactionResult::LEASE_COUNT:
-      return make_error(
-          ErrorCode::resource_exhausted,
-          fmt::format("no lease was granted: a certificate name may have {}, or {} once the "
-                      "cluster has {}, and the cluster may have {}",
-                      kMaxLeasesPerName, kReservedLeasesPerName, kMaxLeaseCount / 2, kMaxLeaseCount));
+      return make_error(ErrorCode::resource_exhausted,
+                        fmt::format("no lease was granted: a certificate name may have {} once the "
+                                    "cluster has {}, and the cluster may have {}",
+                                    kReservedLeasesPerName, kMaxLeaseCount / 2, kMaxLeaseCount));
     case proto::TransactionResult::LEASE_KEY_COUNT:
       return make_error(ErrorCode::resource_exhausted,
                         fmt::format("the transaction had no effect: lease {} would have more than {} keys",

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "client/quota_table.h"
 #include "client/revoked_keys_file.h"
 #include "common/allocation.h"
 #include "common/result.h"
@@ -58,7 +59,10 @@ Result<void> validate_grant(const proto::Grant& grant) {
 Result<void> validate_access_change(const proto::ChangeAccess& change) {
   if (change.has_add_grant()) return validate_grant(change.add_grant());
   if (change.has_remove_grant()) return validate_grant(change.remove_grant());
-  if (change.has_set_quota()) return validate_name_pattern(change.set_quota().name());
+  if (change.has_set_quota()) {
+    SEQLINK_RETURN_IF_ERROR(validate_name_pattern(change.set_quota().name()));
+    return validate_quota_limits(change.set_quota());
+  }
   if (change.has_remove_quota()) return validate_name_pattern(change.remove_quota().name());
   const proto::Revocation& revocation = change.revoke_certificate();
   SEQLINK_RETURN_IF_ERROR(validate_key_fingerprint(revocation.key_fingerprint()));
@@ -283,6 +287,8 @@ Result<void> validate_request(const proto::Request& request) {
       return validate_size("map request", request.admin().ByteSizeLong(), kMaxAdminRequestBytes);
     case proto::Request::kStreamControl:
       return validate_size("prefix", request.stream_control().prefix().size(), kMaxKeyBytes);
+    case proto::Request::kListEvents:
+      return validate_size("subject", request.list_events().subject().size(), kMaxKeyBytes);
     case proto::Request::kChangeAccess:
       return validate_access_change(request.change_access());
     case proto::Request::kGet:
@@ -330,6 +336,7 @@ bool has_side_effect(const proto::Request& request) {
     case proto::Request::kRenewLease:
     case proto::Request::kListLeases:
     case proto::Request::kListQuotas:
+    case proto::Request::kListEvents:
     case proto::Request::kStreamControl:
       return false;
     case proto::Request::kAdmin:
@@ -340,7 +347,7 @@ bool has_side_effect(const proto::Request& request) {
 }
 
 Result<void> authorize_request(const proto::Request& request, std::string_view peer_name) {
-  const bool needs_admin = request.has_get_access() || request.has_backup() ||
+  const bool needs_admin = request.has_get_access() || request.has_backup() || request.has_list_events() ||
                            (has_side_effect(request) && !is_key_write(request) && !request.has_membership() &&
                             !is_map_value_change(request));
   if (!needs_admin || get_peer_role(peer_name) == PeerRole::admin) return {};
@@ -363,9 +370,8 @@ Result<void> check_response_size(const proto::Request& request, std::size_t size
 
 std::string describe_disabled_transactions(const std::vector<std::string>& monitor_names) {
   return fmt::format(
-      "map values and history, the removal of daemons, quotas, leases and transactions are disabled until "
-      "every "
-      "monitor has run release 0.5.0 or later; upgrade, start or remove {}",
+      "map values and history, the removal of daemons, events, quotas, leases and transactions are disabled "
+      "until every monitor has run release 0.5.0 or later; upgrade, start or remove {}",
       fmt::join(monitor_names, ", "));
 }
 
@@ -405,6 +411,16 @@ proto::Response make_error_response(const proto::Request& request, const Error& 
   response.set_has_known_operation(response.code() == proto::INVALID_ARGUMENT &&
                                    request.operation_case() != proto::Request::OPERATION_NOT_SET);
   return response;
+}
+
+void set_quota_refusal(proto::Response& response, std::string_view subject, std::string_view certificate_name,
+                       std::string_view limit_name, std::uint64_t limit) {
+  response.set_code(proto::PERMISSION_DENIED);
+  response.set_exceeds_quota(true);
+  response.set_error_message(fmt::format(
+      "{0} would exceed the quota of {1} ({2} = {3}), and had no effect; see `seqlink quota list`. "
+      "An administrator can raise it with `seqlink quota set {1}`",
+      subject, certificate_name, limit_name, limit));
 }
 
 void fit_channels_to_protocol(MessengerConfig& config) {

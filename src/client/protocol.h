@@ -95,7 +95,7 @@ enum class MessageType : std::uint8_t {
 // Whether the request fails while a monitor runs release 0.4.0.
 [[nodiscard]] inline bool needs_transactions(const proto::Request& request) {
   return request.has_transaction() || request.has_renew_lease() || request.has_list_leases() ||
-         request.has_list_quotas() || is_quota_change(request.change_access()) ||
+         request.has_list_quotas() || request.has_list_events() || is_quota_change(request.change_access()) ||
          request.admin().operation() >= map::proto::AdminRequest::REMOVE;
 }
 // Whether the request changes the store or the map.
@@ -119,5 +119,8 @@ enum class MessageType : std::uint8_t {
 // An OK response with the request's number and attempt.
 [[nodiscard]] proto::Response make_response(const proto::Request& request);
 [[nodiscard]] proto::Response make_error_response(const proto::Request& request, const Error& error);
+// Makes `response` a refusal of `subject`, such as "the write", which names the limit and how to raise it.
+void set_quota_refusal(proto::Response& response, std::string_view subject, std::string_view certificate_name,
+                       std::string_view limit_name, std::uint64_t limit);
 
 }  // namespace seqlink::client

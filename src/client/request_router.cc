@@ -170,6 +170,17 @@ std::map<std::string, Address> RequestRouter::get_monitor_addresses() const {
   return directory_.get_monitors();
 }
 
+void RequestRouter::schedule_watch_count_report() {
+  constexpr auto kReportDelay = milliseconds(50);  // Watches that close together share a report.
+  if (is_watch_count_report_due_.exchange(true)) return;
+  schedule_task(Clock::now() + kReportDelay, [this] {
+    is_watch_count_report_due_ = false;
+    proto::Request request;
+    request.mutable_find_leader();
+    send_to_leader(std::move(request), [](Result<proto::Response>&&) {});
+  });
+}
+
 bool RequestRouter::is_in_completion() { return is_running_completion; }
 
 void RequestRouter::add_request(PendingRequest&& pending) {
@@ -448,8 +459,7 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
   }
   if (code == proto::FEATURE_DISABLED) return fail_with(ErrorCode::unavailable);
   if (code == proto::INVALID_ARGUMENT) return fail_with(ErrorCode::invalid_argument);
-  if (response.transaction_result().exceeded_limit() == proto::TransactionResult::STORED_BYTES)
-    return fail_with(ErrorCode::resource_exhausted);
+  if (response.exceeds_quota()) return fail_with(ErrorCode::resource_exhausted);
   if (code == proto::PERMISSION_DENIED || code == proto::WRONG_CLUSTER)
     return fail_with(ErrorCode::permission_denied);
   if (code == proto::NOT_FOUND) return fail_with(ErrorCode::not_found);
@@ -627,6 +637,7 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
   if ((is_target_leader_ && name == selector_.get_target()) || !is_forwarding_in_progress(monitors_, now))
     probe.set_unreachable_leader(std::string(get_unreachable_leader(monitors_, link, now)));
   link.is_probe_forwarded = !probe.unreachable_leader().empty();
+  probe.set_open_watch_count(static_cast<std::uint32_t>(open_watch_count_));
   proto::FindLeader& find_leader = *probe.mutable_find_leader();
   *find_leader.mutable_seen_position() = get_highest_position();
   *find_leader.mutable_seen_map_position() = seen_map_position_;
@@ -639,6 +650,8 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
 
 bool RequestRouter::send_attempt(PendingRequest& pending, const Session& session) {
   pending.request.set_attempt(pending.request.attempt() + 1);
+  if (pending.request.has_watch() || pending.request.has_find_leader())
+    pending.request.set_open_watch_count(static_cast<std::uint32_t>(open_watch_count_));
   const Channel channel =
       pending.monitor_name.empty() && !pending.request.has_renew_lease() ? kRequestChannel : kControlChannel;
   if (!session.send(encode_message(MessageType::request, pending.request, channel))) return false;

@@ -88,6 +88,8 @@ class RequestRouter {
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
   // The number of Watch objects, which maintain it themselves.
   [[nodiscard]] std::atomic<std::size_t>& get_open_watch_count() { return open_watch_count_; }
+  // Tells the leader soon that this count has fallen. Never runs a completion.
+  void schedule_watch_count_report();
   // Whether the calling thread is running a completion.
   [[nodiscard]] static bool is_in_completion();
 
@@ -163,6 +165,7 @@ class RequestRouter {
   const std::string client_id_;
   const ForkDetector fork_detector_;
   std::atomic<std::size_t> open_watch_count_ = 0;
+  std::atomic<bool> is_watch_count_report_due_ = false;
 
   mutable std::mutex mutex_;  // Guards everything below.
   ClusterDirectory directory_;

@@ -60,6 +60,7 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
   ~State() {
     --router_.get_open_watch_count();
     if (router_.get_fork_detector().is_in_child()) return;
+    router_.schedule_watch_count_report();
     const std::unique_lock lock = stream_->acquire_mutex();
     set_subscribed(false);
   }
@@ -221,6 +222,7 @@ Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std:
   if (after_version) request.mutable_watch()->set_after_version(*after_version);
   // The changes follow in a request of the watch, which can outlast the timeout of this call.
   request.mutable_watch()->set_stops_before_change(true);
+  request.mutable_watch()->set_is_new(true);
   const TimePoint deadline = Clock::now() + state_->router->get_options().request_timeout;
   Result<Response> response = client::wait_for_call<Response>(
       // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the router owns the completion.

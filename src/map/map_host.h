@@ -13,6 +13,10 @@
 
 namespace seqlink::map {
 
+namespace proto {
+class EventBatch;
+}
+
 // One change to the map's key family in the replicated store.
 struct StoreWrite {
   std::string key;
@@ -40,6 +44,10 @@ class MapHost {
 
   // Appends `command` to the replicated log. It may be lost: the service proposes again.
   virtual void propose_map_command(std::string command) = 0;
+  // The same, with `events` for the event log, if the host has one.
+  virtual void propose_map_change(std::string command, const proto::EventBatch& /*events*/) {
+    propose_map_command(std::move(command));
+  }
 
   // On the leader, true from the moment that the revocation is proposed.
   [[nodiscard]] virtual bool is_key_revoked(const std::string& /*key_fingerprint*/) const { return false; }

@@ -132,7 +132,7 @@ void MapLeader::advance_proposal(TimePoint now) {
     if (now < proposal_->retry_time) return;
     if (are_proposed_verdicts_current()) {
       proposal_->retry_time = now + kProposalRetryInterval;
-      host_.propose_map_command(proposal_->command);
+      host_.propose_map_change(proposal_->command, proposal_->events);
       return;
     }
     fail_proposed_calls("the map change was withdrawn before it committed");
@@ -206,6 +206,7 @@ void MapLeader::start_proposal(TimePoint now) {
   // An administrator's request that changes nothing is still proposed, with no record. That creates no epoch,
   // and shows that the answer was computed from the current map.
   if (changes.empty() && proposal.admin_calls.empty()) return;
+  add_daemon_events(map_, proposal.changes, admin_names, proposal.events);
   // Only the command of an epoch is retained, and an epoch needs a record.
   if (!proposal.changes.has_records() && !proposal.changes.request_ids.empty())
     proposal.changes.cluster_record.emplace(map_.get_cluster_record()).changed_epoch = epoch;
@@ -229,7 +230,7 @@ void MapLeader::start_proposal(TimePoint now) {
 
   if (proposal.changes.has_records()) schedule_next_proposal(map_.get_entries().size() + changes.size(), now);
   proposal_ = std::move(proposal);
-  host_.propose_map_command(proposal_->command);
+  host_.propose_map_change(proposal_->command, proposal_->events);
 }
 
 void MapLeader::add_admin_calls(Proposal& proposal) {
@@ -240,6 +241,10 @@ void MapLeader::add_admin_calls(Proposal& proposal) {
       continue;
     }
     call.outcome = add_admin_call(call, proposal.changes);
+    if (call.outcome && call.outcome->has_change) {
+      add_request_events(map_.get_epoch().get_next(), proposal.changes, call.peer_name, call.request,
+                         proposal.events);
+    }
     proposal.admin_calls.push_back(std::move(call));
   }
 }
@@ -266,10 +271,11 @@ Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChang
       (request.has_expected_value_epoch() && request.has_prepared_epoch() &&
        store_.is_value_deleted_after(request.key(), {request.prepared_epoch()})))
     return AdminOutcome{.has_failed_condition = true};
-  SEQLINK_RETURN_IF_ERROR(add_admin_changes(map_, call.peer_name, request, changes));
+  const Result<bool> has_change = add_admin_changes(map_, call.peer_name, request, changes);
+  SEQLINK_RETURN_IF_ERROR(has_change);
   if (id != 0) changes.request_ids.insert(id);
   changes.request_ids.insert(request.abandoned_request_ids().begin(), request.abandoned_request_ids().end());
-  return AdminOutcome{};
+  return AdminOutcome{.has_change = *has_change};
 }
 
 Result<proto::AdminReply> MapLeader::make_admin_reply(const AdminCall& call) const {

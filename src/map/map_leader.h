@@ -17,6 +17,7 @@
 #include "map/admin_operations.h"
 #include "map/boot_order.h"
 #include "map/failure_detector.h"
+#include "map/map_events.h"
 #include "map/map_service.h"
 #include "map/map_store.h"
 #include "map/slow_detector.h"
@@ -28,6 +29,7 @@ namespace seqlink::map {
 struct AdminOutcome {
   bool is_prepared = false;
   bool has_failed_condition = false;
+  bool has_change = false;
   std::optional<MapEpoch> earlier_epoch;  // Where another copy of the request has applied.
 };
 
@@ -70,6 +72,7 @@ class MapLeader {
     std::vector<AdminCall> admin_calls;
     std::map<std::string, DaemonState> adverse_verdicts;  // Its mark-downs and retirements by the detector.
     std::set<const MapEntry*> flagged_entries;
+    proto::EventBatch events;
   };
 
   [[nodiscard]] bool has_revoked_key(const proto::DaemonStatus& status) const;

@@ -21,6 +21,7 @@ seqlink_add_library(monitor_core
     revocation_exchange.cc
     membership/address_verifier.cc
     membership/member_directory.cc
+    membership/member_events.cc
     membership/membership_service.cc
     offline/archive_commands.cc
     offline/backup.cc
@@ -46,6 +47,7 @@ seqlink_add_library(monitor_core
     service/watch_table.cc
     state/access_policy.cc
     state/command.cc
+    state/event_log.cc
     state/feature_version.cc
     state/key_values.cc
     state/leases.cc

@@ -6,6 +6,7 @@
 
 #include "common/result.h"
 #include "monitor/repair/log_repair.h"
+#include "monitor/state/event_log.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
@@ -285,6 +286,8 @@ void Node::handle_tick() {
   commit_lost_revocations_if_due();
   start_map_history_if_due();
   if (is_leader()) feature_gate_.propose_if_supported(*replica_, store_state_.applied.term);
+  if (is_leader() && feature_gate_.get_enabled_version() >= kEventFeatureVersion)
+    membership_service_->propose_events();
   address_verifier_.check_learners(*replica_);
   probe_peers_if_due();
   start_transfer_if_ready();
@@ -462,6 +465,14 @@ bool Node::send_map_message(const std::string& peer_name, const Message& message
 std::uint64_t Node::get_directory_version() const {
   return static_cast<std::uint64_t>(client_service_->get_access_policy()->revocations_size()) +
          replica_->get_committed_membership().index.value;
+}
+
+void Node::propose_map_change(std::string command, const map::proto::EventBatch& events) {
+  if (events.events().empty() || feature_gate_.get_enabled_version() < kEventFeatureVersion)
+    return propose_map_command(std::move(command));
+  const std::string encoded_events = encode_event_batch(events, environment_.get_wall_time());
+  if (!is_stopped() && replica_->propose_entry(encode_described_map_command(encoded_events, command)))
+    has_new_proposal_ = true;
 }
 
 void Node::propose_map_command(std::string command) {

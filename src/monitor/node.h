@@ -163,6 +163,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
     return environment_.send_map_update(peer_name, update, known_epoch);
   }
   void propose_map_command(std::string command) override;
+  void propose_map_change(std::string command, const map::proto::EventBatch& events) override;
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {
     return client_service_->is_key_revoked(key_fingerprint) || is_revocation_known(key_fingerprint);
   }

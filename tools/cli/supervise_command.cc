@@ -28,7 +28,8 @@ constexpr int kParentDeathSignal = SIGUSR1;
 std::multimap<pid_t, pid_t> read_children_by_parent() {
   std::multimap<pid_t, pid_t> children;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error); entry != end(entry); entry.increment(error)) {
+  for (std::filesystem::directory_iterator entry("/proc", error); entry != end(entry);
+       entry.increment(error)) {
     const std::string name = entry->path().filename();
     pid_t pid = 0;
     if (std::from_chars(name.data(), name.data() + name.size(), pid).ec != std::errc{}) continue;
@@ -61,7 +62,8 @@ bool reap_children(pid_t program_pid, std::optional<int>& exit_status) {
     const pid_t pid = ::waitpid(-1, &status, WNOHANG);
     if (pid <= 0) return pid == 0;
     if (pid != program_pid || exit_status) continue;
-    exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : deploy::ChildProcess::kSignalStatusBase + WTERMSIG(status);
+    exit_status =
+        WIFEXITED(status) ? WEXITSTATUS(status) : deploy::ChildProcess::kSignalStatusBase + WTERMSIG(status);
   }
 }
 
@@ -69,7 +71,8 @@ Result<Report> supervise_program(const std::string& variable, const std::vector<
   sigset_t signals;
   ::sigemptyset(&signals);
   // The terminal's signals reach the program and the parent directly.
-  for (const int number : {SIGCHLD, SIGTERM, kParentDeathSignal, SIGINT, SIGHUP, SIGQUIT}) ::sigaddset(&signals, number);
+  for (const int number : {SIGCHLD, SIGTERM, kParentDeathSignal, SIGINT, SIGHUP, SIGQUIT})
+    ::sigaddset(&signals, number);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   if (::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0 || ::prctl(PR_SET_PDEATHSIG, kParentDeathSignal) != 0)
     return make_system_error("prctl");

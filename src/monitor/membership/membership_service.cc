@@ -249,6 +249,7 @@ Result<bool> MembershipService::advance_request(PendingRequest& pending, consens
     const Result<consensus::Position> position = replica_.propose_membership(*membership);
     SEQLINK_RETURN_IF_ERROR(position);
     change_index = position->index;
+    events_.record_request(*position, pending.client_name, pending.request.name(), is_addition);
     environment_.write_log(LogLevel::info,
                            fmt::format("{} {} {}", pending.client_name, is_addition ? "adds" : "removes",
                                        pending.request.name()));

@@ -10,6 +10,7 @@
 #include "client/membership.pb.h"
 #include "monitor/membership/address_verifier.h"
 #include "monitor/membership/member_directory.h"
+#include "monitor/membership/member_events.h"
 
 namespace seqlink::monitor {
 
@@ -32,6 +33,8 @@ class MembershipService {
   void handle_request(const std::string& client_name, std::string_view encoded, const Responder& respond);
   // Call on each tick. It may propose a list, or resign the leadership.
   void advance_requests(consensus::LogIndex applied_index);
+  // Call on each tick of a leader, once the event log is enabled.
+  void propose_events() { events_.propose_if_due(replica_, environment_.get_wall_time()); }
   // Call when the role or the term changes, and when the monitor stops serving.
   void fail_pending_requests();
 
@@ -65,6 +68,7 @@ class MembershipService {
   const AddressVerifier& address_verifier_;
   Environment& environment_;
   std::list<PendingRequest> pending_;
+  MemberEvents events_;
 };
 
 }  // namespace seqlink::monitor

@@ -23,6 +23,8 @@ std::string_view get_family_name(Family family) {
   switch (family) {
     case Family::access:
       return "access";
+    case Family::event:
+      return "event";
     case Family::feature:
       return "feature";
     case Family::history:

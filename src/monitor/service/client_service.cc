@@ -8,6 +8,7 @@
 #include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/offline/overlay_database.h"
+#include "monitor/state/event_log.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
@@ -95,7 +96,7 @@ Result<void> ClientService::load_state() {
 
 void ClientService::set_access_policy(std::shared_ptr<const AccessPolicy> policy) {
   grants_ = GrantTable(*policy);
-  quotas_ = QuotaTable(*policy);
+  quotas_ = client::QuotaTable(policy->quotas());
   policy_ = std::move(policy);
   reads_.handle_policy_change();
   streams_.handle_policy_change();
@@ -157,6 +158,9 @@ void ClientService::handle_message(const std::string& client_name, const ClientK
   }
   if (request.has_stream_control())
     return streams_.handle_request(client_name, client_keys, request.stream_control());
+  if ((request.has_find_leader() || request.has_watch()) && !is_local_read &&
+      !record_watch_count(client_name, request))
+    return;
   if (request.has_find_leader()) return answer_probe(client_name, client_keys, std::move(request));
   if (request.has_renew_lease()) {
     leases_.extend_lease({request.renew_lease().lease_id()}, get_certificate_name(client_name),
@@ -181,6 +185,21 @@ bool ClientService::refuse_revoked_client(const std::string& client_name, const 
   environment_.write_log(LogLevel::warning,
                          fmt::format("denied a request of {}: {}", client_name, checked.error().message));
   send_error(client_name, request, checked.error());
+  return true;
+}
+
+bool ClientService::record_watch_count(const std::string& client_name, const Request& request) {
+  const std::string_view name = get_certificate_name(client_name);
+  if (const std::uint64_t limit = get_max_watch_count(quotas_, name);
+      request.watch().is_new() && has_applied_current_term() &&
+      watch_counts_.get_total_with(client_name, request.open_watch_count()) > limit) {
+    Response response = client::make_response(request);
+    client::set_quota_refusal(response, "another watch", name, "max_watches", limit);
+    send_response(client_name, response);
+    return false;
+  }
+  // No reset would end the count of a forwarded client.
+  if (!is_forwarded_name(client_name)) watch_counts_.set_count(client_name, request.open_watch_count());
   return true;
 }
 
@@ -310,7 +329,8 @@ bool ClientService::can_start_change(const Change& change) const {
   if (has_applied_policy()) return !change.request.has_change_access() || service_call_count_ == 0;
   // check_policy_limits sees only the applied policy, so the grants must fit whatever the pending writes add.
   return is_grant_change(change.request) && !writes_.empty() && is_grant_change(writes_.back().identity) &&
-         policy_->ByteSizeLong() + write_quota_.get_byte_count() + change.size_bytes <= kMaxGrantListBytes;
+         policy_->ByteSizeLong() + write_quota_.get_byte_count() + change.size_bytes <= kMaxGrantListBytes &&
+         policy_->quotas_size() + std::ssize(writes_) < kMaxQuotaCount;
 }
 
 void ClientService::start_queued_changes() {
@@ -356,7 +376,7 @@ void ClientService::refuse_disabled_feature(const Change& change) {
 Result<void> ClientService::check_policy_limits(const Request& request) const {
   if (!request.has_change_access()) return {};
   AccessPolicy policy = *policy_;
-  SEQLINK_RETURN_IF_ERROR(apply_access_change(policy, request.change_access()));
+  SEQLINK_RETURN_IF_ERROR(apply_access_change(policy, request.change_access(), /*version=*/0));
   return {};
 }
 
@@ -365,9 +385,19 @@ void ClientService::fill_proposal(std::string_view certificate_name, Request& re
   client::proto::Proposal& proposal = *request.mutable_proposal();
   proposal.set_leadership_id(*leadership_id_);
   proposal.set_needs_upgrade_grant(last_write_position_.index.value == 0 && !policy_->grants().empty());
-  if (get_peer_role(certificate_name) != PeerRole::admin &&
-      host_.get_feature_gate().get_enabled_version() >= kQuotaFeatureVersion)
-    proposal.set_quota_bytes(quotas_.get_quota_bytes(certificate_name));
+  const FeatureVersion feature_version = host_.get_feature_gate().get_enabled_version();
+  if (get_peer_role(certificate_name) != PeerRole::admin && feature_version >= kQuotaFeatureVersion) {
+    const Quota& limits = quotas_.get_limits(certificate_name);
+    proposal.set_quota_bytes(limits.max_bytes.value_or(0));
+    const auto& operations = request.transaction().operations();
+    if (!operations.empty() && operations[0].kind() == client::proto::Transaction::Operation::GRANT_LEASE)
+      proposal.set_max_leases(limits.max_leases.value_or(0));
+  }
+  if (request.has_change_access() && feature_version >= kEventFeatureVersion) {
+    map::proto::EventBatch events;
+    events.add_events(make_access_event(request.change_access(), certificate_name).SerializeAsString());
+    proposal.set_events(encode_event_batch(std::move(events), environment_.get_wall_time()));
+  }
   if (request.has_transaction() || proposal.has_quota_bytes())
     proposal.mutable_certificate_name()->assign(certificate_name);
 }
@@ -530,6 +560,7 @@ void ClientService::serve_admin_request(const std::string& client_name, const Re
 
 void ClientService::fail_pending_requests() {
   leadership_id_.reset();
+  watch_counts_ = {};
   if (host_.is_leader()) leases_.restart_timers(environment_.get_time());
   for (const PendingWrite& write : std::exchange(writes_, {})) {
     confirm_write(write, make_error(ErrorCode::outcome_unknown,

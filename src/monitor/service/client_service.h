@@ -69,8 +69,8 @@ class ClientService final : ReadQueueHost {
         environment_(environment),
         host_(host),
         cluster_id_(volume.get_superblock().cluster_id()),
-        reads_(watch_config, replica, read_indexes_, volume, environment, output_, *this),
-        streams_(watch_config.progress_bytes, grants_, read_indexes_, environment) {}
+        reads_(watch_config, quotas_, replica, read_indexes_, volume, environment, output_, *this),
+        streams_(watch_config.progress_bytes, grants_, quotas_, read_indexes_, environment) {}
 
   // Call at the start, and after a sync has replaced the store.
   [[nodiscard]] Result<void> load_state();
@@ -90,7 +90,10 @@ class ClientService final : ReadQueueHost {
   void handle_read_index_reply(const proto::ReadIndex& reply) {
     if (const auto confirmed = read_indexes_.handle_reply(reply)) handle_confirmed_reads(*confirmed);
   }
-  void handle_client_reset(const std::string& client_name) { streams_.remove_stream(client_name); }
+  void handle_client_reset(const std::string& client_name) {
+    streams_.remove_stream(client_name);
+    watch_counts_.set_count(client_name, 0);
+  }
   void handle_applied_entries(const std::vector<AppliedEntry>& entries);
   // Call when the role or the term changes, and when the monitor stops serving.
   void fail_pending_requests();
@@ -135,6 +138,8 @@ class ClientService final : ReadQueueHost {
   // Answers the request and returns true if one of the keys is revoked.
   bool refuse_revoked_client(const std::string& client_name, const ClientKeys& client_keys,
                              const client::proto::Request& request);
+  // Answers the request and returns false if it opens a watch beyond the quota.
+  bool record_watch_count(const std::string& client_name, const client::proto::Request& request);
   void submit_change(Change change);
   [[nodiscard]] bool has_applied_policy() const;
   [[nodiscard]] bool can_start_change(const Change& change) const;
@@ -158,6 +163,7 @@ class ClientService final : ReadQueueHost {
 
   Result<void> check_access(const PendingRead& read) const override;
   bool answer_from_memory(const PendingRead& read) override;
+  const WatchCounts& get_watch_counts() const override { return watch_counts_; }
   client::proto::Response make_applied_response(const client::proto::Request& request) const override;
   void send_response(const std::string& client_name, const client::proto::Response& response) override;
   void send_error(const std::string& client_name, const client::proto::Request& request,
@@ -180,7 +186,7 @@ class ClientService final : ReadQueueHost {
   WritePosition last_write_position_;
   std::shared_ptr<const client::proto::AccessPolicy> policy_;
   GrantTable grants_;
-  QuotaTable quotas_;
+  client::QuotaTable quotas_;
   std::deque<WritePosition> earlier_positions_;  // The last write of each recent leadership.
 
   std::optional<std::uint64_t> leadership_id_;  // Drawn at the first write of each term.
@@ -193,6 +199,7 @@ class ClientService final : ReadQueueHost {
   ReadIndexSource read_indexes_{cluster_id_, replica_, environment_};
   ReadQueue reads_;
   WatchStreams streams_;
+  WatchCounts watch_counts_;
   LeaseTable leases_;
   // The identity under which this process revokes expired leases. The ID is drawn at the first one.
   std::string expiry_client_id_;

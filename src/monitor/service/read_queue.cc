@@ -9,6 +9,7 @@
 #include "common/result.h"
 #include "monitor/service/change_reader.h"
 #include "monitor/service/get_response.h"
+#include "monitor/state/event_log.h"
 #include "monitor/state/stored_bytes.h"
 
 namespace seqlink::monitor {
@@ -16,6 +17,7 @@ namespace {
 
 using client::proto::Request;
 using client::proto::Response;
+using client::proto::TransactionResult;
 
 // Bounds on one background task of reads. Each lane has at most one, which bounds the memory of responses.
 constexpr std::size_t kMaxBatchReadCount = 64;
@@ -61,13 +63,16 @@ Result<void> read_write_result(const Snapshot& snapshot, const VersionRanges& ra
   SEQLINK_RETURN_IF_ERROR(details);
   response.set_index(read.write_result->index.value);
   response.set_is_applied(read.write_result->is_applied);
-  if (details->exceeded_limit() == client::proto::TransactionResult::STORED_BYTES) {
-    response.set_code(client::proto::PERMISSION_DENIED);
-    response.set_error_message(fmt::format(
-        "the write had no effect, because it would exceed the quota on the bytes that {0} stores; see "
-        "`seqlink quota list`, and delete keys or have an administrator run `seqlink quota set {0} MIB`",
-        get_certificate_name(read.client_name)));
-  }
+  const auto refuse_if = [&](TransactionResult::Limit limit, std::string_view subject,
+                             std::string_view limit_name) {
+    if (details->exceeded_limit() != limit) return;
+    client::set_quota_refusal(response, subject, get_certificate_name(read.client_name), limit_name,
+                              details->quota_value());
+  };
+  refuse_if(TransactionResult::STORED_BYTES, "the write", "max_bytes");
+  refuse_if(TransactionResult::OWN_LEASE_COUNT, "another lease", "max_leases");
+  refuse_if(TransactionResult::RESULT_BYTES,
+            "the transaction's result, with those that the monitors keep for up to 10 minutes,", "max_bytes");
   *response.mutable_transaction_result() = std::move(*details);
   return {};
 }
@@ -113,20 +118,19 @@ void ReadQueue::set_store_state(const StoreState& state) {
   recent_changes_ = RecentChanges(state.applied.index, config_.recent_key_bytes);
 }
 
-RequestQuota& ReadQueue::get_quota(const Request& request) {
-  return request.has_watch() ? watch_quota_ : read_quota_;
-}
-
 std::deque<PendingRead>& ReadQueue::get_confirmed_queue(const PendingRead& read) {
   return read.request.has_watch() ? confirmed_watches_ : confirmed_reads_;
 }
 
 bool ReadQueue::admit_read(PendingRead& read) {
   read.size_bytes = read.request.ByteSizeLong();
-  RequestQuota& quota = get_quota(read.request);
-  if (quota.try_admit_request(read.client_name, read.size_bytes)) return true;
-  send_error(read, {ErrorCode::would_block, fmt::format("{} {} are pending", quota.get_request_count(),
-                                                        read.request.has_watch() ? "watches" : "reads")});
+  const bool is_watch = read.request.has_watch();
+  if (is_watch ? watch_quota_.try_admit_watch(read.client_name, read.size_bytes)
+               : read_quota_.try_admit_request(read.client_name, read.size_bytes))
+    return true;
+  send_error(read, {ErrorCode::would_block,
+                    is_watch ? fmt::format("{} watches are pending", watch_quota_.get_watch_count())
+                             : fmt::format("{} reads are pending", read_quota_.get_request_count())});
   return false;
 }
 
@@ -276,6 +280,14 @@ void ReadQueue::start_read(PendingRead read, Batch& batch) {
   if (const Result<void> access = host_.check_access(read); !access) return fail_read(read, access.error());
   if (host_.answer_from_memory(read)) return release_read(read);
   if (read.request.has_watch()) return start_watch(std::move(read), batch);
+  if (read.request.has_list_quotas()) {
+    // Only an administrator's request copies the counts of all tenants.
+    const WatchCounts& counts = host_.get_watch_counts();
+    const std::string name(get_certificate_name(read.client_name));
+    read.watch_counts = std::make_shared<const WatchCounts::Totals>(
+        get_peer_role(name) == PeerRole::admin ? counts.get_totals()
+                                               : WatchCounts::Totals{{name, counts.get_total(name)}});
+  }
   if (std::optional<Message> message = read_from_cache(read))
     return finish_read(std::move(read), {.message = std::move(message)}, /*may_wait=*/true);
   batch.reads.push_back(std::move(read));
@@ -340,10 +352,11 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
     position->copy_to(response);
     const auto set_message = [&](std::optional<Message> found) { results.back().message = std::move(found); };
     const Result<void> executed =
-        request.has_watch() ? change_reader.read_changes(request.watch(), read.plan, response)
-        : read.write_result ? read_write_result(*snapshot, state->version_ranges, read, response)
-        : request.has_list_quotas()
-            ? execute_list_quotas(*snapshot, get_certificate_name(read.client_name), response)
+        request.has_watch()         ? change_reader.read_changes(request.watch(), read.plan, response)
+        : read.write_result         ? read_write_result(*snapshot, state->version_ranges, read, response)
+        : request.has_list_quotas() ? execute_list_quotas(*snapshot, get_certificate_name(read.client_name),
+                                                          *read.watch_counts, response)
+        : request.has_list_events() ? execute_list_events(*snapshot, request.list_events(), response)
         : request.has_find_leader()
             ? verify_seen_position(*snapshot, request.find_leader().seen_position(), response)
         : request.has_list()
@@ -362,7 +375,7 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
     SEQLINK_RETURN_IF_ERROR(executed);
     if (const Result<void> fitted = fit_entries(request, response); !fitted)
       response = client::make_error_response(request, fitted.error());
-    if (!response.entries().empty() || !response.quota_usages().empty() ||
+    if (!response.entries().empty() || request.has_list_quotas() || request.has_list_events() ||
         !response.transaction_result().entries().empty()) {
       message = client::encode_message(client::MessageType::response, std::exchange(response, {}),
                                        client::kReadChannel);
@@ -445,7 +458,8 @@ void ReadQueue::block_read(PendingRead read) {
 }
 
 void ReadQueue::release_read(const PendingRead& read) {
-  get_quota(read.request).release_request(read.client_name, read.size_bytes);
+  if (read.request.has_watch()) return watch_quota_.release_watch(read.client_name, read.size_bytes);
+  read_quota_.release_request(read.client_name, read.size_bytes);
 }
 
 void ReadQueue::send_error(const PendingRead& read, const Error& error) {

@@ -15,6 +15,8 @@
 #include "consensus/replica.h"
 #include "monitor/service/forwarding.h"
 #include "monitor/service/read_index_source.h"
+#include "monitor/service/request_quota.h"
+#include "monitor/service/watch_quota.h"
 #include "monitor/service/watch_table.h"
 #include "monitor/state/state_machine.h"
 #include "monitor/storage/volume.h"
@@ -29,6 +31,7 @@ class ReadQueueHost {
   [[nodiscard]] virtual Result<void> check_access(const PendingRead& read) const = 0;
   // Called when the applied state is recent enough for `read`. Returns false if it needs the store.
   [[nodiscard]] virtual bool answer_from_memory(const PendingRead& read) = 0;
+  [[nodiscard]] virtual const WatchCounts& get_watch_counts() const = 0;
   // An OK response with the index and the position of the applied state.
   [[nodiscard]] virtual client::proto::Response make_applied_response(
       const client::proto::Request& request) const = 0;
@@ -51,15 +54,17 @@ class ReadQueue {
   static constexpr std::size_t kMaxWatchCount = 65536;
   static constexpr std::size_t kMaxPendingBytes = std::size_t{16} << 20;  // Of reads, and again of watches.
 
-  ReadQueue(const WatchConfig& config, consensus::Replica& replica, ReadIndexSource& read_indexes,
-            Volume& volume, Environment& environment, ClientOutput& output, ReadQueueHost& host)
+  ReadQueue(const WatchConfig& config, const client::QuotaTable& quotas, consensus::Replica& replica,
+            ReadIndexSource& read_indexes, Volume& volume, Environment& environment, ClientOutput& output,
+            ReadQueueHost& host)
       : config_(config),
         replica_(replica),
         read_indexes_(read_indexes),
         volume_(volume),
         environment_(environment),
         output_(output),
-        host_(host) {}
+        host_(host),
+        watch_quota_(quotas, kMaxWatchCount, kMaxPendingBytes) {}
 
   // Call at the start, and after a sync has replaced the store.
   void set_store_state(const StoreState& state);
@@ -93,7 +98,6 @@ class ReadQueue {
     std::size_t step_count = 0;      // The work done on the node's thread.
   };
 
-  [[nodiscard]] RequestQuota& get_quota(const client::proto::Request& request);
   [[nodiscard]] std::deque<PendingRead>& get_confirmed_queue(const PendingRead& read);
   // Returns false after it has refused `read`.
   [[nodiscard]] bool admit_read(PendingRead& read);
@@ -127,7 +131,7 @@ class ReadQueue {
   StoreState store_state_;
   // Watches have their own limit and queue, so that thousands of them neither refuse nor delay a read.
   RequestQuota read_quota_{kMaxPendingCount, kMaxPendingBytes};
-  RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, kMaxWatchesPerClient};
+  WatchQuota watch_quota_;
   std::deque<PendingRead> unconfirmed_reads_;
   std::deque<PendingRead> confirmed_reads_;
   std::deque<PendingRead> confirmed_watches_;

@@ -38,7 +38,7 @@ void WatchStreams::add_subscription(const std::shared_ptr<Stream>& stream, const
   // The limit on output_ concerns a client that repeats a subscription faster than it is answered.
   if (stream->prefixes.contains(prefix) || !may_read_prefix(*stream, prefix) ||
       output_.size() >= 4 * kMaxSubscriptionCount ||
-      !quota_.try_admit_request(stream->client_name, prefix.size()))
+      !quota_.try_admit_watch(stream->client_name, prefix.size()))
     return end_stream(stream);
   auto& [stored_prefix, topic] = *topics_.try_emplace(prefix, Topic{.resume_version = version_}).first;
   topic.streams[stream->client_name] = stream;
@@ -51,7 +51,7 @@ void WatchStreams::add_subscription(const std::shared_ptr<Stream>& stream, const
 
 void WatchStreams::remove_subscription(Stream& stream, std::string_view prefix) {
   if (stream.prefixes.erase(prefix) == 0) return;
-  quota_.release_request(stream.client_name, prefix.size());
+  quota_.release_watch(stream.client_name, prefix.size());
   const auto topic = topics_.find(prefix);
   topic->second.streams.erase(stream.client_name);
   if (!topic->second.streams.empty()) return;

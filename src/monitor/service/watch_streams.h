@@ -14,7 +14,7 @@
 
 #include "client/protocol.h"
 #include "monitor/service/read_index_source.h"
-#include "monitor/service/request_quota.h"
+#include "monitor/service/watch_quota.h"
 #include "monitor/state/access_policy.h"
 #include "monitor/state/state_machine.h"
 #include "monitor/state/write_history.h"
@@ -31,13 +31,15 @@ class WatchStreams {
   static constexpr std::size_t kMaxBatchMessageCount = 128;
   static constexpr std::size_t kMaxBatchBytes = std::size_t{1} << 20;
 
-  // `grants` is always that of the applied policy. After `progress_bytes` of log, clients learn the version.
-  WatchStreams(std::uint64_t progress_bytes, const GrantTable& grants, ReadIndexSource& read_indexes,
-               Environment& environment)
+  // `grants` and `quotas` are always those of the applied policy. After `progress_bytes` of log, clients
+  // learn the version.
+  WatchStreams(std::uint64_t progress_bytes, const GrantTable& grants, const client::QuotaTable& quotas,
+               ReadIndexSource& read_indexes, Environment& environment)
       : progress_bytes_(progress_bytes),
         grants_(grants),
         read_indexes_(read_indexes),
-        environment_(environment) {}
+        environment_(environment),
+        quota_(quotas, kMaxSubscriptionCount, kMaxPrefixBytes) {}
 
   // Call at the start, and after a sync has replaced the store. Ends every stream.
   void set_store_state(const StoreState& state, WritePosition position);
@@ -54,7 +56,7 @@ class WatchStreams {
   // Sends everything through the applied version now. Returns the names of the recipients.
   [[nodiscard]] std::vector<std::string> flush_streams();
 
-  [[nodiscard]] std::size_t get_subscription_count() const { return quota_.get_request_count(); }
+  [[nodiscard]] std::size_t get_subscription_count() const { return quota_.get_watch_count(); }
 
  private:
   struct Stream {
@@ -116,7 +118,7 @@ class WatchStreams {
   WritePosition position_;
 
   std::uint64_t policy_number_ = 0;
-  RequestQuota quota_{kMaxSubscriptionCount, kMaxPrefixBytes, kMaxWatchesPerClient};
+  WatchQuota quota_;
   std::map<std::string, std::shared_ptr<Stream>> streams_;  // By client name.
   std::map<std::string, Topic, std::less<>> topics_;        // By prefix. None is empty.
   std::map<std::string_view, CollectedChanges> collected_;  // The keys point into topics_.

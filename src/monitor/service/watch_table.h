@@ -12,6 +12,7 @@
 
 #include "client/protocol.pb.h"
 #include "monitor/service/recent_changes.h"
+#include "monitor/service/watch_quota.h"
 #include "monitor/state/access_policy.h"
 #include "monitor/state/retry_records.h"
 
@@ -31,7 +32,8 @@ struct PendingRead {
   std::optional<Error> denial;
   // Set if it reads the details of this committed transaction. `request` then has only its identity.
   std::optional<WriteResult> write_result;
-  bool is_leader_busy = false;  // For its response.
+  bool is_leader_busy = false;                              // For its response.
+  std::shared_ptr<const WatchCounts::Totals> watch_counts;  // With ListQuotas, while it is in a batch.
 };
 
 // The take functions remove and return watches.

@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "client/protocol.h"
+#include "client/quota_table.h"
 #include "common/result.h"
+#include "map/map_events.h"
 #include "map/map_values.h"
 #include "monitor/storage/encoding.h"
 
@@ -40,19 +42,28 @@ Result<bool> append_item(google::protobuf::RepeatedPtrField<Item>& list, const I
   return true;
 }
 
-Result<bool> apply_quota_change(AccessPolicy& policy, const ChangeAccess& change) {
-  const Quota& quota = change.has_set_quota() ? change.set_quota() : change.remove_quota();
+Result<bool> apply_quota_change(AccessPolicy& policy, const ChangeAccess& change, std::uint64_t version) {
+  const Quota& request = change.has_set_quota() ? change.set_quota() : change.remove_quota();
   auto& quotas = *policy.mutable_quotas();
   const auto existing = std::find_if(quotas.begin(), quotas.end(),
-                                     [&](const Quota& other) { return other.name() == quota.name(); });
-  if (existing == quotas.end())
-    return change.has_set_quota() ? append_item(quotas, quota, "quotas", kMaxQuotaListBytes)
-                                  : Result<bool>(false);
-  if (change.has_set_quota()) {
-    existing->set_max_bytes(quota.max_bytes());
-  } else {
+                                     [&](const Quota& other) { return other.name() == request.name(); });
+  const bool is_new = existing == quotas.end();
+  if (change.has_remove_quota()) {
+    if (is_new) return false;
     quotas.erase(existing);
+    policy.set_quota_removal_version(version);
+    return true;
   }
+  const seqlink::Quota old_limits = is_new ? seqlink::Quota{} : client::decode_quota(*existing);
+  seqlink::Quota limits = old_limits;
+  client::merge_quota(limits, client::decode_quota(request));
+  if (limits == old_limits) return false;
+  Quota quota = client::encode_quota(limits);
+  quota.set_changed_version(version);
+  if (is_new && quotas.size() >= kMaxQuotaCount)
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("the cluster has its limit of {} quotas", kMaxQuotaCount));
+  (is_new ? *quotas.Add() : *existing) = std::move(quota);
   return true;
 }
 
@@ -85,8 +96,8 @@ Result<void> write_access_policy(StoreTransaction& transaction, const AccessPoli
   return transaction.write_value(Family::access, kPolicyKey, policy.SerializeAsString());
 }
 
-Result<bool> apply_access_change(AccessPolicy& policy, const ChangeAccess& change) {
-  if (client::is_quota_change(change)) return apply_quota_change(policy, change);
+Result<bool> apply_access_change(AccessPolicy& policy, const ChangeAccess& change, std::uint64_t version) {
+  if (client::is_quota_change(change)) return apply_quota_change(policy, change, version);
   if (change.has_revoke_certificate()) {
     const Revocation& revocation = change.revoke_certificate();
     const auto is_same = [&](const Revocation& other) {
@@ -116,8 +127,8 @@ Result<bool> apply_access_change(AccessPolicy& policy, const ChangeAccess& chang
 
 std::string describe_access_change(const ChangeAccess& change) {
   if (change.has_set_quota())
-    return fmt::format("set the quota of {} to {} bytes", change.set_quota().name(),
-                       change.set_quota().max_bytes());
+    return fmt::format("set the quota of {} to {}", change.set_quota().name(),
+                       client::describe_quota_limits(client::decode_quota(change.set_quota())));
   if (change.has_remove_quota()) return "removed the quota of " + change.remove_quota().name();
   if (change.has_revoke_certificate()) {
     return "revoked the certificate with key fingerprint " + change.revoke_certificate().key_fingerprint();
@@ -131,27 +142,32 @@ std::string describe_access_change(const ChangeAccess& change) {
                      grant.can_write() ? "write" : "read", grant.prefix());
 }
 
+map::proto::Event make_access_event(const ChangeAccess& change, std::string_view peer_name) {
+  const auto make_event = [&](const std::string& subject, std::string text, std::string details = "") {
+    map::proto::Event event = map::make_event(
+        client::is_quota_change(change) ? EventKind::quota : EventKind::access, std::move(text), peer_name);
+    if (!subject.empty()) event.add_subjects(subject);
+    event.set_details(std::move(details));
+    return event;
+  };
+  if (change.has_set_quota())
+    return make_event(change.set_quota().name(),
+                      client::describe_quota_limits(client::decode_quota(change.set_quota())));
+  if (change.has_remove_quota()) return make_event(change.remove_quota().name(), "removed");
+  if (change.has_revoke_certificate()) {
+    const Revocation& revocation = change.revoke_certificate();
+    return make_event(revocation.name(), "certificate revoked", "key " + revocation.key_fingerprint());
+  }
+  const Grant& grant = change.has_add_grant() ? change.add_grant() : change.remove_grant();
+  const char* text = change.has_remove_grant() ? "grant removed"
+                     : grant.can_write()       ? "write granted"
+                                               : "read granted";
+  return make_event(grant.name(), text, fmt::format("prefix {:?}", grant.prefix()));
+}
+
 tl::unexpected<Error> make_revocation_error(const std::string& key_fingerprint) {
   return make_error(ErrorCode::unavailable,
                     fmt::format("the certificate of this connection is revoked (key {})", key_fingerprint));
-}
-
-QuotaTable::QuotaTable(const AccessPolicy& policy) {
-  for (const Quota& quota : policy.quotas()) {
-    const std::string& name = quota.name();
-    (name.ends_with('*') ? bytes_by_name_prefix_[name.substr(0, name.size() - 1)] : bytes_by_name_[name]) =
-        quota.max_bytes();
-  }
-}
-
-std::uint64_t QuotaTable::get_quota_bytes(std::string_view certificate_name) const {
-  if (const auto exact = bytes_by_name_.find(certificate_name); exact != bytes_by_name_.end())
-    return exact->second;
-  for (std::size_t size = certificate_name.size() + 1; size > 0; --size) {
-    const auto match = bytes_by_name_prefix_.find(certificate_name.substr(0, size - 1));
-    if (match != bytes_by_name_prefix_.end()) return match->second;
-  }
-  return kDefaultQuotaBytes;
 }
 
 GrantTable::GrantTable(const AccessPolicy& policy) {

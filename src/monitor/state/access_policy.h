@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/protocol.pb.h"
+#include "map/events.pb.h"
 #include "monitor/storage/store.h"
 
 namespace seqlink::monitor {
@@ -13,7 +14,7 @@ namespace seqlink::monitor {
 // Each limits the encoded size of its list: about 25,000 typical grants, and 13,000 revocations.
 inline constexpr std::size_t kMaxGrantListBytes = std::size_t{1} << 20;
 inline constexpr std::size_t kMaxRevocationListBytes = std::size_t{1} << 20;
-inline constexpr std::size_t kMaxQuotaListBytes = std::size_t{1} << 20;
+inline constexpr int kMaxQuotaCount = 16384;
 
 // The policy of a store that has no record yet. Release 0.1.0 let every certificate write every key, which
 // the upgrade grant preserves.
@@ -22,9 +23,13 @@ inline constexpr std::size_t kMaxQuotaListBytes = std::size_t{1} << 20;
 [[nodiscard]] Result<client::proto::AccessPolicy> read_access_policy(StoreTransaction& transaction);
 [[nodiscard]] Result<void> write_access_policy(StoreTransaction& transaction,
                                                const client::proto::AccessPolicy& policy);
-// Returns whether `policy` changed. Errors: invalid_argument (a list is full).
+// Returns whether `policy` changed. `version` is that of the write. Errors: invalid_argument (a list is
+// full).
 [[nodiscard]] Result<bool> apply_access_change(client::proto::AccessPolicy& policy,
-                                               const client::proto::ChangeAccess& change);
+                                               const client::proto::ChangeAccess& change,
+                                               std::uint64_t version);
+[[nodiscard]] map::proto::Event make_access_event(const client::proto::ChangeAccess& change,
+                                                  std::string_view peer_name);
 [[nodiscard]] std::string describe_access_change(const client::proto::ChangeAccess& change);
 
 // The key fingerprints of the certificate chain with which a client has connected.
@@ -32,18 +37,6 @@ using ClientKeys = std::vector<std::string>;
 
 // Its code is unavailable, so that a client whose certificate was renewed retries on its next connection.
 [[nodiscard]] tl::unexpected<Error> make_revocation_error(const std::string& key_fingerprint);
-
-class QuotaTable {
- public:
-  QuotaTable() = default;
-  explicit QuotaTable(const client::proto::AccessPolicy& policy);
-
-  [[nodiscard]] std::uint64_t get_quota_bytes(std::string_view certificate_name) const;
-
- private:
-  std::map<std::string, std::uint64_t, std::less<>> bytes_by_name_;
-  std::map<std::string, std::uint64_t, std::less<>> bytes_by_name_prefix_;
-};
 
 class GrantTable {
  public:

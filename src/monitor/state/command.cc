@@ -41,6 +41,13 @@ bool decode_transaction(std::string_view body, ClientCommand& command) {
   return parts && parse_into(command.request, parts->key) && parse_into(command.transaction, parts->value);
 }
 
+std::optional<RecordView> split_described_map(const consensus::Entry& entry) {
+  std::string_view data = entry.data.get_text();
+  if (!data.starts_with(static_cast<char>(CommandKind::described_map))) return std::nullopt;
+  data.remove_prefix(1);
+  return consume_record(data);
+}
+
 }  // namespace
 
 Payload encode_command(CommandKind kind, std::string_view body) {
@@ -59,8 +66,20 @@ Payload encode_command(CommandKind kind, const google::protobuf::MessageLite& bo
 
 std::optional<std::string_view> match_command(const consensus::Entry& entry, CommandKind kind) {
   const std::string_view data = entry.data.get_text();
-  if (!data.starts_with(static_cast<char>(kind))) return std::nullopt;
-  return data.substr(1);
+  if (data.starts_with(static_cast<char>(kind))) return data.substr(1);
+  const std::optional<RecordView> parts =
+      kind == CommandKind::map ? split_described_map(entry) : std::nullopt;
+  return parts ? std::optional(parts->value) : std::nullopt;
+}
+
+Payload encode_described_map_command(std::string_view encoded_events, std::string_view command) {
+  std::string encoded(1, static_cast<char>(CommandKind::described_map));
+  append_record(encoded, encoded_events, command);
+  return Payload::adopt_string(std::move(encoded));
+}
+
+std::string_view get_map_command_events(const consensus::Entry& entry) {
+  return split_described_map(entry).value_or(RecordView{}).key;
 }
 
 Payload encode_client_command(const client::proto::Request& request) {

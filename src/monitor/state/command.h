@@ -15,13 +15,21 @@ enum class CommandKind : char {
   expire = 'y',  // An index and client IDs, for expire_clients.
   // The expiry of release 0.1.0. Peers may have applied it with that release, so it must record no floor.
   expire_without_floor = 'x',
+  events = 'e',  // An EventBatch.
+  described_map =
+      'd',  // A record whose key is an EventBatch, and whose value is a command of the map service.
   enable_features = 'f',  // See encode_feature_version.
 };
 
 [[nodiscard]] Payload encode_command(CommandKind kind, std::string_view body);
 [[nodiscard]] Payload encode_command(CommandKind kind, const google::protobuf::MessageLite& body);
-// Returns the body of `entry` if it is a command of `kind`.
+// Returns the body of `entry` if it is a command of `kind`. `map` also matches the value of a
+// `described_map`.
 [[nodiscard]] std::optional<std::string_view> match_command(const consensus::Entry& entry, CommandKind kind);
+
+[[nodiscard]] Payload encode_described_map_command(std::string_view encoded_events, std::string_view command);
+// Returns the encoded EventBatch of a `described_map`, and otherwise "".
+[[nodiscard]] std::string_view get_map_command_events(const consensus::Entry& entry);
 
 // A command of kind `write` or `transaction`.
 struct ClientCommand {

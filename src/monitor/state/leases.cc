@@ -9,8 +9,6 @@ namespace {
 constexpr std::string_view kLeasePrefix = "l";       // Then an ID. The value is a LeaseRecord.
 constexpr std::string_view kAttachmentPrefix = "a";  // Then an ID and a key. The value is empty.
 constexpr std::string_view kKeyLeasePrefix = "k";    // Then a key. The value is an ID.
-// The value is a number of leases: those of the certificate name that follows, or all.
-constexpr std::string_view kCountPrefix = "n";
 
 std::string make_lease_key(LeaseId id) { return concatenate(kLeasePrefix, encode_integer(id.value)); }
 
@@ -63,7 +61,7 @@ Result<LeaseRecord> LeaseStore::read_existing_lease(LeaseId id) {
 
 Result<LeaseId> LeaseStore::read_key_lease(std::string_view key) {
   // A batch reads the count once, which saves each write a lookup while the cluster has no lease.
-  const Result<std::uint64_t> lease_count = store_.read_integer(Family::lease, kCountPrefix);
+  const Result<std::uint64_t> lease_count = store_.read_integer(Family::lease, kLeaseCountPrefix);
   SEQLINK_RETURN_IF_ERROR(lease_count);
   if (*lease_count == 0) return LeaseId{};
   return store_.read_integer(Family::lease, concatenate(kKeyLeasePrefix, key)).map([](std::uint64_t id) {
@@ -82,13 +80,15 @@ Result<std::vector<std::string>> LeaseStore::list_attached_keys(LeaseId id) {
   return keys;
 }
 
+Result<std::uint64_t> LeaseStore::count_leases(std::string_view owner_name) {
+  return store_.read_integer(Family::lease, concatenate(kLeaseCountPrefix, owner_name));
+}
+
 Result<bool> LeaseStore::can_create_lease(std::string_view owner_name) {
-  const Result<std::uint64_t> owned_count =
-      store_.read_integer(Family::lease, concatenate(kCountPrefix, owner_name));
+  const Result<std::uint64_t> owned_count = count_leases(owner_name);
   SEQLINK_RETURN_IF_ERROR(owned_count);
-  return store_.read_integer(Family::lease, kCountPrefix).map([&](std::uint64_t total_count) {
-    return *owned_count < kMaxLeasesPerName &&
-           total_count < (*owned_count < kReservedLeasesPerName ? kMaxLeaseCount : kMaxLeaseCount / 2);
+  return store_.read_integer(Family::lease, kLeaseCountPrefix).map([&](std::uint64_t total_count) {
+    return total_count < (*owned_count < kReservedLeasesPerName ? kMaxLeaseCount : kMaxLeaseCount / 2);
   });
 }
 
@@ -121,8 +121,8 @@ Result<void> LeaseStore::set_attachment(LeaseId id, std::string_view key, bool i
 }
 
 Result<void> LeaseStore::add_to_lease_counts(std::string_view owner_name, int delta) {
-  SEQLINK_RETURN_IF_ERROR(store_.add_to_integer(Family::lease, kCountPrefix, delta));
-  return store_.add_to_integer(Family::lease, concatenate(kCountPrefix, owner_name), delta);
+  SEQLINK_RETURN_IF_ERROR(store_.add_to_integer(Family::lease, kLeaseCountPrefix, delta));
+  return store_.add_to_integer(Family::lease, concatenate(kLeaseCountPrefix, owner_name), delta);
 }
 
 Result<void> LeaseStore::write_lease(LeaseId id, std::optional<LeaseRecord> record) {

@@ -12,6 +12,9 @@
 
 namespace seqlink::monitor {
 
+// The value is a number of leases: those of the certificate name that follows, or all.
+inline constexpr std::string_view kLeaseCountPrefix = "n";
+
 struct LeaseRecord {
   std::string owner_name;
   std::uint32_t ttl_ms = 0;
@@ -36,7 +39,8 @@ class LeaseStore {
   // Returns 0 if the key has no lease.
   [[nodiscard]] Result<LeaseId> read_key_lease(std::string_view key);
   [[nodiscard]] Result<std::vector<std::string>> list_attached_keys(LeaseId id);
-  // Whether the limits on the number of leases permit another one.
+  [[nodiscard]] Result<std::uint64_t> count_leases(std::string_view owner_name);
+  // Whether the cluster's limits on the number of leases permit another one.
   [[nodiscard]] Result<bool> can_create_lease(std::string_view owner_name);
 
   // Precondition: `id` does not exist.

@@ -6,6 +6,7 @@
 
 #include "client/protocol.h"
 #include "common/result.h"
+#include "monitor/state/stored_bytes.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
@@ -92,20 +93,31 @@ std::string add_result(std::string_view page, std::uint64_t slot, const WriteRes
   return extended;
 }
 
+// Deletes the details of the requests from `first_number` through `last_number` in the page of the former.
+Result<void> delete_details(StoreTransaction& transaction, std::string_view client_id,
+                            std::uint64_t first_number, std::uint64_t last_number) {
+  const std::uint64_t page = first_number / kResultsPerPage;
+  const Result<std::string_view> results = read_record(transaction, make_page_key(client_id, page));
+  SEQLINK_RETURN_IF_ERROR(results);
+  for (std::size_t offset = 0; offset < results->size(); offset += kResultBytes) {
+    const auto flags = static_cast<std::uint8_t>((*results)[offset]);
+    const std::uint64_t request_number = page * kResultsPerPage + flags % kResultsPerPage;
+    if ((flags & kDetailsBit) == 0 || request_number < first_number || request_number > last_number) continue;
+    const std::string key = make_details_key(client_id, request_number);
+    SEQLINK_RETURN_IF_ERROR(release_result(transaction, key));
+    SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, key, std::nullopt));
+  }
+  return {};
+}
+
+// The details below `first_number` are deleted already.
 Result<void> delete_pages(StoreTransaction& transaction, std::string_view client_id,
-                          std::span<const std::uint64_t> pages) {
+                          std::span<const std::uint64_t> pages, std::uint64_t first_number) {
   for (const std::uint64_t page : pages) {
-    const std::string page_key = make_page_key(client_id, page);
-    const Result<std::string_view> results = read_record(transaction, page_key);
-    SEQLINK_RETURN_IF_ERROR(results);
-    for (std::size_t offset = 0; offset < results->size(); offset += kResultBytes) {
-      const auto flags = static_cast<std::uint8_t>((*results)[offset]);
-      if ((flags & kDetailsBit) == 0) continue;
-      const std::uint64_t request_number = page * kResultsPerPage + flags % kResultsPerPage;
-      SEQLINK_RETURN_IF_ERROR(
-          transaction.write_value(Family::retry, make_details_key(client_id, request_number), std::nullopt));
-    }
-    SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, page_key, std::nullopt));
+    SEQLINK_RETURN_IF_ERROR(
+        delete_details(transaction, client_id, std::max(first_number, page * kResultsPerPage), UINT64_MAX));
+    SEQLINK_RETURN_IF_ERROR(
+        transaction.write_value(Family::retry, make_page_key(client_id, page), std::nullopt));
   }
   return {};
 }
@@ -118,6 +130,7 @@ Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdent
   const std::string client_key = make_client_key(identity.client_id);
   Result<ClientRecord> record = read_record(transaction, client_key).map(decode_client);
   SEQLINK_RETURN_IF_ERROR(record);
+  const std::uint64_t old_first_number = record->first_pending_number;
   record->first_pending_number = std::max(record->first_pending_number, identity.first_pending_number);
   if (identity.request_number < record->first_pending_number) {
     return make_error(ErrorCode::outcome_unknown,
@@ -146,7 +159,12 @@ Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdent
     return make_error(ErrorCode::would_block,
                       fmt::format("the client has {} pages of unfinished requests", kMaxPagesPerClient));
   }
-  SEQLINK_RETURN_IF_ERROR(delete_pages(transaction, identity.client_id, {pages.begin(), first_live}));
+  SEQLINK_RETURN_IF_ERROR(
+      delete_pages(transaction, identity.client_id, {pages.begin(), first_live}, old_first_number));
+  const std::uint64_t first_number = record->first_pending_number;
+  if (const std::uint64_t start = std::max(old_first_number, first_number - first_number % kResultsPerPage);
+      start < first_number)
+    SEQLINK_RETURN_IF_ERROR(delete_details(transaction, identity.client_id, start, first_number - 1));
   pages.erase(pages.begin(), first_live);
   if (page->empty()) pages.insert(std::ranges::lower_bound(pages, page_number), page_number);
   record->last_write_index = index.value;
@@ -159,9 +177,11 @@ Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdent
 }
 
 Result<void> write_result_details(StoreTransaction& transaction, const RequestIdentity& identity,
+                                  const client::proto::Proposal& proposal,
                                   const client::proto::TransactionResult& details) {
-  return transaction.write_value(Family::retry, make_details_key(identity.client_id, identity.request_number),
-                                 details.SerializeAsString());
+  const std::string key = make_details_key(identity.client_id, identity.request_number);
+  SEQLINK_RETURN_IF_ERROR(charge_result(transaction, proposal, key, details));
+  return transaction.write_value(Family::retry, key, details.SerializeAsString());
 }
 
 Result<client::proto::TransactionResult> read_result_details(const Snapshot& snapshot,
@@ -199,7 +219,8 @@ Result<void> expire_clients(StoreTransaction& transaction, std::string_view clie
         read_record(transaction, make_client_key(client_id)).map(decode_client);
     SEQLINK_RETURN_IF_ERROR(record);
     if (record->last_write_index > index.value) continue;
-    SEQLINK_RETURN_IF_ERROR(delete_pages(transaction, client_id, record->pages));
+    SEQLINK_RETURN_IF_ERROR(
+        delete_pages(transaction, client_id, record->pages, record->first_pending_number));
     SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, make_client_key(client_id), std::nullopt));
   }
   return {};

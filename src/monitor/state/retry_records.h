@@ -3,7 +3,8 @@
 //
 // Each client has one record that lists its pages. A page holds the results of 32 consecutive request
 // numbers, so a write costs two point updates however many are in flight. The details of a transaction's
-// result can be large, so they have a record of their own, which is deleted with the page.
+// result can be large, so they have a record of their own, which is deleted once the client has finished
+// that request.
 //
 // Records expire, and no clock bounds how late a suspended client retries. So the store keeps an expiry
 // floor: every expired result has an index at or below it. Each attempt of a write is logged above the
@@ -49,6 +50,7 @@ inline constexpr std::size_t kMaxPagesPerClient = 4096;
 // Only for the `apply_write` of apply_once, whose result must then have has_details.
 [[nodiscard]] Result<void> write_result_details(StoreTransaction& transaction,
                                                 const RequestIdentity& identity,
+                                                const client::proto::Proposal& proposal,
                                                 const client::proto::TransactionResult& details);
 // `ranges` are the store's. Errors: not_found (the client has finished the request, or its records have
 // expired).

@@ -5,6 +5,7 @@
 #include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/state/access_policy.h"
+#include "monitor/state/event_log.h"
 #include "monitor/state/feature_version.h"
 #include "monitor/state/first_version.h"
 #include "monitor/state/transaction.h"
@@ -34,7 +35,8 @@ Result<WriteResult> write_keys(StoreTransaction& store, const ClientCommand& com
   result.has_details = request.has_write()
                            ? outcome->result.exceeded_limit() != client::proto::TransactionResult::NONE
                            : outcome->result.ByteSizeLong() > 0;
-  if (result.has_details) SEQLINK_RETURN_IF_ERROR(write_result_details(store, identity, outcome->result));
+  if (result.has_details)
+    SEQLINK_RETURN_IF_ERROR(write_result_details(store, identity, request.proposal(), outcome->result));
   return result;
 }
 
@@ -50,13 +52,16 @@ Result<void> replace_policy(StoreTransaction& transaction, client::proto::Access
   return write_access_policy(transaction, *applied.access_policy);
 }
 
-Result<WriteResult> change_access(StoreTransaction& transaction, const client::proto::ChangeAccess& change,
+Result<WriteResult> change_access(StoreTransaction& transaction, const client::proto::LoggedRequest& request,
                                   consensus::LogIndex index, AppliedEntry& applied) {
   Result<client::proto::AccessPolicy> policy = read_access_policy(transaction);
   SEQLINK_RETURN_IF_ERROR(policy);
-  const Result<bool> has_changed = apply_access_change(*policy, change);
+  const Result<bool> has_changed = apply_access_change(*policy, request.change_access(), index.value);
   SEQLINK_RETURN_IF_ERROR(has_changed);
-  if (*has_changed) SEQLINK_RETURN_IF_ERROR(replace_policy(transaction, std::move(*policy), applied));
+  if (*has_changed) {
+    SEQLINK_RETURN_IF_ERROR(replace_policy(transaction, std::move(*policy), applied));
+    SEQLINK_RETURN_IF_ERROR(append_events(transaction, request.proposal().events()));
+  }
   return WriteResult{.index = index, .is_applied = *has_changed};
 }
 
@@ -81,7 +86,7 @@ Result<WriteResult> apply_request(StoreTransaction& transaction, const ClientCom
                                  request.first_pending_number(),
                                  {request.first_seen_index()}};
   const auto execute_request = [&] {
-    return request.has_change_access() ? change_access(transaction, request.change_access(), index, applied)
+    return request.has_change_access() ? change_access(transaction, request, index, applied)
                                        : write_keys(transaction, command, identity, index, applied);
   };
   Result<WriteResult> result = apply_once(transaction, identity, index, std::cref(execute_request));
@@ -116,6 +121,12 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
     for (const map::StoreWrite& write : committed.map_writes) {
       SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::map, write.key, write.value));
     }
+    if (!committed.map_writes.empty())
+      SEQLINK_RETURN_IF_ERROR(append_events(transaction, get_map_command_events(entry)));
+    return {};
+  }
+  if (const auto body = match_command(entry, CommandKind::events)) {
+    SEQLINK_RETURN_IF_ERROR(append_events(transaction, *body));
     return {};
   }
   if (const auto body = match_command(entry, CommandKind::enable_features)) {

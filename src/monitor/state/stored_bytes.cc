@@ -1,8 +1,10 @@
 #include "monitor/state/stored_bytes.h"
 
+#include "client/quota_table.h"
 #include "common/result.h"
 #include "monitor/state/access_policy.h"
 #include "monitor/state/key_values.h"
+#include "monitor/state/leases.h"
 #include "monitor/storage/encoding.h"
 #include "seqlink/monitor_client.h"
 
@@ -12,6 +14,18 @@ namespace {
 constexpr std::string_view kWriterPrefix = "k";  // Then a key. The value is a certificate name.
 // The value is a number of bytes: those of the certificate name that follows, or of all.
 constexpr std::string_view kTotalPrefix = "n";
+// Then the key of a stored result. The value is its size and a certificate name.
+constexpr std::string_view kResultPrefix = "r";
+constexpr std::string_view kResultTotalPrefix =
+    "s";                                          // Then a certificate name. The value is a number of bytes.
+constexpr std::size_t kMaxFreeResultBytes = 256;  // A part of the store's format.
+
+std::size_t compute_result_charge(const client::proto::Proposal& proposal,
+                                  const client::proto::TransactionResult& result) {
+  if (!proposal.has_quota_bytes() || result.entries().empty()) return 0;
+  const std::size_t byte_count = result.ByteSizeLong();
+  return byte_count > kMaxFreeResultBytes ? byte_count : 0;
+}
 
 std::int64_t compute_charge(std::string_view key, std::size_t value_bytes) {
   return static_cast<std::int64_t>(kStoredKeyOverheadBytes + key.size() + value_bytes);
@@ -66,29 +80,84 @@ Result<void> StoredBytesUpdate::add_to_total(std::string_view name, std::int64_t
   return store_.add_to_integer(Family::quota, concatenate(kTotalPrefix, name), byte_count);
 }
 
+std::uint64_t get_max_result_bytes(const client::proto::Proposal& proposal) {
+  return std::max(proposal.quota_bytes(), kMinResultQuotaBytes);
+}
+
+Result<bool> can_store_result(StoreTransaction& store, const client::proto::Proposal& proposal,
+                              const client::proto::TransactionResult& result) {
+  const std::size_t byte_count = compute_result_charge(proposal, result);
+  if (byte_count == 0) return true;
+  return store.read_integer(Family::quota, concatenate(kResultTotalPrefix, proposal.certificate_name()))
+      .map([&](std::uint64_t total) { return total + byte_count <= get_max_result_bytes(proposal); });
+}
+
+Result<void> charge_result(StoreTransaction& store, const client::proto::Proposal& proposal,
+                           std::string_view result_key, const client::proto::TransactionResult& result) {
+  const std::size_t byte_count = compute_result_charge(proposal, result);
+  if (byte_count == 0) return {};
+  const std::string& name = proposal.certificate_name();
+  SEQLINK_RETURN_IF_ERROR(store.write_value(Family::quota, concatenate(kResultPrefix, result_key),
+                                            encode_integer(byte_count) + name));
+  return store.add_to_integer(Family::quota, concatenate(kResultTotalPrefix, name),
+                              static_cast<std::int64_t>(byte_count));
+}
+
+Result<void> release_result(StoreTransaction& store, std::string_view result_key) {
+  const std::string key = concatenate(kResultPrefix, result_key);
+  const auto stored = store.read_value(Family::quota, key);
+  SEQLINK_RETURN_IF_ERROR(stored);
+  if (!**stored) return {};
+  std::string_view name = ***stored;
+  const auto byte_count = static_cast<std::int64_t>(consume_integer<std::uint64_t>(name).value_or(0));
+  SEQLINK_RETURN_IF_ERROR(
+      store.add_to_integer(Family::quota, concatenate(kResultTotalPrefix, name), -byte_count));
+  return store.write_value(Family::quota, key, std::nullopt);
+}
+
 Result<void> execute_list_quotas(const Snapshot& snapshot, std::string_view certificate_name,
+                                 const std::map<std::string, std::uint64_t, std::less<>>& watch_counts,
                                  client::proto::Response& response) {
+  using client::proto::QuotaUsage;
   auto policy = read_access_policy(snapshot).map([](std::optional<client::proto::AccessPolicy>&& stored) {
     return std::move(stored).value_or(client::proto::AccessPolicy());
   });
   SEQLINK_RETURN_IF_ERROR(policy);
-  const QuotaTable quotas(*policy);
-  const auto add_usage = [&](std::string_view key, std::string_view stored) {
-    const std::string_view name = key.substr(kTotalPrefix.size());
-    client::proto::Quota& usage = *response.add_quota_usages();
-    usage.mutable_name()->assign(name);
-    usage.set_max_bytes(quotas.get_quota_bytes(name));
-    usage.set_stored_bytes(consume_integer<std::uint64_t>(stored).value_or(0));
-    return true;
-  };
-  if (get_peer_role(certificate_name) == PeerRole::admin) {
+  const client::QuotaTable quotas(policy->quotas());
+  std::map<std::string, QuotaUsage> usages;
+  const bool is_admin = get_peer_role(certificate_name) == PeerRole::admin;
+  const std::string own_name(is_admin ? "" : certificate_name);
+  if (is_admin) {
     response.mutable_access_policy()->mutable_quotas()->Swap(policy->mutable_quotas());
-    return scan_prefix(snapshot, Family::quota, kTotalPrefix, std::string(kTotalPrefix) + '\0', add_usage);
+  } else {
+    usages.try_emplace(own_name);
   }
-  const std::string key = concatenate(kTotalPrefix, certificate_name);
-  return snapshot.read_value(make_store_key(Family::quota, key)).map([&](const auto& stored) {
-    add_usage(key, stored.value_or(""));
-  });
+  const auto is_listed = [&](std::string_view name) {
+    return is_admin ? !name.empty() && get_peer_role(name) != PeerRole::admin : name == own_name;
+  };
+  const auto add_totals = [&](Family family, std::string_view prefix,
+                              void (QuotaUsage::*set_total)(std::uint64_t)) {
+    return scan_prefix(
+        snapshot, family, concatenate(prefix, own_name), "",
+        [&](std::string_view name, std::string_view stored) {
+          name.remove_prefix(prefix.size());
+          if (is_listed(name))
+            (usages[std::string(name)].*set_total)(consume_integer<std::uint64_t>(stored).value_or(0));
+          return is_admin;
+        });
+  };
+  SEQLINK_RETURN_IF_ERROR(add_totals(Family::quota, kTotalPrefix, &QuotaUsage::set_stored_bytes));
+  SEQLINK_RETURN_IF_ERROR(add_totals(Family::quota, kResultTotalPrefix, &QuotaUsage::set_result_bytes));
+  SEQLINK_RETURN_IF_ERROR(add_totals(Family::lease, kLeaseCountPrefix, &QuotaUsage::set_lease_count));
+  for (const auto& [name, count] : watch_counts) {
+    if (is_listed(name)) usages[name].set_watch_count(count);
+  }
+  for (auto& [name, usage] : usages) {
+    *usage.mutable_quota() = client::encode_quota(quotas.get_limits(name));
+    usage.mutable_quota()->set_name(name);
+    *response.add_quota_usages() = std::move(usage);
+  }
+  return {};
 }
 
 }  // namespace seqlink::monitor

@@ -4,7 +4,8 @@
 // A key is charged to the name that wrote it last, under any prefix. A write without Proposal.quota_bytes,
 // which is an administrator's or precedes kQuotaFeatureVersion, charges no one. So an upgrade needs no scan.
 //
-// Invariant: the total of a name is the sum over the keys whose writer record names it.
+// Invariant: the total of a name is the sum over the keys whose writer record names it, and its result
+// total is the sum of its result records.
 #pragma once
 
 #include "client/protocol.pb.h"
@@ -34,9 +35,22 @@ class StoredBytesUpdate {
   std::vector<std::pair<std::string_view, bool>> changed_writers_;  // A key, and whether it is charged now.
 };
 
-// Adds the quotas, and the total of each name. For any other than an administrator, it adds only its own
-// total.
-[[nodiscard]] Result<void> execute_list_quotas(const Snapshot& snapshot, std::string_view certificate_name,
-                                               client::proto::Response& response);
+// Stored results have their own total, because they end by themselves: they must not make a put fail. A small
+// one is free, like the retry record of any write, so that a lock always works.
+[[nodiscard]] std::uint64_t get_max_result_bytes(const client::proto::Proposal& proposal);
+[[nodiscard]] Result<bool> can_store_result(StoreTransaction& store, const client::proto::Proposal& proposal,
+                                            const client::proto::TransactionResult& result);
+// `result_key` identifies the result.
+[[nodiscard]] Result<void> charge_result(StoreTransaction& store, const client::proto::Proposal& proposal,
+                                         std::string_view result_key,
+                                         const client::proto::TransactionResult& result);
+// Has no effect on a result that is not charged.
+[[nodiscard]] Result<void> release_result(StoreTransaction& store, std::string_view result_key);
+
+// Adds the quotas, and the usage of each name. For any other than an administrator, it adds only its own
+// usage. `watch_counts` is by certificate name.
+[[nodiscard]] Result<void> execute_list_quotas(
+    const Snapshot& snapshot, std::string_view certificate_name,
+    const std::map<std::string, std::uint64_t, std::less<>>& watch_counts, client::proto::Response& response);
 
 }  // namespace seqlink::monitor

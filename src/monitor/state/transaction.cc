@@ -62,12 +62,13 @@ std::vector<std::string_view> list_deleted_keys(const Changes& changes) {
 // Collects the changes in memory, so that a limit can still reject all of them.
 class Execution {
  public:
-  Execution(StoreTransaction& store, std::uint64_t version, const std::string& certificate_name,
+  Execution(StoreTransaction& store, std::uint64_t version, const client::proto::Proposal& proposal,
             TransactionOutcome& outcome)
       : store_(store),
         leases_(store, outcome.lease_changes),
         version_(version),
-        certificate_name_(certificate_name),
+        certificate_name_(proposal.certificate_name()),
+        max_lease_count_(proposal.has_max_leases() ? proposal.max_leases() : kMaxLeasesPerName),
         result_(outcome.result) {}
 
   Result<bool> check_condition(const Condition& condition) {
@@ -153,6 +154,12 @@ class Execution {
     const Result<bool> can_create = leases_.can_create_lease(certificate_name_);
     SEQLINK_RETURN_IF_ERROR(can_create);
     if (!*can_create) refuse_lease(granted_id_, TransactionResult::LEASE_COUNT);
+    const Result<std::uint64_t> owned_count = leases_.count_leases(certificate_name_);
+    SEQLINK_RETURN_IF_ERROR(owned_count);
+    if (*owned_count >= max_lease_count_) {
+      refuse_lease(granted_id_, TransactionResult::OWN_LEASE_COUNT);
+      result_.set_quota_value(max_lease_count_);
+    }
     return leases_.read_lease(granted_id_).map([this](const std::optional<LeaseRecord>& existing) {
       if (existing) refuse_lease(granted_id_, TransactionResult::DUPLICATE_LEASE);
     });
@@ -226,6 +233,7 @@ class Execution {
   LeaseStore leases_;
   const std::uint64_t version_;
   const std::string& certificate_name_;
+  const std::uint64_t max_lease_count_;
   TransactionResult& result_;
   Changes changes_;  // Points into the transaction and into scanned_keys_.
   std::list<std::string> scanned_keys_;
@@ -248,9 +256,11 @@ Result<bool> charge_stored_bytes(StoreTransaction& store, const client::proto::P
   return is_within_quota;
 }
 
-TransactionOutcome make_limit_outcome(TransactionResult::Limit limit, std::uint64_t lease_id = 0) {
+TransactionOutcome make_limit_outcome(TransactionResult::Limit limit, std::uint64_t quota_value = 0,
+                                      std::uint64_t lease_id = 0) {
   TransactionOutcome outcome;
   outcome.result.set_exceeded_limit(limit);
+  outcome.result.set_quota_value(quota_value);
   outcome.result.set_lease_id(lease_id);
   return outcome;
 }
@@ -262,7 +272,7 @@ Result<TransactionOutcome> execute_transaction(StoreTransaction& store, const Cl
   const auto& [request, transaction] = command;
   TransactionOutcome outcome{.is_applied = true};
   TransactionResult& result = outcome.result;
-  Execution execution(store, version, request.proposal().certificate_name(), outcome);
+  Execution execution(store, version, request.proposal(), outcome);
   for (int index = 0; index < transaction.conditions_size() && outcome.is_applied; ++index) {
     const Result<bool> is_met = execution.check_condition(transaction.conditions(index));
     SEQLINK_RETURN_IF_ERROR(is_met);
@@ -277,16 +287,21 @@ Result<TransactionOutcome> execute_transaction(StoreTransaction& store, const Cl
   if (result.exceeded_limit() == TransactionResult::NONE)
     SEQLINK_RETURN_IF_ERROR(execution.check_lease_key_counts());
   if (result.exceeded_limit() != TransactionResult::NONE)
-    return make_limit_outcome(result.exceeded_limit(), result.lease_id());
+    return make_limit_outcome(result.exceeded_limit(), result.quota_value(), result.lease_id());
   SEQLINK_RETURN_IF_ERROR(execution.count_deleted_keys());
   if (!result.entries().empty() && request.has_max_response_bytes() &&
       result.ByteSizeLong() + client::kMaxResponseOverheadBytes > request.max_response_bytes())
     return make_limit_outcome(TransactionResult::RESPONSE_BYTES);
+  const Result<bool> can_store = can_store_result(store, request.proposal(), result);
+  SEQLINK_RETURN_IF_ERROR(can_store);
+  if (!*can_store)
+    return make_limit_outcome(TransactionResult::RESULT_BYTES, get_max_result_bytes(request.proposal()));
 
   const Changes& changes = execution.get_changes();
   const Result<bool> is_charged = charge_stored_bytes(store, request.proposal(), changes);
   SEQLINK_RETURN_IF_ERROR(is_charged);
-  if (!*is_charged) return make_limit_outcome(TransactionResult::STORED_BYTES);
+  if (!*is_charged)
+    return make_limit_outcome(TransactionResult::STORED_BYTES, request.proposal().quota_bytes());
   SEQLINK_RETURN_IF_ERROR(execution.write_changes());
   for (const auto& [key, put] : changes) outcome.changed_keys.emplace_back(key);
   if (changes.empty() || has_certain_changes(transaction)) return outcome;

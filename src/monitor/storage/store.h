@@ -15,6 +15,7 @@ namespace seqlink::monitor {
 
 enum class Family : char {
   access = 'a',
+  event = 'v',
   feature = 'f',
   history = 'h',
   key_value = 'k',

@@ -29,7 +29,7 @@ def test_descendants_end_with_the_lease(process_group, tmp_path):
     assert list_running(descendants) == descendants
     options = ("-d", tmp_path / "cluster", f"--timeout={TIMEOUT_SECONDS}")
     (lease,) = json.loads(run_program(SEQLINK, "lease", "list", "--json", *options))["leases"]
-    run_program(SEQLINK, "lease", "revoke", lease["id"], *options)
+    run_program(SEQLINK, "lease", "revoke", lease["lease_id"], *options)
     holder.assert_exit_status(1)
     assert "is lost" in holder.read_errors()
     assert list_running(descendants) == []

@@ -1,4 +1,4 @@
-// The quota on stored bytes against real monitors, through the library and the command.
+// Quotas against real monitors, through the library and the command.
 #include "support/cluster/command_test.h"
 
 namespace seqlink::test {
@@ -13,10 +13,17 @@ class QuotaTest : public CommandTest {
     wait_until("quotas are enabled", [this] { return get_monitor_status("monitor.0").feature_version > 1; });
   }
 
-  static std::uint64_t get_stored_bytes(MonitorClient& client) {
+  static QuotaUsage get_usage(MonitorClient& client) {
     const QuotaList list = unwrap_result(client.list_quotas());
     EXPECT_EQ(list.usages.size() + list.quotas.size(), 1);
-    return list.usages.at(0).stored_bytes;
+    return list.usages.at(0);
+  }
+
+  template <typename T>
+  static void expect_refusal(const Result<T>& result, const std::string& expected_text) {
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::resource_exhausted);
+    EXPECT_THAT(result.error().message, HasSubstr(expected_text));
   }
 };
 
@@ -26,10 +33,8 @@ TEST_F(QuotaTest, DefaultLimitsATenantAndNoOther) {
   const std::string value(kMaxValueBytes, 'v');
   for (std::size_t count = 1; count < kDefaultQuotaBytes / kMaxValueBytes; ++count)
     unwrap_result(noisy->put_value("client.noisy/" + std::to_string(count), value));
-  const Result<WriteResult> refused = noisy->put_value("client.noisy/last", value);
-  ASSERT_FALSE(refused);
-  EXPECT_EQ(refused.error().code, ErrorCode::resource_exhausted);
-  EXPECT_THAT(refused.error().message, HasSubstr("seqlink quota set client.noisy"));
+  expect_refusal(noisy->put_value("client.noisy/last", value),
+                 "quota of client.noisy (max_bytes = 134217728)");
   EXPECT_FALSE(unwrap_result(noisy->get_value("client.noisy/last")).entry);
   unwrap_result(create_client("client.quiet")->put_value("client.quiet/key", "value"));
 }
@@ -50,7 +55,7 @@ TEST_F(QuotaTest, KeyIsChargedToItsLastWriterUntilItEnds) {
   const auto first = create_client("client.first");
   const auto second = create_client("client.second");
   for (const char* key : {"a", "b", "c", "d"}) unwrap_result(first->put_value(key, "123456789"));
-  EXPECT_EQ(get_stored_bytes(*first), 4 * (kStoredKeyOverheadBytes + 10));
+  EXPECT_EQ(get_usage(*first).stored_bytes, 4 * (kStoredKeyOverheadBytes + 10));
 
   const Lease lease = unwrap_result(second->grant_lease(std::chrono::minutes(10)));
   unwrap_result(
@@ -59,29 +64,100 @@ TEST_F(QuotaTest, KeyIsChargedToItsLastWriterUntilItEnds) {
   unwrap_result(first->put_value("d", "1"));
   kill_process("monitor.0");
   start_process("monitor.0");
-  EXPECT_EQ(get_stored_bytes(*first), kStoredKeyOverheadBytes + 2);
-  EXPECT_EQ(get_stored_bytes(*second), kStoredKeyOverheadBytes + 1);
+  EXPECT_EQ(get_usage(*first).stored_bytes, kStoredKeyOverheadBytes + 2);
+  EXPECT_EQ(get_usage(*second).stored_bytes, kStoredKeyOverheadBytes + 1);
   unwrap_result(lease.revoke());
-  EXPECT_EQ(get_stored_bytes(*second), 0);
+  EXPECT_EQ(get_usage(*second).stored_bytes, 0);
 }
 
 TEST_F(QuotaTest, MostSpecificQuotaAppliesAndNeverRefusesAWriteThatAddsNothing) {
   start_monitor();
   const auto client = create_client("client.a");
   unwrap_result(client->put_value("client.a/key", "12"));
-  run_json({"quota", "set", "*", "1"});
-  run_json({"quota", "set", "client.*", "0"});
+  run_json({"quota", "set", "*", "--max-mib", "1"});
+  run_json({"quota", "set", "client.*", "--max-mib", "0"});
   EXPECT_EQ(client->commit_transaction({.operations = {PutValue{"client.a/key", "123"}}}).error().code,
             ErrorCode::resource_exhausted);
   unwrap_result(client->put_value("client.a/key", "21"));
 
-  run_json({"quota", "set", "client.a", "0.5"});
+  run_json({"quota", "set", "client.a", "--max-mib", "0.5"});
   unwrap_result(client->put_value("client.a/key", "123"));
   EXPECT_EQ(run_json({"quota", "list"}).at("usages").at(0).at("max_bytes"), 512 << 10);
   run_json({"quota", "remove", "client.a"});
   EXPECT_EQ(run_json({"quota", "list"}).at("quotas").size(), 2);
   expect_error({"quota", "remove", "client.a"}, 1, "not_found", "no quota");
   EXPECT_EQ(client->set_quota({"client.a", 1000}).error().code, ErrorCode::permission_denied);
+}
+
+TEST_F(QuotaTest, EachLimitComesFromTheMostSpecificQuotaThatSetsIt) {
+  start_monitor();
+  run_json({"quota", "set", "client.ab", "--max-watches", "1"});
+  run_json({"quota", "set", "client.aa*", "--max-leases", "9"});
+  run_json({"quota", "set", "client.*", "--max-watches", "5", "--max-leases", "6"});
+  run_json({"quota", "set", "client.*", "--max-leases", "2"});
+  EXPECT_EQ(get_usage(*create_client("client.ab")).limits, (Quota{"client.ab", kDefaultQuotaBytes, 2, 1}));
+  EXPECT_EQ(get_usage(*create_client("client.aab")).limits, (Quota{"client.aab", kDefaultQuotaBytes, 9, 5}));
+  expect_error({"quota", "set", "client.a"}, 2, "invalid_argument", "sets no limit");
+  expect_error({"quota", "set", "client.a", "--max-leases", "1.5"}, 2, "invalid_argument", "integer");
+  EXPECT_THAT(get_client().set_quota({.name = "a", .max_leases = UINT64_MAX}).error().message,
+              HasSubstr("max_leases"));
+}
+
+TEST_F(QuotaTest, LeasesAndWatchesOfAllClientsOfATenantCountTogether) {
+  start_cluster();
+  wait_until("the quota is set", [this] {
+    return get_client().set_quota({.name = "client.a", .max_leases = 1, .max_watches = 3}).has_value();
+  });
+  const auto first = create_client("client.a");
+  auto second = create_client("client.a");
+  const Lease lease = unwrap_result(first->grant_lease(std::chrono::minutes(10)));
+  expect_refusal(second->grant_lease(std::chrono::minutes(10)), "quota of client.a (max_leases = 1)");
+  EXPECT_EQ(get_usage(*second).lease_count, 1);
+
+  std::vector<Watch> watches;
+  // A failover would empty the counts, and each client's next request restores its own.
+  const auto wait_for_watch_count = [&](std::uint64_t count) {
+    wait_until("the watches are counted", [&] {
+      std::ignore = first->get_value("client.a/key");
+      return get_usage(second ? *second : *first).watch_count == count;
+    });
+  };
+  for (MonitorClient* client : {first.get(), second.get(), first.get()})
+    watches.push_back(unwrap_result(client->watch_prefix("client.a/")));
+  wait_for_watch_count(3);
+  expect_refusal(second->watch_prefix("client.a/"), "quota of client.a (max_watches = 3)");
+  unwrap_result(create_client("client.b")->watch_prefix("client.b/"));
+  kill_process(wait_for_leader());
+  wait_for_watch_count(3);
+  watches.pop_back();
+  wait_for_watch_count(2);
+  second.reset();
+  wait_for_watch_count(1);
+
+  unwrap_result(get_client().set_quota({.name = "client.a", .max_watches = 0}));
+  unwrap_result(first->put_value("client.a/key", "value"));
+  EXPECT_EQ(unwrap_result(watches[0].wait_for_change(kTimeout)).value().value, "value");
+}
+
+TEST_F(QuotaTest, StoredResultsAreLimitedAndEndWithTheClientsNextWrite) {
+  start_monitor();
+  unwrap_result(get_client().set_quota({"client.a", 1 << 20}));
+  const auto writer = create_client("client.a");
+  const std::string value(900 << 10, 'v');
+  unwrap_result(writer->put_value("client.a/large", value));
+  const Transaction read{.operations = {GetValue{"client.a/large"}}};
+  for (int count = 0; count < 40; ++count) unwrap_result(writer->commit_transaction(read));
+  EXPECT_NEAR(get_usage(*writer).result_bytes, value.size(), 100);
+
+  unwrap_result(create_client("client.a")->commit_transaction(read));
+  const auto refused = create_client("client.a");
+  expect_refusal(
+      refused->commit_transaction({.operations = {GetValue{"client.a/large"}, PutValue{"client.a/key", ""}}}),
+      "the transaction's result");
+  EXPECT_FALSE(unwrap_result(refused->get_value("client.a/key")).entry);
+  unwrap_result(refused->acquire_lock("client.a/lock"));
+  unwrap_result(writer->put_value("client.a/key", ""));
+  unwrap_result(refused->commit_transaction(read));
 }
 
 }  // namespace

@@ -56,7 +56,9 @@ def test_each_fault_fires_only_its_alert_beside_a_healthy_cluster(tmp_path):
         }
 
     tests = [
-        make_test({"seqlink-a": healthy, "seqlink-b": healthy | series}, f'{{alertname="{name}",job="seqlink-b"}}')
+        make_test(
+            {"seqlink-a": healthy, "seqlink-b": healthy | series}, f'{{alertname="{name}",job="seqlink-b"}}'
+        )
         for name, series in FAULTS.items()
     ]
     tests.append(make_test({"another": {"up": "0x20"}}, '{alertname="SeqlinkNoCommits"}'))
@@ -106,13 +108,17 @@ class Prometheus:
 def test_dashboard_and_alerts_follow_a_running_cluster(process_group, tmp_path):
     directory = tmp_path / "cluster"
     # The cluster has loopback addresses of its own, and these ports are below the ephemeral range.
-    run_program(SEQLINK, "cluster", "init", "-d", directory, "--monitors=3", "--daemons=3", "--metrics-port=28100")
+    run_program(
+        SEQLINK, "cluster", "init", "-d", directory, "--monitors=3", "--daemons=3", "--metrics-port=28100"
+    )
     config_paths = {path.parent.name: path for path in directory.glob("[dm]*/seqlink.toml")}
     commands = {"monitor": ["seqlink-monitor", "run"], "daemon": ["seqlink-load"]}
     processes = {}
     for name, path in config_paths.items():
         program, *arguments = commands[name.split(".")[0]]
-        processes[name] = process_group.start_program(BINARY_DIRECTORY / program, *arguments, "--config", path)
+        processes[name] = process_group.start_program(
+            BINARY_DIRECTORY / program, *arguments, "--config", path
+        )
     targets = [tomllib.loads(path.read_text())["metrics_address"] for path in config_paths.values()]
     prometheus = Prometheus(process_group, tmp_path, targets)
     run_program(SEQLINK, "status", "--wait=100", "--daemons=3", "-d", directory)
@@ -125,10 +131,15 @@ def test_dashboard_and_alerts_follow_a_running_cluster(process_group, tmp_path):
 
     def wait_for_values(expected_values):
         wait_until(
-            lambda: all(prometheus.query_values(queries[title][0]) == [value] for title, value in expected_values.items())
+            lambda: all(
+                prometheus.query_values(queries[title][0]) == [value]
+                for title, value in expected_values.items()
+            )
         )
 
-    wait_for_values({"Writes commit": 1, "Monitors not following": 0, "Daemons up": 3, "Processes not scraped": 0})
+    wait_for_values(
+        {"Writes commit": 1, "Monitors not following": 0, "Daemons up": 3, "Processes not scraped": 0}
+    )
     all_queries = [query for panel_queries in queries.values() for query in panel_queries]
     for query in all_queries:
         print(query)  # pytest shows the last one on a failure.
@@ -150,4 +161,6 @@ def test_dashboard_and_alerts_follow_a_running_cluster(process_group, tmp_path):
     processes["monitor.1"].kill_process()
     wait_for_values({"Writes commit": 0})
     wait_until(lambda: "SeqlinkNoCommits" in prometheus.list_active_alerts())
-    assert [rule for rule in prometheus.call_api("rules")["groups"][0]["rules"] if rule["health"] != "ok"] == []
+    assert [
+        rule for rule in prometheus.call_api("rules")["groups"][0]["rules"] if rule["health"] != "ok"
+    ] == []

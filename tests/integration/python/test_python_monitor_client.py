@@ -37,9 +37,19 @@ def test_key_value_and_administration_calls(process_group: ProcessGroup, tmp_pat
 
         assert [status.name for status in client.get_monitor_statuses()] == [f"monitor.{n}" for n in range(3)]
         assert client.list_daemons() == []
-        client.set_quota("client.*", 1000)
+        client.set_quota("client.*", max_bytes=1000, max_watches=None)
+        [quota] = client.list_quotas().quotas
+        assert (quota.name, quota.max_bytes, quota.max_watches) == ("client.*", 1000, None)
+        with pytest.raises(TypeError, match="max_leases"):
+            client.set_quota("client.*", max_leases=-1)
         client.remove_quota("client.*")
-        assert client.list_quota_usages() == []
+        assert client.list_quotas().usages == []
+        first_event, last_event = client.list_events(kind="quota", subject="client.*").events
+        assert (first_event.change, first_event.actor) == ("max_bytes = 1000", "admin.0")
+        assert [event.change for event in client.list_events(after_number=first_event.number).events] == [
+            "removed"
+        ]
+        assert client.list_events(min_time=last_event.time + 1).events == []
         with pytest.raises(seqlink.Error, match=r"daemon\.9") as raised:
             client.retire_daemons(["daemon.9"])
         assert raised.value.code == "not_found"

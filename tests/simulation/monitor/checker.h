@@ -22,7 +22,8 @@ struct Coverage {
   std::uint64_t sync_count = 0;
   std::uint64_t read_count = 0;
   std::uint64_t ended_lease_count = 0;
-  std::uint64_t charged_store_count = 0;  // The sampled stores with a key of a tenant.
+  std::uint64_t described_epoch_count = 0;  // The epochs of sampled stores that were compared with events.
+  std::uint64_t charged_store_count = 0;    // The sampled stores with a key of a tenant.
   std::uint64_t streamed_change_count = 0;
   std::uint64_t failed_write_count = 0;
   std::uint64_t failed_fdatasync_count = 0;
@@ -44,6 +45,7 @@ struct Coverage {
     sync_count += other.sync_count;
     read_count += other.read_count;
     ended_lease_count += other.ended_lease_count;
+    described_epoch_count += other.described_epoch_count;
     charged_store_count += other.charged_store_count;
     streamed_change_count += other.streamed_change_count;
     failed_write_count += other.failed_write_count;

@@ -3,11 +3,50 @@
 #include <fmt/core.h>
 
 #include "common/assert.h"
+#include "map/events.pb.h"
+#include "map/map_message.h"
 #include "monitor/offline/offline.h"
 #include "monitor/storage/encoding.h"
 #include "monitor/storage/history_start.h"
 
 namespace seqlink::monitor_simulation {
+namespace {
+
+// From the first event on, each changed daemon of an epoch is the subject of an event of that epoch, no event
+// repeats, and none is of an epoch that was never committed. Returns the violation, or "".
+std::string check_events(const monitor::Snapshot& snapshot, std::uint64_t& described_epoch_count) {
+  std::map<std::uint64_t, std::set<std::string>> subjects_by_epoch;
+  std::set<std::string> encoded_events;
+  std::string violation;
+  const auto add_event = [&](std::string_view, std::string_view stored) {
+    stored.remove_prefix(sizeof(std::uint64_t));
+    const auto event = monitor::parse_proto<map::proto::Event>(stored).value();
+    if (event.map_epoch() == 0) return true;
+    if (!encoded_events.emplace(stored).second) violation = "an event repeats";
+    subjects_by_epoch[event.map_epoch()].insert(event.subjects().begin(), event.subjects().end());
+    return true;
+  };
+  SEQLINK_ASSERT(monitor::scan_prefix(snapshot, monitor::Family::event, "e", "", add_event).has_value());
+  if (subjects_by_epoch.empty()) return violation;
+  const std::uint64_t first_epoch = subjects_by_epoch.begin()->first;
+  std::uint64_t last_epoch = 0;
+  const auto check_epoch = [&](std::string_view, std::string_view command) {
+    const map::proto::MapUpdate update = map::decode_map_message(command).value().update();
+    last_epoch = update.epoch();
+    if (update.epoch() < first_epoch || update.epoch() != update.base_epoch() + 1) return true;
+    ++described_epoch_count;
+    const auto subjects = subjects_by_epoch.find(update.epoch());
+    for (const std::string& record : update.records()) {
+      if (subjects == subjects_by_epoch.end() || !subjects->second.contains(map::decode_record(record)->name))
+        violation = fmt::format("a change of epoch {} has no event", update.epoch());
+    }
+    return true;
+  };
+  SEQLINK_ASSERT(monitor::scan_prefix(snapshot, monitor::Family::map, "epoch/", "", check_epoch).has_value());
+  return subjects_by_epoch.rbegin()->first > last_epoch ? "an event is of a future epoch" : violation;
+}
+
+}  // namespace
 namespace {
 
 using monitor::PeerMessageKind;
@@ -270,6 +309,9 @@ void NodeProcess::sample_store() {
   };
   SEQLINK_ASSERT(monitor::scan_family(*snapshot, monitor::Family::key_value, "", add_record).has_value());
   check_stored_bytes(*snapshot, sample);
+  if (const std::string violation = check_events(*snapshot, cluster_.checker.coverage.described_epoch_count);
+      !violation.empty())
+    cluster_.scheduler.report_violation(fmt::format("wrong_events: monitor {}: {}", id_, violation));
   const auto add_epoch = [this](std::string_view key, std::string_view command) {
     history_.epoch_commands[std::stoull(std::string(key.substr(key.find('/') + 1)))].emplace(command);
     return true;
@@ -285,6 +327,13 @@ void NodeProcess::check_stored_bytes(const monitor::Snapshot& snapshot, const Ke
     const std::string key(record_key.substr(1));
     if (record_key.starts_with('n')) {
       totals[key] = monitor::consume_integer<std::uint64_t>(value).value();
+    } else if (record_key.starts_with('s')) {
+      totals["results of " + key] = monitor::consume_integer<std::uint64_t>(value).value();
+    } else if (record_key.starts_with('r')) {
+      const std::uint64_t byte_count = monitor::consume_integer<std::uint64_t>(value).value();
+      expected_totals["results of " + std::string(value)] += byte_count;
+      const auto result = snapshot.read_value(monitor::make_store_key(monitor::Family::retry, key)).value();
+      has_dangling_record |= result.value_or("").size() != byte_count;
     } else if (keys.contains(key)) {
       for (const std::string& name : {std::string(), std::string(value)})
         expected_totals[name] += kStoredKeyOverheadBytes + key.size() + keys.at(key).value.size();

@@ -40,6 +40,7 @@ void run_shard(const std::string& subject, std::uint64_t shard, std::uint64_t se
   } else {
     EXPECT_GT(total.ended_lease_count, seed_count);
     EXPECT_GT(total.charged_store_count, seed_count);
+    EXPECT_GT(total.described_epoch_count, seed_count);
     EXPECT_GT(total.streamed_change_count, seed_count);
   }
   EXPECT_GT(total.second_init_count, 0);

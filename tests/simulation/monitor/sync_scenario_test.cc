@@ -113,8 +113,10 @@ TEST_F(SyncScenarioTest, EmptyMonitorReceivesEveryKeyFamily) {
   std::set<monitor::Family> families;
   for (const auto& [key, value] : dump_records(ids[4]))
     families.insert(static_cast<monitor::Family>(key.front()));
-  EXPECT_EQ(families, (std::set{monitor::Family::access, monitor::Family::feature, monitor::Family::history,
-                                monitor::Family::key_value, monitor::Family::map, monitor::Family::retry}));
+  families.erase(monitor::Family::quota);  // It has records only if a tenant was a key's last writer.
+  EXPECT_EQ(families, (std::set{monitor::Family::access, monitor::Family::event, monitor::Family::feature,
+                                monitor::Family::history, monitor::Family::key_value, monitor::Family::map,
+                                monitor::Family::retry}));
   verify_cluster();
 }
 

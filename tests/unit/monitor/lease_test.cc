@@ -84,7 +84,7 @@ TEST_F(LeaseStateTest, KeyLimitCountsAttachedKeysAndRevocationLeavesNoRecord) {
 TEST_F(LeaseStateTest, NamesWithManyLeasesCannotExcludeOthers) {
   create_leases("client.0", kMaxLeasesPerName - 1);
   EXPECT_EQ(apply_transaction(make_grant(++lease_count)), Details::NONE);
-  EXPECT_EQ(apply_transaction(make_grant(++lease_count)), Details::LEASE_COUNT);
+  EXPECT_EQ(apply_transaction(make_grant(++lease_count)), Details::OWN_LEASE_COUNT);
 
   create_leases("client.1", kMaxLeaseCount / 2 - kMaxLeasesPerName);
   create_leases("client.2", kReservedLeasesPerName - 1);

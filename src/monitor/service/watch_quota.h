@@ -1,0 +1,107 @@
+// The limits on watches. Owned by the node's thread.
+//
+// The watches themselves are spread over all monitors, so each client reports its own count to the leader.
+// After a failover, a client's watches count again from its next request. What a client that reports nothing
+// can hold is bounded on each monitor by its WatchQuota.
+#pragma once
+
+#include <map>
+#include <string>
+#include <unordered_map>
+
+#include "client/quota_table.h"
+
+namespace seqlink::monitor {
+
+[[nodiscard]] inline std::uint64_t get_max_watch_count(const client::QuotaTable& quotas,
+                                                       std::string_view certificate_name) {
+  if (get_peer_role(certificate_name) == PeerRole::admin) return UINT64_MAX;
+  return quotas.get_limits(certificate_name).max_watches.value_or(UINT64_MAX);
+}
+
+class WatchCounts {
+ public:
+  using Totals = std::map<std::string, std::uint64_t, std::less<>>;  // By certificate name. None is 0.
+
+  void set_count(const std::string& client_name, std::uint32_t count) {
+    const std::uint64_t total = get_total_with(client_name, count);
+    const std::string tenant_name(get_certificate_name(client_name));
+    set_or_erase(totals_, tenant_name, total);
+    set_or_erase(counts_, client_name, count);
+  }
+
+  // The total of the client's tenant, if the client had `count`.
+  [[nodiscard]] std::uint64_t get_total_with(const std::string& client_name, std::uint32_t count) const {
+    return get_total(get_certificate_name(client_name)) - get_or_zero(counts_, client_name) + count;
+  }
+
+  [[nodiscard]] std::uint64_t get_total(std::string_view tenant_name) const {
+    return get_or_zero(totals_, tenant_name);
+  }
+  [[nodiscard]] const Totals& get_totals() const { return totals_; }
+
+ private:
+  static std::uint64_t get_or_zero(const auto& counts, const auto& name) {
+    const auto found = counts.find(name);
+    return found == counts.end() ? 0 : found->second;
+  }
+
+  static void set_or_erase(auto& counts, const std::string& name, std::uint64_t count) {
+    if (count == 0) {
+      counts.erase(name);
+    } else {
+      counts[name] = count;
+    }
+  }
+
+  std::unordered_map<std::string, std::uint64_t> counts_;  // By client name. None is 0.
+  Totals totals_;
+};
+
+// The subscriptions or the requests that one monitor holds for watches. A tenant with few of them can exceed
+// the limits for all, up to twice, so that others cannot lock it out.
+class WatchQuota {
+ public:
+  static constexpr std::size_t kReservedCountPerTenant = 16;
+  // The requests of a closed watch can remain for some seconds, so a tenant can exceed its quota by this.
+  static constexpr std::size_t kClosedWatchCount = 1024;
+
+  WatchQuota(const client::QuotaTable& quotas, std::size_t max_count, std::size_t max_bytes)
+      : quotas_(quotas), max_count_(max_count), max_bytes_(max_bytes) {}
+
+  [[nodiscard]] bool try_admit_watch(std::string_view client_name, std::size_t size_bytes) {
+    const auto tenant = counts_by_tenant_.try_emplace(std::string(get_certificate_name(client_name))).first;
+    const std::size_t factor = tenant->second < kReservedCountPerTenant ? 2 : 1;
+    const bool is_above_quota =
+        tenant->second >= kClosedWatchCount &&
+        tenant->second - kClosedWatchCount >= get_max_watch_count(quotas_, tenant->first);
+    if (is_above_quota || watch_count_ >= factor * max_count_ || byte_count_ >= factor * max_bytes_) {
+      if (tenant->second == 0) counts_by_tenant_.erase(tenant);
+      return false;
+    }
+    ++tenant->second;
+    ++watch_count_;
+    byte_count_ += size_bytes;
+    return true;
+  }
+
+  // Precondition: the watch was admitted.
+  void release_watch(std::string_view client_name, std::size_t size_bytes) {
+    const auto tenant = counts_by_tenant_.find(std::string(get_certificate_name(client_name)));
+    if (--tenant->second == 0) counts_by_tenant_.erase(tenant);
+    --watch_count_;
+    byte_count_ -= size_bytes;
+  }
+
+  [[nodiscard]] std::size_t get_watch_count() const { return watch_count_; }
+
+ private:
+  const client::QuotaTable& quotas_;
+  std::size_t max_count_;
+  std::size_t max_bytes_;
+  std::size_t watch_count_ = 0;
+  std::size_t byte_count_ = 0;
+  std::unordered_map<std::string, std::size_t> counts_by_tenant_;
+};
+
+}  // namespace seqlink::monitor
