@@ -35,9 +35,10 @@ void AddressChecker::set_peers(const std::vector<ObservedPeer>& peers, TimePoint
     const TargetKey key{peer.entry->name, kind};
     targets_.insert(previous_targets.extract(key));
     Target& target = targets_[key];
-    // A new connection can end an outage, whose failed probes say nothing about the address.
-    const bool has_reconnected =
-        target.peer.connection_count != peer.connection_count && peer.entry->state == DaemonState::up;
+    // A new connection or a late frame can end an outage, whose failed probes say nothing about the address.
+    const bool has_returned =
+        peer.entry->state == DaemonState::up && (target.peer.connection_count != peer.connection_count ||
+                                                 (target.peer.is_overdue && !peer.is_overdue));
     if (target.incarnation != peer.entry->incarnation) {
       target = {.address = address, .incarnation = peer.entry->incarnation};
     } else if (target.address != address) {
@@ -46,7 +47,7 @@ void AddressChecker::set_peers(const std::vector<ObservedPeer>& peers, TimePoint
                 .incarnation = target.incarnation,
                 .result = target.result,
                 .is_failure_outdated = target.has_failed()};
-    } else if (has_reconnected) {
+    } else if (has_returned) {
       target.is_probing = false;
       target.is_failure_outdated = target.has_failed();
     }

@@ -28,6 +28,7 @@ class AddressChecker {
     std::uint64_t connection_count = 0;
     bool is_heard = false;  // A probe of a silent peer would add nothing.
     bool is_queried = false;
+    bool is_overdue = false;  // Its session's next frame is.
   };
 
   // Drops the results of any other peer, and schedules the probes that are due. Call it once a status

@@ -193,7 +193,8 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     if (is_peer_heard && (is_observed || is_queried || entry.state == DaemonState::down))
       peer.flags |= map::kHeard;
     if (is_observed && entry.host != self_.host)
-      probed_peers.push_back({&entry, session.connection.connection_count, is_peer_heard, is_queried});
+      probed_peers.push_back({&entry, session.connection.connection_count, is_peer_heard, is_queried,
+                              session.unanswered_probe_age > Duration::zero()});
     up_peer_count_ += entry.state == DaemonState::up ? 1 : 0;
     if (entry.state == DaemonState::up && entry.host != self_.host &&
         peer_hosts.size() < map::kRequiredHostCount)

@@ -31,6 +31,16 @@ TEST_P(DetectorProvenLimitTest, CrashBehindAProxyThatAcceptsAndWaitsIsDetectedWi
   expect_late_crash_detection();
 }
 
+// Until its packets arrive, a host with a long delay looks like one without power.
+TEST_P(DetectorProvenLimitTest, FirstLongDelayOfAHostFlagsNobody) {
+  start_cluster();
+  world->cut_host(0, Scope::everyone, 800ms);
+  world->run_for(800ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world->get_flag_count(), 0), "get_flag_count");
+  world->require_convergence();
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
 // Clients do not report their failed dials, so this equals a firewall that admits only clients.
 TEST_P(DetectorKnownIssueTest, ClientAddressesThatNoOtherHostReachesShow) {
   create_world({.has_client_network = true});

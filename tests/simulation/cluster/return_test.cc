@@ -62,6 +62,16 @@ TEST_P(ReturnTest, FlagForABacklogSurvivesAChangeOfLeader) {
   }
 }
 
+TEST_P(ReturnTest, AddressProbesThatFailedDuringAPauseDoNotStallTheDaemon) {
+  start_cluster({.host_count = 3, .daemons_per_host = 1});
+  const auto has_stalled_daemon = [&] { return !list_stalled_daemons().empty(); };
+  for (Duration duration = 3s; duration < 5s; duration += 100ms) {
+    world->pause_daemon(0, duration);
+    ASSERT_FALSE(world->run_until(has_stalled_daemon, duration + 5s)) << duration / 1ms << " ms";
+  }
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
 TEST_P(ReturnTest, MarkDownByAnAdministratorIsNoOutage) {
   start_cluster();
   world->get_slot(0).constant_backlog_count = 100;
