@@ -226,7 +226,6 @@ void Agent::continue_recovery(TimePoint now) {
   recovery_->has_reached_peers = observer_.has_reached_peers(
       host_.list_sessions(/*include_round_trip_time=*/false), host_.get_thread_metrics().last_pause_end, now);
   if (recovery_->has_reached_peers) next_status_time_ = now;
-  if (recovery_->has_reached_peers && recovery_->is_suspected) connection_wait_.start_after_outage(now);
   recovery_->next_step_time = now + recovery_->poll_interval;
   recovery_->poll_interval = std::min(recovery_->poll_interval * 5 / 4, kMaxReachPollInterval);
 }
@@ -236,7 +235,7 @@ void Agent::continue_connection_wait(TimePoint now) {
   if (connection_wait_.is_waiting()) return;
   if (has_probe_flag_) {
     probe_reporter_.repeat_report(now);
-  } else {
+  } else if (has_reported_connecting_) {
     schedule_urgent_status({}, now);
   }
 }
@@ -311,6 +310,9 @@ void Agent::handle_timeout(TimePoint now) {
   const Duration lateness = now - next_status_time_;
   if (subscriber_.poll_monitor_change(now)) next_status_time_ = now;
   if (recovery_ && !recovery_->has_reached_peers && now >= recovery_->next_step_time) continue_recovery(now);
+  // The leader can defer a mark-up for as long as the fault lasts, so the wait restarts with each request.
+  if (recovery_ && recovery_->has_reached_peers && recovery_->is_suspected && now >= next_status_time_)
+    connection_wait_.start_after_outage(now);
   if (now >= connection_wait_.get_next_deadline()) continue_connection_wait(now);
   if (now >= probe_reporter_.get_next_deadline()) send_probe_report(now);
   const bool is_repeat_due = poll_refusal_repeats(now);
@@ -406,7 +408,8 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
   get_address_checker().get_crash_checker().add_reports(status, now);
   status.set_checks_own_addresses(true);
   status.set_supports_flags(true);
-  status.set_is_connecting(connection_wait_.is_waiting());
+  has_reported_connecting_ = connection_wait_.is_waiting();
+  status.set_is_connecting(has_reported_connecting_);
   status.set_is_urgent(is_urgent);
   status.set_name(config_.name);
   status.set_incarnation(config_.incarnation.value);

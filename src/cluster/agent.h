@@ -142,7 +142,8 @@ class Agent {
   bool is_boot_automatic_ = false;  // The retirement by down_timeout justifies it, not the application.
   TimePoint boot_start_time_;
   ConnectionWait connection_wait_;
-  bool has_probe_flag_ = false;  // Of its own entry.
+  bool has_probe_flag_ = false;           // Of its own entry.
+  bool has_reported_connecting_ = false;  // In the last status.
 
   TimePoint next_status_time_;
   std::uint64_t status_sequence_ = 0;

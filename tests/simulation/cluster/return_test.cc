@@ -62,6 +62,17 @@ TEST_P(ReturnTest, FlagForABacklogSurvivesAChangeOfLeader) {
   }
 }
 
+TEST_P(ReturnTest, ZoneThatWasDownWhileItReachedAnotherWaitsForItsBacklog) {
+  start_cluster({.host_count = 12, .daemons_per_host = 2, .hosts_per_zone = 4});
+  world->cut_zones_apart(0, 1, 60s);
+  world->run_for(60s - kStep);
+  const std::size_t index = list_down_daemons().at(0);
+  world->get_slot(index).backlog_end_time = world->get_environment().get_time() + 12s;
+  const auto is_daemon_available = [&] { return is_available(world->get_entry(index)); };
+  EXPECT_FALSE(world->run_until(is_daemon_available, 12s));
+  EXPECT_TRUE(world->run_until(is_daemon_available, 1s));
+}
+
 TEST_P(ReturnTest, AddressProbesThatFailedDuringAPauseDoNotStallTheDaemon) {
   start_cluster({.host_count = 3, .daemons_per_host = 1});
   const auto has_stalled_daemon = [&] { return !list_stalled_daemons().empty(); };
