@@ -47,12 +47,15 @@ class ClusterClient {
   // Opens sessions to daemons by name, at their client_address if they have one. Messages queue until the
   // daemon is in the map, and a session is reset when its daemon restarts or is retired.
   [[nodiscard]] Messenger& get_messenger() const;
+  // What the daemons get from Session::get_peer_client_id.
+  [[nodiscard]] ClientId get_client_id() const { return get_messenger().get_client_id(); }
 
   [[nodiscard]] MapEpoch get_map_epoch() const;
   [[nodiscard]] std::optional<DaemonInfo> find_daemon(std::string_view name) const;
   // Copies the whole map, with its values.
   [[nodiscard]] DaemonList list_daemons() const;
   [[nodiscard]] std::optional<MapValue> find_map_value(std::string_view key) const;
+  [[nodiscard]] bool is_blocklisted(std::string_view client_id) const;
 
   // These two block, also in a handler, and fail with timed_out or shutting_down.
   // Waits until the map has at least `epoch`.

@@ -10,6 +10,7 @@
 //   corrupt_data       The cluster has lost a write or a map change that this client has seen. No effect.
 //   unavailable        No leader answered within the timeout. The request had no effect.
 //   outcome_unknown    A write reached a leader, and no result arrived within the timeout.
+//   fenced             This client is on the blocklist, so it may only read. The request had no effect.
 //   shutting_down      The client was destroyed. The request had no effect.
 //   called_in_handler  A blocking call was made in a callback.
 #pragma once
@@ -374,6 +375,19 @@ class MonitorClient {
   // kMapHistoryEpochCount epochs old), invalid_argument (it is in the future).
   [[nodiscard]] Result<std::vector<MapChange>> list_map_changes(
       std::optional<MapEpoch> after_epoch = std::nullopt);
+
+  // Fences a client process for at least `duration`, and returns the map epoch from which that holds. A
+  // daemon with that epoch dispatches nothing of that client, and the monitors refuse its writes and lease
+  // renewals. An existing entry starts again, with the longer of both durations. Both calls need a write
+  // grant that covers "blocklist:" followed by `client_id`. Errors: unavailable (at once, while a monitor or
+  // a daemon that is not retired runs a release before 0.5.0), resource_exhausted (kMaxBlocklistEntryCount).
+  [[nodiscard]] Result<MapEpoch> blocklist_client(const ClientId& client_id,
+                                                  Duration duration = kDefaultBlocklistDuration);
+  // Ends the entry, if there is one.
+  [[nodiscard]] Result<MapEpoch> unblocklist_client(const ClientId& client_id);
+  [[nodiscard]] Result<std::vector<BlocklistEntry>> list_blocklist();
+  // Equal to that of a ClusterClient of this process with the same name. See MessengerConfig::client_index.
+  [[nodiscard]] ClientId get_client_id() const;
 
  private:
   friend class DaemonAdmin;

@@ -113,7 +113,7 @@ void Lease::State::send_renewal() {
 void Lease::State::handle_renewal(TimePoint send_time, const Result<Response>& response) {
   const Result<LeaseInfo> info = response.and_then(decode_renewal);
   if (!info) {
-    if (info.error().code == ErrorCode::not_found) mark_ended();
+    if (info.error().code == ErrorCode::not_found || info.error().code == ErrorCode::fenced) mark_ended();
     return;
   }
   if (purpose_ == Purpose::lock && info->key_count == 0) {

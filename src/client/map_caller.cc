@@ -5,6 +5,7 @@
 #include <random>
 
 #include "client/monitor_client_state.h"
+#include "common/result.h"
 #include "map/admin_operations.h"
 
 namespace seqlink::client {
@@ -23,9 +24,16 @@ Result<AdminReply> MapCaller::call_map_service(AdminRequest request) {
 }
 
 Result<AdminReply> MapCaller::send_request(const proto::Request& request, TimePoint deadline) {
-  return wait_for_call<proto::Response>(
-             [&](auto done) { router_.send_to_leader(request, deadline, std::move(done)); })
-      .map([](proto::Response&& response) { return std::move(*response.mutable_admin()); });
+  Result<proto::Response> response = wait_for_call<proto::Response>(
+      [&](auto done) { router_.send_to_leader(request, deadline, std::move(done)); });
+  SEQLINK_RETURN_IF_ERROR(response);
+  AdminReply& reply = *response->mutable_admin();
+  if (!reply.limit_refusal().empty()) return make_error(ErrorCode::resource_exhausted, reply.limit_refusal());
+  if (reply.upgrade_refusal().empty()) return std::move(reply);
+  // See kRefusalCodes.
+  return make_error(
+      request.admin().has_prepared_epoch() ? ErrorCode::outcome_unknown : ErrorCode::unavailable,
+      reply.upgrade_refusal());
 }
 
 Result<AdminReply> MapCaller::change_map(proto::Request request, TimePoint deadline) {
@@ -43,7 +51,8 @@ Result<AdminReply> MapCaller::change_map(proto::Request request, TimePoint deadl
   // The map or a grant has changed since the first request. No epoch records this refusal, so another copy of
   // the request may have applied, or still apply.
   constexpr std::array kRefusalCodes{ErrorCode::invalid_argument, ErrorCode::not_found,
-                                     ErrorCode::permission_denied};
+                                     ErrorCode::permission_denied, ErrorCode::resource_exhausted,
+                                     ErrorCode::fenced};
   if (!reply && std::ranges::count(kRefusalCodes, reply.error().code) > 0)
     reply = make_error(ErrorCode::outcome_unknown, "the last attempt was refused: " + reply.error().message);
 

@@ -1,6 +1,9 @@
-// MonitorClient's calls for the map's values and history.
+// MonitorClient's calls for the map's values, blocklist and history.
+#include <fmt/core.h>
+
 #include "client/monitor_client_state.h"
 #include "common/result.h"
+#include "map/blocklist.h"
 #include "map/map_history.h"
 #include "map/map_values.h"
 
@@ -8,6 +11,53 @@ namespace seqlink {
 
 using map::proto::AdminReply;
 using map::proto::AdminRequest;
+
+namespace {
+
+Result<MapEpoch> change_blocklist(client::MapCaller& caller, const ClientId& client_id, Duration duration) {
+  SEQLINK_RETURN_IF_ERROR(validate_client_id(client_id));
+  AdminRequest request;
+  request.set_operation(AdminRequest::CHANGE_BLOCKLIST);
+  request.set_key(client_id);
+  request.set_duration_ms(
+      static_cast<std::uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count()));
+  return caller.call_map_service(std::move(request)).map([](const AdminReply& reply) {
+    return MapEpoch{reply.epoch()};
+  });
+}
+
+}  // namespace
+
+Result<MapEpoch> MonitorClient::blocklist_client(const ClientId& client_id, Duration duration) {
+  if (duration < kMinBlocklistDuration || duration > kMaxBlocklistDuration) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("duration {} s must be from {} to {} s", std::chrono::duration<double>(duration).count(),
+                    kMinBlocklistDuration.count(), kMaxBlocklistDuration.count()));
+  }
+  return change_blocklist(state_->map_caller, client_id, duration);
+}
+
+Result<MapEpoch> MonitorClient::unblocklist_client(const ClientId& client_id) {
+  return change_blocklist(state_->map_caller, client_id, Duration::zero());
+}
+
+Result<std::vector<BlocklistEntry>> MonitorClient::list_blocklist() {
+  AdminRequest request;
+  request.set_operation(AdminRequest::READ_BLOCKLIST);
+  const Result<AdminReply> reply = state_->map_caller.call_map_service(std::move(request));
+  SEQLINK_RETURN_IF_ERROR(reply);
+  Result<std::vector<BlocklistEntry>> entries = map::decode_blocklist_records(reply->blocklist_records());
+  SEQLINK_RETURN_IF_ERROR(entries);
+  for (int index = 0; index < std::min(reply->blocklist_records_size(), reply->remaining_times_ms_size());
+       ++index) {
+    (*entries)[static_cast<std::size_t>(index)].remaining_time =
+        std::chrono::milliseconds(reply->remaining_times_ms(index));
+  }
+  return entries;
+}
+
+ClientId MonitorClient::get_client_id() const { return state_->router->get_client_id(); }
 
 Result<MapValueResult> MonitorClient::set_map_value(std::string key, std::optional<std::string> value,
                                                     MapValueCondition condition) {

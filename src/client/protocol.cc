@@ -218,6 +218,8 @@ proto::Code to_response_code(ErrorCode code) {
       return proto::PERMISSION_DENIED;
     case ErrorCode::not_found:
       return proto::NOT_FOUND;
+    case ErrorCode::fenced:
+      return proto::FENCED;
     default:
       return proto::STORE_ERROR;
   }
@@ -346,10 +348,14 @@ bool has_side_effect(const proto::Request& request) {
   }
 }
 
+bool is_grantable_map_change(const proto::Request& request) {
+  return map::is_grantable_change(request.admin());
+}
+
 Result<void> authorize_request(const proto::Request& request, std::string_view peer_name) {
   const bool needs_admin = request.has_get_access() || request.has_backup() || request.has_list_events() ||
                            (has_side_effect(request) && !is_key_write(request) && !request.has_membership() &&
-                            !is_map_value_change(request));
+                            !is_grantable_map_change(request));
   if (!needs_admin || get_peer_role(peer_name) == PeerRole::admin) return {};
   return make_error(
       ErrorCode::permission_denied,

@@ -100,9 +100,8 @@ enum class MessageType : std::uint8_t {
 }
 // Whether the request changes the store or the map.
 [[nodiscard]] bool has_side_effect(const proto::Request& request);
-[[nodiscard]] inline bool is_map_value_change(const proto::Request& request) {
-  return request.admin().operation() == map::proto::AdminRequest::CHANGE_VALUE;
-}
+// Whether it changes a map value or the blocklist.
+[[nodiscard]] bool is_grantable_map_change(const proto::Request& request);
 // Checks the role: all but key-value operations, statuses and reads of the map need an admin.* name.
 [[nodiscard]] Result<void> authorize_request(const proto::Request& request, std::string_view peer_name);
 

@@ -451,7 +451,7 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
     return complete_request(number, std::move(response));
   }
   if (code == proto::INVALID_ARGUMENT && !response.has_known_operation() && is_leader_request &&
-      entry->second.request.has_transaction()) {
+      (entry->second.request.has_transaction() || is_grantable_map_change(entry->second.request))) {
     const std::string& leader_name = entry->second.request.unreachable_leader();
     response.set_error_message(
         describe_disabled_transactions({leader_name.empty() ? name : name + " or " + leader_name}));
@@ -462,6 +462,7 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
   if (response.exceeds_quota()) return fail_with(ErrorCode::resource_exhausted);
   if (code == proto::PERMISSION_DENIED || code == proto::WRONG_CLUSTER)
     return fail_with(ErrorCode::permission_denied);
+  if (code == proto::FENCED) return fail_with(ErrorCode::fenced);
   if (code == proto::NOT_FOUND) return fail_with(ErrorCode::not_found);
   if (!is_leader_request) return fail_with(ErrorCode::unavailable);
   handle_failed_attempt(name, entry->second, response);

@@ -85,6 +85,7 @@ class RequestRouter {
 
   [[nodiscard]] std::map<std::string, Address> get_monitor_addresses() const;
   [[nodiscard]] const MonitorClientOptions& get_options() const { return options_; }
+  [[nodiscard]] ClientId get_client_id() const { return messenger_->get_client_id(); }
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
   // The number of Watch objects, which maintain it themselves.
   [[nodiscard]] std::atomic<std::size_t>& get_open_watch_count() { return open_watch_count_; }

@@ -114,6 +114,10 @@ std::optional<MapValue> ClusterClient::find_map_value(std::string_view key) cons
   return runtime_->find_map_value(key);
 }
 
+bool ClusterClient::is_blocklisted(std::string_view client_id) const {
+  return runtime_->is_blocklisted(client_id);
+}
+
 Result<void> ClusterClient::wait_for_map_epoch(MapEpoch epoch, Duration timeout) const {
   return runtime_->wait_for_map_epoch(epoch, timeout);
 }

@@ -54,6 +54,10 @@ std::optional<MapValue> ClusterMember::find_map_value(std::string_view key) cons
   return runtime_->find_map_value(key);
 }
 
+bool ClusterMember::is_blocklisted(std::string_view client_id) const {
+  return runtime_->is_blocklisted(client_id);
+}
+
 Result<void> ClusterMember::wait_for_map_epoch(MapEpoch epoch, Duration timeout) const {
   return runtime_->wait_for_map_epoch(epoch, timeout);
 }

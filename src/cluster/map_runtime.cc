@@ -10,6 +10,7 @@
 #include "config/config_loader.h"
 #include "map/map_history.h"
 #include "map/timing.h"
+#include "messenger/map_access.h"
 #include "messenger/peer_directory.h"
 #include "messenger/probe_access.h"
 
@@ -18,6 +19,8 @@ namespace {
 
 constexpr Duration kFirstDialCheckDelay = std::chrono::milliseconds(50);
 constexpr Duration kLaggingMonitorRetryDelay = std::chrono::milliseconds(20);
+// Any client can name an epoch that does not exist, so this bounds the load on the monitors.
+constexpr Duration kEpochRequestInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -43,6 +46,7 @@ DaemonList MapRuntime::list_daemons() const {
   std::unique_lock lock(mutex_);
   DaemonList list{.epoch = map_.get_epoch(), .settings = map_.get_settings()};
   for (const auto& [key, value] : map_.get_values().get_values_by_key()) list.values.push_back(value);
+  for (const auto& [id, entry] : map_.get_blocklist().get_entries()) list.blocklist.push_back(entry);
   const std::vector<map::DaemonRow> copies(map_.get_table().get_rows().begin(),
                                            map_.get_table().get_rows().end());
   lock.unlock();  // Decoding takes far longer, and would delay a verdict.
@@ -61,19 +65,47 @@ std::optional<MapValue> MapRuntime::find_map_value(std::string_view key) const {
   return value == nullptr ? std::nullopt : std::optional(*value);
 }
 
+bool MapRuntime::is_blocklisted(std::string_view client_id) const {
+  if (fork_detector_.is_in_child()) return false;
+  const std::lock_guard lock(mutex_);
+  return map_.get_blocklist().find_entry(client_id) != nullptr;
+}
+
+// A client gets every epoch at once. A daemon would get one that is not urgent only with the answer to its
+// next status.
+void MapRuntime::fetch_map_epoch(MapEpoch epoch) {
+  if (process_config_.messenger.is_client) return;
+  {
+    const std::lock_guard lock(mutex_);
+    if (epoch <= map_.get_epoch()) return;
+    awaited_epoch_ = std::max(awaited_epoch_, epoch);
+    if (std::exchange(is_epoch_request_scheduled_, true)) return;
+  }
+  post_protocol_task([this] { request_awaited_epoch(); });
+}
+
+// The monitor then pushes each epoch until the daemon's next status, so one that lags needs no second
+// request.
+void MapRuntime::request_awaited_epoch() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_epoch_request_scheduled_ = std::exchange(awaited_epoch_, {}) > map_.get_epoch();
+    if (!is_epoch_request_scheduled_) return;
+  }
+  map::proto::MapMessage body;
+  body.mutable_subscription()->set_map_epoch(map_.get_epoch().value);
+  get_subscriber().send_request(std::move(body));
+  monitor_messenger_->schedule_task(Clock::now() + kEpochRequestInterval,
+                                    [this] { request_awaited_epoch(); });
+}
+
 Result<void> MapRuntime::wait_for_map_epoch(MapEpoch epoch, Duration timeout) {
   SEQLINK_RETURN_IF_ERROR(fork_detector_.check_process("wait_for_map"));
   std::unique_lock lock(mutex_);
   const auto is_finished = [&] { return wait_error_ || reported_epoch_ >= epoch; };
-  if (!is_finished() && !process_config_.messenger.is_client) {
+  if (!is_finished()) {
     lock.unlock();
-    // Otherwise an epoch that is not urgent would reach a daemon only with the answer to its next status.
-    post_protocol_task([this, epoch] {
-      if (map_.get_epoch() >= epoch || std::exchange(requested_epoch_, epoch) == epoch) return;
-      map::proto::MapMessage body;
-      body.mutable_subscription()->set_map_epoch(map_.get_epoch().value);
-      get_subscriber().send_request(std::move(body));
-    });
+    fetch_map_epoch(epoch);
     lock.lock();
   }
   if (state_changed_.wait_until(lock, make_deadline(timeout), is_finished))
@@ -138,6 +170,7 @@ Result<void> MapRuntime::start_application_messenger(MessengerConfig config, Han
   // The saved revocations must precede the first handshake.
   handlers.on_start = [this, on_start = std::move(handlers.on_start)](Messenger& messenger) {
     messenger.set_revoked_keys(directory_.get_revoked_keys());
+    detail::MapAccess::follow_map(messenger, [this](MapEpoch epoch) { fetch_map_epoch(epoch); });
     if (on_start) on_start(messenger);
   };
   auto messenger = Messenger::create(std::move(config), std::move(handlers));
@@ -346,11 +379,18 @@ void MapRuntime::close_monitor_session(const std::string& monitor_name) {
 }
 
 Result<MapChanges> MapRuntime::apply_map_update(const map::proto::MapUpdate& update) {
+  // A thread that sees the new epoch must find the clients fenced.
+  if (!process_config_.messenger.is_client) {
+    const auto changes = map_.get_blocklist().list_changes(update, map_.get_epoch());
+    SEQLINK_RETURN_IF_ERROR(changes);
+    if (!changes->empty()) detail::MapAccess::update_blocklist(*messenger_, *changes);
+  }
   const std::lock_guard lock(mutex_);
   return map_.apply_update(update);
 }
 
 void MapRuntime::queue_map_changes(const MapChanges& changes) {
+  if (!on_map_change_) detail::MapAccess::set_map_epoch(*messenger_, map_.get_epoch());
   const auto entries = on_map_change_ ? map::decode_rows(changes.rows) : std::vector<map::MapEntry>();
   std::unique_lock lock(mutex_);
   reported_epoch_ = map_.get_epoch();
@@ -359,6 +399,8 @@ void MapRuntime::queue_map_changes(const MapChanges& changes) {
   for (const map::MapEntry& entry : entries)
     unreported_changes_.insert_or_assign(unreported_changes_.end(), entry.name, entry);
   for (const MapValue& value : changes.values) unreported_values_.insert_or_assign(value.key, value);
+  for (const BlocklistEntry& entry : changes.blocklist)
+    unreported_blocklist_.insert_or_assign(entry.client_id, entry);
   reported_settings_ = map_.get_settings();
   if (std::exchange(is_dispatch_posted_, true)) return;
   lock.unlock();
@@ -381,6 +423,8 @@ void MapRuntime::dispatch_map_changes() {
   DaemonList changes{.epoch = *reported_epoch_, .settings = reported_settings_};
   auto entries = std::exchange(unreported_changes_, {});
   for (auto& [key, value] : std::exchange(unreported_values_, {})) changes.values.push_back(std::move(value));
+  for (auto& [id, entry] : std::exchange(unreported_blocklist_, {}))
+    changes.blocklist.push_back(std::move(entry));
   is_dispatch_posted_ = false;
   lock.unlock();
   std::vector<map::MapEntry> sorted_entries;
@@ -388,6 +432,8 @@ void MapRuntime::dispatch_map_changes() {
   for (auto& [name, entry] : entries) sorted_entries.push_back(std::move(entry));
   map::separate_removed_daemons(std::move(sorted_entries), changes.daemons, changes.removed_daemons);
   on_map_change_(changes);
+  // Only now, because the handlers may check messages against what on_map_change has stored.
+  detail::MapAccess::set_map_epoch(*messenger_, changes.epoch);
 }
 
 }  // namespace seqlink::cluster

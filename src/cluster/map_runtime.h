@@ -30,6 +30,7 @@ class MapRuntime : public virtual SubscriberHost {
   [[nodiscard]] std::optional<DaemonInfo> find_daemon(std::string_view name) const;
   [[nodiscard]] DaemonList list_daemons() const;
   [[nodiscard]] std::optional<MapValue> find_map_value(std::string_view key) const;
+  [[nodiscard]] bool is_blocklisted(std::string_view client_id) const;
   [[nodiscard]] Result<void> wait_for_map_epoch(MapEpoch epoch, Duration timeout);
   [[nodiscard]] Result<std::vector<MapChange>> list_map_changes(MapEpoch after_epoch, Duration timeout);
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
@@ -85,6 +86,9 @@ class MapRuntime : public virtual SubscriberHost {
   void enable_probes();
   void run_protocol();
   void dispatch_map_changes();
+  // From any thread, which may hold the messenger's locks.
+  void fetch_map_epoch(MapEpoch epoch);
+  void request_awaited_epoch();
   [[nodiscard]] Result<map::proto::HistoryPage> read_history_page(MapEpoch after_epoch, TimePoint deadline);
   [[nodiscard]] std::vector<std::string> shuffle_monitor_names() const;
 
@@ -107,9 +111,12 @@ class MapRuntime : public virtual SubscriberHost {
   // What on_map_change receives next. The entries are copies, because map_ may be at a later epoch by then.
   map::DaemonMap::Entries unreported_changes_;
   map::ValuesByKey unreported_values_;
+  map::BlocklistEntries unreported_blocklist_;
   ClusterSettings reported_settings_;
   std::optional<MapEpoch> reported_epoch_;  // Empty until the first map.
   bool is_dispatch_posted_ = false;
+  MapEpoch awaited_epoch_;  // The highest one that a wait has named since the last request.
+  bool is_epoch_request_scheduled_ = false;
   std::optional<Error> wait_error_;
   // One for each waiting read_history_page, by its after_epoch.
   std::multimap<MapEpoch, std::optional<map::proto::HistoryPage>> history_pages_;
@@ -117,7 +124,6 @@ class MapRuntime : public virtual SubscriberHost {
   // Owned by the protocol's thread.
   client::ClusterDirectory directory_{process_config_};
   std::map<std::string, Session> monitor_sessions_;
-  MapEpoch requested_epoch_;  // The last that a wait has asked a monitor for.
   TaskHandle timer_;
   TimePoint timer_time_ = TimePoint::max();
 };

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/result.h"
+#include "map/blocklist_operations.h"
 #include "map/daemon_requests.h"
 
 namespace seqlink::map {
@@ -116,11 +117,18 @@ Result<void> check_daemon(const DaemonMap& map, const EpochChanges& changes,
 
 bool is_read_request(const AdminRequest& request) {
   return request.operation() == AdminRequest::LIST || request.operation() == AdminRequest::READ_EPOCH ||
-         request.operation() == AdminRequest::READ_VALUE || request.operation() == AdminRequest::READ_HISTORY;
+         request.operation() == AdminRequest::READ_VALUE ||
+         request.operation() == AdminRequest::READ_HISTORY ||
+         request.operation() == AdminRequest::READ_BLOCKLIST;
+}
+
+std::string get_grant_key(const AdminRequest& request) {
+  const bool is_value = request.operation() == AdminRequest::CHANGE_VALUE;
+  return std::string(is_value ? kValueGrantPrefix : kBlocklistGrantPrefix) + request.key();
 }
 
 bool needs_map_features(const AdminRequest& request) {
-  return request.operation() == AdminRequest::CHANGE_VALUE || request.operation() == AdminRequest::REMOVE;
+  return is_grantable_change(request) || request.operation() == AdminRequest::REMOVE;
 }
 
 bool are_conditions_met(const DaemonMap& map, const EpochChanges& changes, const AdminRequest& request) {
@@ -144,6 +152,8 @@ Result<void> validate_admin_change(std::string_view peer_name, const AdminReques
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("the change of a value has {} names, expected 0", request.names_size()));
   }
+  if (request.operation() == AdminRequest::CHANGE_BLOCKLIST)
+    return validate_blocklist_change(request.key(), request.duration_ms());
   if (!peer_name.starts_with(kAdminPrefix)) {
     return make_error(ErrorCode::permission_denied,
                       fmt::format("{} may not change the map: the name must start with \"{}\"",
@@ -162,6 +172,12 @@ Result<bool> add_admin_changes(const DaemonMap& map, std::string_view peer_name,
                                EpochChanges& changes) {
   const MapEpoch epoch = map.get_epoch().get_next();
   if (request.operation() == AdminRequest::CHANGE_VALUE) return add_value_change(map, request, changes);
+  if (request.operation() == AdminRequest::CHANGE_BLOCKLIST) {
+    return make_blocklist_change(map, changes, request).map([&](const std::optional<BlocklistEntry>& change) {
+      if (change) changes.blocklist[change->client_id] = *change;
+      return change.has_value();
+    });
+  }
   if (is_settings_change(request)) {
     const ClusterRecord current = changes.cluster_record.value_or(map.get_cluster_record());
     ClusterSettings settings = current.settings;
@@ -191,6 +207,10 @@ Result<proto::AdminReply> list_records(const DaemonMap& map, const AdminRequest&
   for (const auto& [key, value] : map.get_values().get_values_by_key()) {
     if (is_whole_map || (request.operation() == AdminRequest::READ_VALUE && key == request.key()))
       reply.add_value_records(encode_value_record(value));
+  }
+  if (is_whole_map || request.operation() == AdminRequest::READ_BLOCKLIST) {
+    for (const auto& [id, entry] : map.get_blocklist().get_entries())
+      reply.add_blocklist_records(encode_blocklist_record(entry));
   }
   if (is_settings_change(request) || needs_map_features(request)) return reply;
   if (is_whole_map) {

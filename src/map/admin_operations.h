@@ -23,12 +23,22 @@ struct EpochChanges {
   std::map<std::string, DaemonChange, std::less<>> daemons;
   std::optional<ClusterRecord> cluster_record;
   ValuesByKey values;
+  BlocklistEntries blocklist;
   std::set<std::uint64_t> request_ids;  // See MapMessage.
 
-  [[nodiscard]] bool has_records() const { return !daemons.empty() || cluster_record || !values.empty(); }
+  [[nodiscard]] bool has_records() const {
+    return !daemons.empty() || cluster_record || !values.empty() || !blocklist.empty();
+  }
 };
 
 [[nodiscard]] bool is_read_request(const proto::AdminRequest& request);
+// Whether a grant allows the change. Any other needs an administrator.
+[[nodiscard]] inline bool is_grantable_change(const proto::AdminRequest& request) {
+  return request.operation() == proto::AdminRequest::CHANGE_VALUE ||
+         request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST;
+}
+// What a write grant must cover. Precondition: is_grantable_change(request).
+[[nodiscard]] std::string get_grant_key(const proto::AdminRequest& request);
 // Whether a monitor of release 0.4.0 would ignore a part of the request's command.
 [[nodiscard]] bool needs_map_features(const proto::AdminRequest& request);
 // Whether the conditions of a CHANGE_VALUE hold after `changes`. Precondition: those do not change its key.
@@ -45,9 +55,8 @@ struct EpochChanges {
 [[nodiscard]] Result<bool> add_admin_changes(const DaemonMap& map, std::string_view peer_name,
                                              const proto::AdminRequest& request, EpochChanges& changes);
 
-// The cluster record, and the records of the daemons that `request` names. A LIST without names gets all, and
-// the values.
-// Errors: not_found.
+// The cluster record, and the records of the daemons that `request` names. A LIST without names gets all,
+// with the values and the blocklist. Errors: not_found.
 [[nodiscard]] Result<proto::AdminReply> list_records(const DaemonMap& map,
                                                      const proto::AdminRequest& request);
 

@@ -76,6 +76,8 @@ Result<MapChanges> DaemonMap::apply_update(const proto::MapUpdate& update) {
   SEQLINK_RETURN_IF_ERROR(values);
   for (const MapValue& value : *values)
     SEQLINK_RETURN_IF_ERROR(check_changed_epoch(value.key, value.epoch, update));
+  Result<std::vector<BlocklistEntry>> blocklist_changes = blocklist_.list_changes(update, epoch_);
+  SEQLINK_RETURN_IF_ERROR(blocklist_changes);
   if (!update.cluster_record().empty()) {
     auto record = decode_cluster_record(update.cluster_record());
     SEQLINK_RETURN_IF_ERROR(record);
@@ -83,7 +85,8 @@ Result<MapChanges> DaemonMap::apply_update(const proto::MapUpdate& update) {
   }
 
   MapChanges changes{table_.apply_update(std::move(*table_update), epoch_),
-                     values_.apply_update(update, std::move(*values), epoch_)};
+                     values_.apply_update(update, std::move(*values), epoch_), std::move(*blocklist_changes)};
+  blocklist_.apply_changes(update, changes.blocklist);
   if (update.has_compact_records()) {
     for (const DaemonRow* row : changes.rows) {
       if (decoded_.index.contains(row->name)) decoded_.store_entry(decode_row(*row));
@@ -101,6 +104,7 @@ proto::MapUpdate DaemonMap::make_update(MapEpoch base_epoch, UpdateFormat format
   if (format == UpdateFormat::compact) {
     update.set_compact_records(encode_compact_records(table_, base_epoch, epoch_));
     values_.add_changes(update);
+    blocklist_.add_changes(update);
   } else {
     for (const MapEntry* entry : list_changed_entries(base_epoch)) update.add_records(encode_record(*entry));
   }

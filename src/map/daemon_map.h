@@ -16,6 +16,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "map/blocklist.h"
 #include "map/cluster_record.h"
 #include "map/daemon_table.h"
 #include "map/map_message.h"
@@ -26,6 +27,7 @@ namespace seqlink::map {
 // What one update has changed.
 struct MapChanges : TableChanges {
   std::vector<MapValue> values;
+  std::vector<BlocklistEntry> blocklist;
 };
 
 enum class UpdateFormat {
@@ -54,6 +56,7 @@ class DaemonMap {
 
   [[nodiscard]] const DaemonTable& get_table() const { return table_; }
   [[nodiscard]] const MapValues& get_values() const { return values_; }
+  [[nodiscard]] const Blocklist& get_blocklist() const { return blocklist_; }
   [[nodiscard]] MapEpoch get_epoch() const { return epoch_; }
   [[nodiscard]] const ClusterRecord& get_cluster_record() const { return cluster_record_; }
   [[nodiscard]] const ClusterSettings& get_settings() const { return cluster_record_.settings; }
@@ -80,6 +83,7 @@ class DaemonMap {
   ClusterRecord cluster_record_;
   DaemonTable table_;
   MapValues values_;
+  Blocklist blocklist_;
   mutable DecodedEntries decoded_;
 };
 

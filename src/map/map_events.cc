@@ -133,11 +133,27 @@ void add_request_events(MapEpoch epoch, const EpochChanges& changes, std::string
       if (request.has_value()) event.set_details(fmt::format("{} bytes", request.value().size()));
       subjects = {request.key()};
       break;
+    case AdminRequest::CHANGE_BLOCKLIST: {
+      const BlocklistEntry& change = changes.blocklist.at(request.key());
+      event = make_event(EventKind::blocklist, is_removal(change) ? "removed" : "added", peer_name);
+      if (!is_removal(change))
+        event.set_details(fmt::format("for {} s", change.duration / std::chrono::seconds(1)));
+      subjects = {request.key()};
+      break;
+    }
     default:
       event = make_event(EventKind::daemon, describe_daemon_operation(request.operation()), peer_name);
       std::erase_if(subjects, [&](std::string_view name) { return !changes.daemons.contains(name); });
   }
   append_event(std::move(event), epoch, subjects, batch);
+}
+
+void add_expiry_events(MapEpoch epoch, const std::vector<std::string_view>& client_ids,
+                       proto::EventBatch& batch) {
+  if (client_ids.empty()) return;
+  proto::Event event = make_event(EventKind::blocklist, "removed");
+  event.set_cause("expiry");
+  append_event(std::move(event), epoch, client_ids, batch);
 }
 
 void add_daemon_events(const DaemonMap& map, const EpochChanges& changes,

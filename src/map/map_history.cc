@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/result.h"
+#include "map/blocklist.h"
 #include "map/cluster_record.h"
 #include "map/map_values.h"
 
@@ -15,7 +16,10 @@ Result<MapChange> decode_change(std::string_view command) {
   const proto::MapUpdate& update = body->update();
   Result<std::vector<MapValue>> values = decode_value_records(update.value_records());
   SEQLINK_RETURN_IF_ERROR(values);
-  MapChange change{.epoch = {update.epoch()}, .values = std::move(*values)};
+  Result<std::vector<BlocklistEntry>> blocklist = decode_blocklist_records(update.blocklist_records());
+  SEQLINK_RETURN_IF_ERROR(blocklist);
+  MapChange change{
+      .epoch = {update.epoch()}, .values = std::move(*values), .blocklist = std::move(*blocklist)};
   std::vector<MapEntry> entries;
   for (const std::string& record : update.records()) {
     Result<MapEntry> entry = decode_record(record);

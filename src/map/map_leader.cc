@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "common/result.h"
+#include "map/blocklist_operations.h"
 #include "map/daemon_requests.h"
 #include "map/timing.h"
 
@@ -89,8 +90,12 @@ void MapLeader::enqueue_admin_request(std::string_view peer_name, proto::AdminRe
                                       AdminCallback callback) {
   // Unlike the other requests, these can come from any client with a grant.
   constexpr std::size_t kMaxWaitingValueCallCount = 64;
-  if (request.operation() == proto::AdminRequest::CHANGE_VALUE &&
-      admin_calls_.size() >= kMaxWaitingValueCallCount)
+  constexpr std::size_t kMaxWaitingBlocklistCallCount =
+      1024;  // They are small, and a failed rack causes many.
+  if (is_grantable_change(request) &&
+      admin_calls_.size() >= (request.operation() == proto::AdminRequest::CHANGE_VALUE
+                                  ? kMaxWaitingValueCallCount
+                                  : kMaxWaitingBlocklistCallCount))
     return callback(
         make_error(ErrorCode::would_block, fmt::format("{} map changes are waiting", admin_calls_.size())));
   admin_calls_.push_back({std::string(peer_name), std::move(request), std::move(callback)});
@@ -140,7 +145,8 @@ void MapLeader::advance_proposal(TimePoint now) {
   }
   const std::span<const FlagVerdict> flag_verdicts = unresponsive_detector_.get_verdicts();
   const bool has_work = !requests_.empty() || !flag_verdicts.empty() ||
-                        !slow_detector_.get_verdicts().empty() || !verdicts_.empty() || !admin_calls_.empty();
+                        !slow_detector_.get_verdicts().empty() || !verdicts_.empty() ||
+                        !admin_calls_.empty() || !expired_entries_.empty();
   // Writes wait for these. The interval of the evaluations paces them, and each needs an earlier boot.
   const bool has_crash = std::ranges::count(verdicts_, StateCause::crash, &Verdict::cause) > 0;
   const bool has_new_flag =
@@ -179,6 +185,7 @@ void MapLeader::start_proposal(TimePoint now) {
   auto& changes = proposal.changes.daemons;
   std::set<std::string_view> admin_names;
   add_admin_calls(proposal);
+  add_expiries(proposal);
   for (const AdminCall& call : proposal.admin_calls)
     admin_names.insert(call.request.names().begin(), call.request.names().end());
   // The epoch that answers an administrator must show the requested state, even if the daemon already had it.
@@ -186,7 +193,13 @@ void MapLeader::start_proposal(TimePoint now) {
   std::erase_if(requests_, [&](const auto& request) {
     if (has_revoked_key(request.second)) return true;
     if (admin_names.contains(request.first)) return false;
-    if (auto entry = make_requested_entry(map_, request.second)) changes[request.first] = {std::move(*entry)};
+    auto entry = make_requested_entry(map_, request.second);
+    if (entry && is_boot_excluded(map_, proposal.changes, *entry)) {
+      SEQLINK_LOG(warning, "{} cannot boot while the blocklist has entries; upgrade it to release 0.5.0",
+                  request.first);
+    } else if (entry) {
+      changes[request.first] = {std::move(*entry)};
+    }
     return true;
   });
   for (Verdict& verdict : std::exchange(verdicts_, {})) {
@@ -205,7 +218,7 @@ void MapLeader::start_proposal(TimePoint now) {
   add_flag_verdicts(admin_names, proposal);
   // An administrator's request that changes nothing is still proposed, with no record. That creates no epoch,
   // and shows that the answer was computed from the current map.
-  if (changes.empty() && proposal.admin_calls.empty()) return;
+  if (!proposal.changes.has_records() && proposal.admin_calls.empty()) return;
   add_daemon_events(map_, proposal.changes, admin_names, proposal.events);
   // Only the command of an epoch is retained, and an epoch needs a record.
   if (!proposal.changes.has_records() && !proposal.changes.request_ids.empty())
@@ -219,6 +232,8 @@ void MapLeader::start_proposal(TimePoint now) {
   for (const auto& [name, change] : changes) update.add_records(encode_record(change.entry));
   for (const auto& [key, value] : proposal.changes.values)
     update.add_value_records(encode_value_record(value));
+  for (const auto& [id, change] : proposal.changes.blocklist)
+    update.add_blocklist_records(encode_blocklist_record(change));
   if (proposal.changes.cluster_record)
     update.set_cluster_record(encode_cluster_record(*proposal.changes.cluster_record));
   // Only an entry that was appended after an administrator's call shows that the map was current during it.
@@ -233,14 +248,42 @@ void MapLeader::start_proposal(TimePoint now) {
   host_.propose_map_change(proposal_->command, proposal_->events);
 }
 
+void MapLeader::add_expiries(Proposal& proposal) {
+  const MapEpoch epoch = map_.get_epoch().get_next();
+  std::vector<std::string_view> client_ids;
+  for (const BlocklistEntry& expired : std::exchange(expired_entries_, {})) {
+    const BlocklistEntry* entry = map_.get_blocklist().find_entry(expired.client_id);
+    if (entry == nullptr || *entry != expired || proposal.changes.blocklist.contains(entry->client_id))
+      continue;
+    proposal.changes.blocklist[entry->client_id] = {.client_id = entry->client_id, .epoch = epoch};
+    client_ids.push_back(entry->client_id);
+  }
+  add_expiry_events(epoch, client_ids, proposal.events);
+}
+
+bool MapLeader::is_fence_proposed(std::string_view peer_name) const {
+  const auto has_fence = [&](const std::optional<Proposal>& proposal) {
+    return proposal && !check_not_fenced(map_.get_blocklist(), proposal->changes.blocklist, peer_name);
+  };
+  return has_fence(proposal_) || has_fence(withdrawn_proposal_);
+}
+
 void MapLeader::add_admin_calls(Proposal& proposal) {
+  const auto is_fence = [](const AdminCall& call) {
+    return call.request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST &&
+           call.request.duration_ms() != 0;
+  };
+  const Result<void> support =
+      std::ranges::any_of(admin_calls_, is_fence) ? check_blocklist_support(map_) : Result<void>();
   for (AdminCall& call : std::exchange(admin_calls_, {})) {
     // An epoch identifies one version of a value, so its next change waits for the next proposal.
-    if (proposal.changes.values.contains(call.request.key())) {
+    if (proposal.changes.values.contains(call.request.key()) ||
+        proposal.changes.blocklist.contains(call.request.key())) {
       admin_calls_.push_back(std::move(call));
       continue;
     }
-    call.outcome = add_admin_call(call, proposal.changes);
+    call.outcome = is_fence(call) && !support ? tl::make_unexpected(support.error())
+                                              : add_admin_call(call, proposal.changes);
     if (call.outcome && call.outcome->has_change) {
       add_request_events(map_.get_epoch().get_next(), proposal.changes, call.peer_name, call.request,
                          proposal.events);
@@ -252,9 +295,12 @@ void MapLeader::add_admin_calls(Proposal& proposal) {
 Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChanges& changes) const {
   const proto::AdminRequest& request = call.request;
   const std::uint64_t id = request.request_id();
+  SEQLINK_RETURN_IF_ERROR(check_not_fenced(map_.get_blocklist(), changes.blocklist, call.peer_name));
   if (id != 0 && !request.has_prepared_epoch()) {
     if (!are_conditions_met(map_, changes, request)) return AdminOutcome{.has_failed_condition = true};
-    EpochChanges trial_changes = changes;
+    // The second request decides on the limit of the blocklist again, so hundreds of calls need no copies.
+    EpochChanges trial_changes =
+        request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST ? EpochChanges() : changes;
     return add_admin_changes(map_, call.peer_name, request, trial_changes).map([&](bool has_change) {
       return AdminOutcome{.is_prepared = has_change || !request.abandoned_request_ids().empty()};
     });
@@ -279,6 +325,13 @@ Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChang
 }
 
 Result<proto::AdminReply> MapLeader::make_admin_reply(const AdminCall& call) const {
+  if (!call.outcome && call.request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST) {
+    const auto& [code, message] = call.outcome.error();
+    proto::AdminReply refusal;
+    if (code == ErrorCode::unavailable) refusal.set_upgrade_refusal(message);
+    if (code == ErrorCode::resource_exhausted) refusal.set_limit_refusal(message);
+    if (refusal.ByteSizeLong() > 0) return refusal;
+  }
   SEQLINK_RETURN_IF_ERROR(call.outcome);
   Result<proto::AdminReply> reply = list_records(map_, call.request);
   SEQLINK_RETURN_IF_ERROR(reply);
@@ -319,6 +372,12 @@ void MapLeader::log_changes(const EpochChanges& changes) const {
   for (const auto& [key, value] : changes.values)
     SEQLINK_LOG(info, "map epoch {}: the value {} is {}", value.epoch.value, key,
                 value.value ? "set" : "deleted");
+  for (const auto& [id, change] : changes.blocklist) {
+    SEQLINK_LOG(warning, "map epoch {}: the client {} is {}", change.epoch.value, id,
+                is_removal(change)
+                    ? "no longer blocklisted"
+                    : fmt::format("blocklisted for {} s", change.duration / std::chrono::seconds(1)));
+  }
   if (changes.cluster_record) {
     SEQLINK_LOG(warning, "map epoch {}: the cluster settings are {}", map_.get_epoch().value,
                 describe_settings(map_.get_settings()));

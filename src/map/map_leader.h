@@ -46,6 +46,10 @@ class MapLeader {
   void handle_applied_command(std::string_view command);
   // Returns whether get_queries may have changed.
   bool handle_tick(TimePoint now);
+  // The next epoch removes those of `entries` that have not changed.
+  void set_expired_entries(std::vector<BlocklistEntry> entries) { expired_entries_ = std::move(entries); }
+  // Whether a command that may still commit blocklists that client.
+  [[nodiscard]] bool is_fence_proposed(std::string_view peer_name) const;
   // Answers every waiting administrator. Call it when the leadership ends.
   void fail_admin_requests();
 
@@ -83,6 +87,7 @@ class MapLeader {
   void advance_proposal(TimePoint now);
   void start_proposal(TimePoint now);
   void add_flag_verdicts(const std::set<std::string_view>& admin_names, Proposal& proposal) const;
+  void add_expiries(Proposal& proposal);
   void add_admin_calls(Proposal& proposal);
   [[nodiscard]] Result<AdminOutcome> add_admin_call(const AdminCall& call, EpochChanges& changes) const;
   [[nodiscard]] Result<proto::AdminReply> make_admin_reply(const AdminCall& call) const;
@@ -102,6 +107,7 @@ class MapLeader {
   std::map<std::string, proto::DaemonStatus> requests_;
   std::vector<Verdict> verdicts_;
   std::vector<AdminCall> admin_calls_;
+  std::vector<BlocklistEntry> expired_entries_;
   std::uint64_t last_proposal_number_ = 0;
   std::optional<Proposal> proposal_;
   std::optional<Proposal> withdrawn_proposal_;  // It is not repeated, and an earlier copy can still commit.

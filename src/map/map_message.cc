@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "common/result.h"
+#include "map/blocklist.h"
 #include "map/cluster_record.h"
 #include "map/map_values.h"
 
@@ -213,12 +214,15 @@ Result<DaemonList> decode_admin_reply(const proto::AdminReply& reply) {
   SEQLINK_RETURN_IF_ERROR(cluster);
   auto values = decode_value_records(reply.value_records());
   SEQLINK_RETURN_IF_ERROR(values);
+  auto blocklist = decode_blocklist_records(reply.blocklist_records());
+  SEQLINK_RETURN_IF_ERROR(blocklist);
   DaemonList list{
       .epoch = {reply.epoch()},
       .settings = std::move(cluster->settings),
       .unheard_daemons = {reply.unheard_daemons().begin(), reply.unheard_daemons().end()},
       .unverified_daemons = {reply.unverified_daemons().begin(), reply.unverified_daemons().end()},
-      .values = std::move(*values)};
+      .values = std::move(*values),
+      .blocklist = std::move(*blocklist)};
   for (const std::string& encoded : reply.records()) {
     auto entry = decode_record(encoded);
     SEQLINK_RETURN_IF_ERROR(entry);

@@ -11,6 +11,8 @@
 #include "common/log.h"
 #include "common/result.h"
 #include "map/admin_operations.h"
+#include "map/blocklist_operations.h"
+#include "map/blocklist_timers.h"
 #include "map/daemon_requests.h"
 #include "map/map_leader.h"
 #include "map/map_store.h"
@@ -336,6 +338,7 @@ class MapService::State {
   MapStore store_;
   Subscriptions subscriptions_;
   ProbeRelay probe_relay_;
+  BlocklistTimers blocklist_timers_;
   std::unordered_map<std::string, DaemonSession> daemon_sessions_;
 
   std::string leader_name_;
@@ -423,7 +426,7 @@ void MapService::handle_writable_session(const std::string& peer_name) {
 }
 
 void MapService::handle_admin_request(std::string_view peer_name, const proto::AdminRequest& request,
-                                      TimePoint /*now*/, AdminCallback callback) {
+                                      TimePoint now, AdminCallback callback) {
   if (!proto::AdminRequest::Operation_IsValid(request.operation())) {
     callback(make_error(ErrorCode::invalid_argument,
                         fmt::format("map operation {} is unknown", static_cast<int>(request.operation()))));
@@ -438,6 +441,15 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
     callback(state_->store_.read_epoch({request.epoch()}));
   } else if (request.operation() == proto::AdminRequest::READ_VALUE) {
     callback(list_records(state_->store_.get_map(), request));
+  } else if (request.operation() == proto::AdminRequest::READ_BLOCKLIST) {
+    const DaemonMap& map = state_->store_.get_map();
+    callback(list_records(map, request).map([&](proto::AdminReply&& reply) {
+      for (const auto& [id, entry] : map.get_blocklist().get_entries()) {
+        reply.add_remaining_times_ms(static_cast<std::uint64_t>(
+            state_->blocklist_timers_.get_remaining_time(entry, now) / std::chrono::milliseconds(1)));
+      }
+      return std::move(reply);
+    }));
   } else if (request.operation() == proto::AdminRequest::READ_HISTORY) {
     proto::AdminReply reply;
     reply.set_epoch(get_epoch().value);
@@ -453,9 +465,18 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
   }
 }
 
+Result<void> MapService::check_not_fenced(std::string_view peer_name) const {
+  SEQLINK_RETURN_IF_ERROR(map::check_not_fenced(state_->store_.get_map().get_blocklist(), {}, peer_name));
+  if (!state_->leader_ || !state_->leader_->is_fence_proposed(peer_name)) return {};
+  return make_error(ErrorCode::would_block, "this client is being added to the blocklist");
+}
+
 void MapService::handle_tick(TimePoint now) {
   State& state = *state_;
+  std::vector<BlocklistEntry> expired_entries =
+      state.blocklist_timers_.update_timers(state.store_.get_map().get_blocklist(), now);
   if (state.leader_) {
+    if (!expired_entries.empty()) state.leader_->set_expired_entries(std::move(expired_entries));
     state.probe_relay_.exchange_with_detector(state.leader_->get_unresponsive_detector(), now);
     if (state.leader_->handle_tick(now)) {
       state.set_queries(state.leader_->get_queries());

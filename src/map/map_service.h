@@ -52,10 +52,14 @@ class MapService {
 
   // Calls `callback` exactly once, possibly before it returns. Reads are served from this monitor's applied
   // map. The others need the leader, and make all their changes in one epoch, or none. They also need a
-  // peer_name "admin.*", except for CHANGE_VALUE, whose grant the caller checks. Errors: permission_denied,
-  // invalid_argument, not_found, unavailable (not the leader), outcome_unknown.
+  // peer_name "admin.*", except if is_grantable_change, where the caller checks the grant. Errors:
+  // permission_denied, invalid_argument, not_found, unavailable (not the leader), outcome_unknown.
   void handle_admin_request(std::string_view peer_name, const proto::AdminRequest& request, TimePoint now,
                             AdminCallback callback);
+
+  // Call on the leader right before a client's write is proposed, so that none follows its fence in the log.
+  // Errors: fenced, would_block (the fence is proposed, and may not commit).
+  [[nodiscard]] Result<void> check_not_fenced(std::string_view peer_name) const;
 
   // Call every 10 ms or so, and after each batch of other calls. It takes constant time when nothing is due.
   void handle_tick(TimePoint now);

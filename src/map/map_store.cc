@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view kDaemonKeyPrefix = "daemon/";
 constexpr std::string_view kValueKeyPrefix = "value/";
+constexpr std::string_view kBlocklistKeyPrefix = "blocklist/";
 constexpr std::string_view kClusterKey = "cluster";
 // A page ends with the command that reaches this size. It shares a channel with urgent updates.
 constexpr std::size_t kHistoryPageBytes = std::size_t{256} << 10;
@@ -63,6 +64,8 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
       whole_map.add_records(std::string(value));
     } else if (key.starts_with(kValueKeyPrefix)) {
       whole_map.add_value_records(std::string(value));
+    } else if (key.starts_with(kBlocklistKeyPrefix)) {
+      whole_map.add_blocklist_records(std::string(value));
     } else if (key == kClusterKey) {
       whole_map.set_cluster_record(std::string(value));
     } else if (const auto body = decode_map_message(value);
@@ -82,6 +85,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
 
   DaemonMap map;
   whole_map.mutable_remaining_values();  // Any earlier epoch may have deleted a value that a subscriber has.
+  whole_map.set_is_whole_blocklist(true);
   if (!commands.empty()) whole_map.set_epoch(commands.rbegin()->first.value);
   if (!commands.empty() || !whole_map.records().empty()) {
     if (const auto changed = map.apply_update(whole_map); !changed) {
@@ -139,6 +143,12 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
     const MapValue& value = changed->values[static_cast<std::size_t>(index)];
     writes.push_back({std::string(kValueKeyPrefix) + value.key,
                       value.value ? std::optional(update.value_records(index)) : std::nullopt});
+  }
+  const std::vector<BlocklistEntry> blocklist_changes = *decode_blocklist_records(update.blocklist_records());
+  for (int index = 0; index < update.blocklist_records_size(); ++index) {
+    const BlocklistEntry& change = blocklist_changes[static_cast<std::size_t>(index)];
+    writes.push_back({std::string(kBlocklistKeyPrefix) + change.client_id,
+                      is_removal(change) ? std::nullopt : std::optional(update.blocklist_records(index))});
   }
   if (!update.cluster_record().empty()) writes.push_back({std::string(kClusterKey), update.cluster_record()});
   if (starts_history) {
@@ -251,6 +261,11 @@ std::string MapStore::make_history_command(MapEpoch first_epoch, bool is_epoch_s
     value.epoch = first_epoch;
     update.add_value_records(encode_value_record(value));
   }
+  for (auto [id, entry] : map_.get_blocklist().get_entries()) {
+    if (is_epoch_settled || entry.epoch != map_.get_epoch()) continue;
+    entry.epoch = first_epoch;
+    update.add_blocklist_records(encode_blocklist_record(entry));
+  }
   return std::string(encode_map_message(std::move(body)).payload.get_text());
 }
 
@@ -280,6 +295,11 @@ Result<std::vector<StoreWrite>> make_restored_map(const StoreScanner& scan_store
     value.epoch = epoch;
     writes.push_back(
         {std::string(kValueKeyPrefix) + key, *update.add_value_records() = encode_value_record(value)});
+  }
+  for (auto [id, entry] : map.get_blocklist().get_entries()) {
+    entry.epoch = epoch;
+    writes.push_back({std::string(kBlocklistKeyPrefix) + id,
+                      *update.add_blocklist_records() = encode_blocklist_record(entry)});
   }
   writes.push_back(
       {make_epoch_key(epoch), std::string(encode_map_message(std::move(body)).payload.get_text())});

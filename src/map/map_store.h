@@ -1,5 +1,6 @@
 // The map, its recent epochs, and their keys in the replicated store:
 //
+//   blocklist/ID  a proto::BlocklistRecord
 //   cluster       a proto::ClusterRecord, once it has changed
 //   daemon/NAME   a proto::DaemonRecord
 //   epoch/NUMBER  the command that created the epoch, for the last kRetainedEpochCount; NUMBER has 20 digits
@@ -29,7 +30,8 @@ inline constexpr std::string_view kEpochKeyPrefix = "epoch/";
 
 // A command without a change creates no epoch.
 [[nodiscard]] inline bool has_changes(const proto::MapUpdate& update) {
-  return !update.records().empty() || !update.cluster_record().empty() || !update.value_records().empty();
+  return !update.records().empty() || !update.cluster_record().empty() || !update.value_records().empty() ||
+         !update.blocklist_records().empty();
 }
 
 class MapStore {

@@ -163,6 +163,8 @@ void ClientService::handle_message(const std::string& client_name, const ClientK
     return;
   if (request.has_find_leader()) return answer_probe(client_name, client_keys, std::move(request));
   if (request.has_renew_lease()) {
+    if (const Result<void> admitted = map_service_.check_not_fenced(client_name); !admitted)
+      return send_error(client_name, request, admitted.error());
     leases_.extend_lease({request.renew_lease().lease_id()}, get_certificate_name(client_name),
                          environment_.get_time());
   }
@@ -344,6 +346,8 @@ void ClientService::start_queued_changes() {
 }
 
 void ClientService::start_change(Change change) {
+  if (const Result<void> checked = map_service_.check_not_fenced(change.client_name); !checked)
+    return send_error(change.client_name, change.request, checked.error());
   if (change.request.has_membership())
     return serve_membership_request(change.client_name, change.client_keys, change.request);
   if (client::needs_transactions(change.request)) {
@@ -484,7 +488,7 @@ Result<void> ClientService::check_access(const PendingRead& read) const {
 
 bool ClientService::answer_from_memory(const PendingRead& read) {
   const Request& request = read.request;
-  if (client::is_store_write(request) || client::is_map_value_change(request)) {
+  if (client::is_store_write(request) || client::is_grantable_map_change(request)) {
     const Result<void> checked = check_policy_limits(request);
     send_error(read.client_name, request,
                checked ? Error{ErrorCode::would_block, "the access policy has changed during the request"}

@@ -7,8 +7,8 @@
 #include "client/protocol.h"
 #include "client/quota_table.h"
 #include "common/result.h"
+#include "map/admin_operations.h"
 #include "map/map_events.h"
-#include "map/map_values.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
@@ -193,8 +193,8 @@ Result<void> GrantTable::check_keys(const ClientKeys& keys) const {
 Result<void> GrantTable::check_access(std::string_view certificate_name, const Request& request) const {
   if (get_peer_role(certificate_name) == PeerRole::admin) return {};
   if (request.has_write()) return check_prefix(certificate_name, request.write().key(), /*is_write=*/true);
-  if (client::is_map_value_change(request))
-    return check_prefix(certificate_name, std::string(map::kValueGrantPrefix) + request.admin().key(),
+  if (client::is_grantable_map_change(request))
+    return check_prefix(certificate_name, map::get_grant_key(request.admin()),
                         /*is_write=*/true);
   if (request.has_get()) return check_prefix(certificate_name, request.get().key(), /*is_write=*/false);
   if (request.has_list()) return check_prefix(certificate_name, request.list().prefix(), /*is_write=*/false);

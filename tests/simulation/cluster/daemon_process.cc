@@ -214,7 +214,8 @@ Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& 
   environment_.require_invariant(
       epoch < history.size() &&
           std::ranges::equal(history[epoch].get_entries(), map_.get_entries(), is_same_entry) &&
-          history[epoch].get_values().get_values_by_key() == map_.get_values().get_values_by_key(),
+          history[epoch].get_values().get_values_by_key() == map_.get_values().get_values_by_key() &&
+          history[epoch].get_blocklist().get_entries() == map_.get_blocklist().get_entries(),
       "the map of {} differs from the committed map at epoch {}", slot_.name, epoch);
   return changes;
 }

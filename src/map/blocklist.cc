@@ -1,0 +1,112 @@
+#include "map/blocklist.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/result.h"
+
+namespace seqlink::map {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::size_t kMaxRemovalCount = 1024;
+
+}  // namespace
+
+Result<void> validate_blocklist_change(std::string_view client_id, std::uint64_t duration_ms) {
+  SEQLINK_RETURN_IF_ERROR(validate_client_id(client_id));
+  if (duration_ms == 0 || (std::cmp_greater_equal(duration_ms, milliseconds(kMinBlocklistDuration).count()) &&
+                           std::cmp_less_equal(duration_ms, milliseconds(kMaxBlocklistDuration).count())))
+    return {};
+  return make_error(ErrorCode::invalid_argument,
+                    fmt::format("duration {} ms must be from {} to {} s", duration_ms,
+                                kMinBlocklistDuration.count(), kMaxBlocklistDuration.count()));
+}
+
+std::string encode_blocklist_record(const BlocklistEntry& entry) {
+  proto::BlocklistRecord record;
+  record.set_client_id(entry.client_id);
+  record.set_duration_ms(static_cast<std::uint64_t>(entry.duration / milliseconds(1)));
+  record.set_changed_epoch(entry.epoch.value);
+  return record.SerializeAsString();
+}
+
+Result<std::vector<BlocklistEntry>> decode_blocklist_records(
+    const google::protobuf::RepeatedPtrField<std::string>& records) {
+  std::vector<BlocklistEntry> entries;
+  for (const std::string& encoded : records) {
+    proto::BlocklistRecord record;
+    if (!record.ParseFromString(encoded) ||
+        !validate_blocklist_change(record.client_id(), record.duration_ms())) {
+      return make_error(ErrorCode::corrupt_data,
+                        fmt::format("blocklist record of {} bytes is malformed", encoded.size()));
+    }
+    entries.push_back({record.client_id(), milliseconds(record.duration_ms()), {record.changed_epoch()}});
+  }
+  return entries;
+}
+
+Result<std::vector<BlocklistEntry>> Blocklist::list_changes(const proto::MapUpdate& update,
+                                                            MapEpoch known_epoch) const {
+  Result<std::vector<BlocklistEntry>> records = decode_blocklist_records(update.blocklist_records());
+  SEQLINK_RETURN_IF_ERROR(records);
+  BlocklistEntries changes;
+  if (update.is_whole_blocklist()) {
+    for (const auto& [id, entry] : entries_) changes[id] = {.client_id = id, .epoch = {update.epoch()}};
+  }
+  for (const BlocklistEntry& record : *records) {
+    if (record.epoch.value > update.epoch()) {
+      return make_error(ErrorCode::corrupt_data,
+                        fmt::format("changed_epoch {} of {} follows the update's epoch {}",
+                                    record.epoch.value, record.client_id, update.epoch()));
+    }
+    if (record.epoch > known_epoch && (!is_removal(record) || entries_.contains(record.client_id))) {
+      changes[record.client_id] = record;
+    } else {
+      changes.erase(record.client_id);
+    }
+  }
+  std::vector<BlocklistEntry> sorted_changes;
+  for (auto& [id, change] : changes) sorted_changes.push_back(std::move(change));
+  return sorted_changes;
+}
+
+void Blocklist::apply_changes(const proto::MapUpdate& update, const std::vector<BlocklistEntry>& changes) {
+  for (const BlocklistEntry& change : changes) {
+    if (is_removal(change)) {
+      entries_.erase(change.client_id);
+      // Only a monitor makes updates, and it applies one epoch at a time.
+      if (!update.has_compact_records()) removals_.push_back(change);
+    } else {
+      entries_.insert_or_assign(change.client_id, change);
+      addition_epoch_ = std::max(addition_epoch_, change.epoch);
+    }
+  }
+  if (update.is_whole_blocklist() || update.has_compact_records()) forgotten_epoch_ = {update.epoch()};
+  for (; removals_.size() > kMaxRemovalCount; removals_.pop_front())
+    forgotten_epoch_ = std::max(forgotten_epoch_, removals_.front().epoch);
+}
+
+void Blocklist::add_changes(proto::MapUpdate& update) const {
+  const MapEpoch base_epoch{update.base_epoch()};
+  const bool is_whole = base_epoch < forgotten_epoch_;
+  update.set_is_whole_blocklist(is_whole);
+  // Of several records for one client, the last counts.
+  for (const BlocklistEntry& removal : removals_) {
+    if (!is_whole && removal.epoch > base_epoch)
+      update.add_blocklist_records(encode_blocklist_record(removal));
+  }
+  if (!is_whole && addition_epoch_ <= base_epoch) return;
+  for (const auto& [id, entry] : entries_) {
+    if (is_whole || entry.epoch > base_epoch) update.add_blocklist_records(encode_blocklist_record(entry));
+  }
+}
+
+const BlocklistEntry* Blocklist::find_entry(std::string_view client_id) const {
+  const auto found = entries_.find(client_id);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+}  // namespace seqlink::map

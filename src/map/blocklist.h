@@ -1,0 +1,53 @@
+// The fenced clients at one epoch of the map, and the encoding of their records. Not thread-safe.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "map/map.pb.h"
+#include "seqlink/cluster_map.h"
+
+namespace seqlink::map {
+
+// A write grant for this prefix and a client ID allows changes of that client's entry.
+inline constexpr std::string_view kBlocklistGrantPrefix = "blocklist:";
+
+using BlocklistEntries = std::map<ClientId, BlocklistEntry, std::less<>>;
+
+[[nodiscard]] inline bool is_removal(const BlocklistEntry& change) {
+  return change.duration == Duration::zero();
+}
+
+// A `duration_ms` of 0 stands for a removal. Errors: invalid_argument.
+[[nodiscard]] Result<void> validate_blocklist_change(std::string_view client_id, std::uint64_t duration_ms);
+[[nodiscard]] std::string encode_blocklist_record(const BlocklistEntry& entry);
+// Errors: corrupt_data.
+[[nodiscard]] Result<std::vector<BlocklistEntry>> decode_blocklist_records(
+    const google::protobuf::RepeatedPtrField<std::string>& records);
+
+class Blocklist {
+ public:
+  // What `update` changes in this list, which is that of `known_epoch`. Errors: corrupt_data.
+  [[nodiscard]] Result<std::vector<BlocklistEntry>> list_changes(const proto::MapUpdate& update,
+                                                                 MapEpoch known_epoch) const;
+  // `changes` is the result of list_changes.
+  void apply_changes(const proto::MapUpdate& update, const std::vector<BlocklistEntry>& changes);
+  // Adds the changes after update.base_epoch, or the whole list if some of the removals are forgotten.
+  void add_changes(proto::MapUpdate& update) const;
+
+  [[nodiscard]] const BlocklistEntry* find_entry(std::string_view client_id) const;
+  [[nodiscard]] const BlocklistEntries& get_entries() const { return entries_; }
+  // The last epoch that has added an entry.
+  [[nodiscard]] MapEpoch get_addition_epoch() const { return addition_epoch_; }
+
+ private:
+  BlocklistEntries entries_;
+  std::deque<BlocklistEntry> removals_;  // In the order of their epochs. All those after forgotten_epoch_.
+  MapEpoch forgotten_epoch_;
+  MapEpoch addition_epoch_;
+};
+
+}  // namespace seqlink::map

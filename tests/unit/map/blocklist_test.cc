@@ -1,0 +1,95 @@
+// The blocklist's limits, and the updates for subscribers that are far behind.
+#include <gtest/gtest.h>
+
+#include "common/client_id.h"
+#include "map/blocklist_operations.h"
+
+namespace seqlink::map {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Changes the clients with the numbers from `first_number` to `last_number`, in one epoch.
+void commit_changes(DaemonMap& map, std::string_view name, std::uint64_t first_number,
+                    std::uint64_t last_number, Duration duration) {
+  proto::MapUpdate update;
+  update.set_base_epoch(map.get_epoch().value);
+  update.set_epoch(map.get_epoch().value + 1);
+  for (std::uint64_t number = first_number; number <= last_number; ++number)
+    update.add_blocklist_records(
+        encode_blocklist_record({make_client_id(name, number), duration, {update.epoch()}}));
+  ASSERT_TRUE(map.apply_update(update));
+}
+
+bool can_add_client(const DaemonMap& map, std::string_view name, std::uint64_t number = 0) {
+  proto::AdminRequest request;
+  request.set_key(make_client_id(name, number));
+  request.set_duration_ms(1000);
+  const auto change = make_blocklist_change(map, {}, request);
+  EXPECT_TRUE(change || change.error().code == ErrorCode::resource_exhausted);
+  return change.has_value();
+}
+
+TEST(BlocklistTest, OneTenantCannotKeepAnotherFromFencing) {
+  DaemonMap map;
+  commit_changes(map, "client.greedy", 1, kMaxBlocklistEntryCount / 2 - 1, 1h);
+  EXPECT_TRUE(can_add_client(map, "client.greedy"));
+  commit_changes(map, "client.other", 1, kReservedBlocklistEntriesPerName - 1, 1h);
+  EXPECT_FALSE(can_add_client(map, "client.greedy"));
+  EXPECT_TRUE(can_add_client(map, "client.greedy", 1));  // It has an entry.
+  EXPECT_TRUE(can_add_client(map, "client.other"));
+  EXPECT_TRUE(can_add_client(map, "client.greed"));
+  commit_changes(map, "client.third", 1, kMaxBlocklistEntryCount / 2, 1h);
+  EXPECT_FALSE(can_add_client(map, "client.other"));
+}
+
+TEST(BlocklistTest, SubscriberAtAnyEpochGetsExactlyWhatItLacks) {
+  DaemonMap monitor;
+  std::vector<DaemonMap> subscribers;
+  const auto change_and_check = [&](std::uint64_t first_number, std::uint64_t last_number,
+                                    Duration duration) {
+    subscribers.push_back(monitor);
+    commit_changes(monitor, "client.0", first_number, last_number, duration);
+    for (const DaemonMap& subscriber : subscribers) {
+      for (MapEpoch base_epoch; base_epoch <= subscriber.get_epoch(); base_epoch = base_epoch.get_next()) {
+        DaemonMap map = subscriber;
+        BlocklistEntries entries = map.get_blocklist().get_entries();
+        const MapChanges changes =
+            map.apply_update(monitor.make_update(base_epoch, UpdateFormat::compact)).value();
+        for (const BlocklistEntry& change : changes.blocklist) {
+          ASSERT_NE(entries[change.client_id], change);
+          ASSERT_TRUE(!is_removal(change) ||
+                      subscriber.get_blocklist().find_entry(change.client_id) != nullptr);
+          entries[change.client_id] = change;
+        }
+        std::erase_if(entries, [](const auto& item) { return is_removal(item.second); });
+        ASSERT_EQ(entries, monitor.get_blocklist().get_entries());
+        ASSERT_EQ(map.get_blocklist().get_entries(), entries);
+      }
+    }
+  };
+  change_and_check(1, 1200, 1h);
+  change_and_check(1, 10, 0s);
+  change_and_check(5, 6, 2h);
+  change_and_check(6, 6, 0s);
+  EXPECT_EQ(monitor.make_update({3}, UpdateFormat::compact).blocklist_records_size(), 1);
+  change_and_check(20, 1100, 0s);  // More removals than a monitor remembers.
+  change_and_check(1, 1, 1h);
+  EXPECT_TRUE(monitor.make_update({1}, UpdateFormat::compact).is_whole_blocklist());
+}
+
+TEST(ClientIdTest, FollowsFromEachPeerNameOfTheClient) {
+  const ClientId id = make_client_id("client.0", 0xabc);
+  EXPECT_EQ(id, "client.0@0000000000000abc");
+  EXPECT_EQ(get_client_id(make_client_peer_name("client.0", 0xabc, 1)), id);
+  EXPECT_TRUE(make_client_peer_name("client.0", 0xabc, 2).starts_with(get_peer_name_prefix(id)));
+  for (const std::string& name : {make_client_peer_name("client.0", 0, 0xabc), std::string("daemon.0"),
+                                  std::string("client.0#"), std::string("client.0#abc.1")})
+    EXPECT_EQ(get_client_id(name), "") << name;
+  for (const char* invalid_id :
+       {"", "client.0", "@0000000000000abc", "client.0@abc", "client.0@0000000000000ABC"})
+    EXPECT_FALSE(validate_client_id(invalid_id)) << invalid_id;
+}
+
+}  // namespace
+}  // namespace seqlink::map
