@@ -1,6 +1,7 @@
 // When a ConnectionManager connects: at once for a waiting message, and otherwise at a random time. See
 // docs/internals/sessions.md#dials.
 #include <algorithm>
+#include <numeric>
 
 #include "session/connection_manager.h"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kMinConnectionLifetime = std::chrono::milliseconds(100);
 // A refused redial is the evidence of a crash.
 constexpr Duration kObserverRedialWindow = std::chrono::milliseconds(25);
+
+bool has_odd_sum(std::string_view name) { return std::accumulate(name.begin(), name.end(), 0) % 2 != 0; }
 
 }  // namespace
 
@@ -23,9 +26,19 @@ bool ConnectionManager::has_waiting_message() const {
          });
 }
 
+// Precondition: there is a current session.
 DialScheduler::Side ConnectionManager::get_dial_side() const {
-  return handshake_.is_controller() || needs_replacement_ ? DialScheduler::Side::first
-                                                          : DialScheduler::Side::second;
+  using Side = DialScheduler::Side;
+  if (needs_replacement_) return Side::first;
+  const bool is_first_connection = context_.session->connection.connection_count == 0;
+  const std::optional<ResetReason> reason = sessions_.get_last_reset_reason();
+  if (is_first_connection && (reason == ResetReason::peer_restarted || reason == ResetReason::peer_retired))
+    return Side::last;
+  // By the order of names alone, some new processes would have nothing to dial in the first part of the
+  // window.
+  const bool is_reversed = is_first_connection && !reason && dialer_.has_many_peers() &&
+                           has_odd_sum(context_.settings.local_name) != has_odd_sum(context_.peer_name);
+  return handshake_.is_controller() != is_reversed ? Side::first : Side::second;
 }
 
 // The active connection is streaming, and about to be closed.

@@ -24,8 +24,10 @@ Duration DialScheduler::draw_backoff() {
 
 Duration DialScheduler::draw_idle_delay(Side side) {
   const Duration window = get_window();
-  return side == Side::first ? draw_duration((window - DialSpread::kMinWindow) * 3 / 4)
-                             : window * 3 / 4 + draw_duration(window / 4);
+  const Duration spread = window - DialSpread::kMinWindow;
+  if (side == Side::first) return draw_duration(spread * 3 / 4);
+  return window * 3 / 4 + draw_duration(window / 4) +
+         (side == Side::last ? spread * 5 / 4 : Duration::zero());
 }
 
 std::optional<DialedConnection> DialScheduler::request_dial(Side side, bool has_waiting_message) {

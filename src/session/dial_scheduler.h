@@ -24,7 +24,8 @@ struct DialSpread {
 class DialScheduler {
  public:
   // Usually only the first side dials, because its connection cancels the dial of the second.
-  enum class Side { first, second };
+  // The last one waits for a peer that has just started, and dials at its own pace.
+  enum class Side { first, second, last };
 
   DialScheduler(Dialer& host, std::minstd_rand& random, std::shared_ptr<DialSpread> spread);
   DialScheduler(const DialScheduler&) = delete;
@@ -67,6 +68,7 @@ class DialScheduler {
   [[nodiscard]] Duration draw_duration(Duration max) {
     return max * static_cast<int>(1 + random_() % 1024) / 1024;
   }
+  [[nodiscard]] bool has_many_peers() const { return get_window() > DialSpread::kMinWindow; }
   [[nodiscard]] bool is_dialing() const { return is_dialing_; }
 
  private:

@@ -76,6 +76,7 @@ Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator
     : authenticator_(std::move(authenticator)),
       name_(config.name),
       source_ip_(config.listen_address.ip),
+      is_client_(config.is_client),
       is_client_of_daemon_(config.is_client && get_peer_role(config.name) == PeerRole::daemon),
       peer_prefix_before_join_(config.peer_prefix_before_join),
       handshake_timeout_(config.handshake_timeout),
@@ -127,7 +128,10 @@ void Connector::post_task(std::function<void()> task, TimePoint deadline) {
 }
 
 void Connector::set_joined(bool is_joined) {
-  post_task([=, this] { is_joined_ = is_joined; });
+  post_task([=, this] {
+    is_joined_ = is_joined;
+    if (is_joined && !is_client_) startup_pacer_.start_pacing(Clock::now());
+  });
 }
 
 void Connector::start_dial(const std::string& peer_name, const Address& address, Duration delay,
@@ -236,7 +240,7 @@ TimePoint Connector::get_next_start(DialClass dial_class) const {
   // dialed.
   if (!tls_queue_.empty() && tls_queue_.begin()->first.first <= TlsStep::server_hello)
     return TimePoint::max();
-  return std::max(start_at, dial_throttle_.get_next_start());
+  return std::max({start_at, dial_throttle_.get_next_start(), startup_pacer_.get_next_start()});
 }
 
 void Connector::begin_due_dials(TimePoint now) {
@@ -249,7 +253,10 @@ void Connector::begin_due_dials(TimePoint now) {
       // Of two running dials, the follower's stays, because its session handshake has one flight less.
       add_dial(peer_name, address, connect_to_peer(peer_name, address),
                may_yield && name_ < peer_name ? std::optional(dial_class) : std::nullopt);
-      if (dial_class != DialClass::resumption) dial_throttle_.record_dial(delay_reader_->read_delay(), now);
+      if (dial_class == DialClass::resumption) continue;
+      const RunQueueDelay delay = delay_reader_->read_delay();
+      dial_throttle_.record_dial(delay, now);
+      startup_pacer_.record_dial(delay, dial_queue_.get_dial_count(), now);
     }
   }
 }

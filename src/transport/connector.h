@@ -33,6 +33,7 @@
 #include "transport/handshake_workers.h"
 #include "transport/listeners.h"
 #include "transport/source_selector.h"
+#include "transport/startup_pacer.h"
 
 namespace seqlink::transport {
 
@@ -165,6 +166,7 @@ class Connector {
   const std::shared_ptr<Authenticator> authenticator_;
   const std::string name_;
   const std::string source_ip_;
+  const bool is_client_;
   const bool is_client_of_daemon_;
   const std::string peer_prefix_before_join_;
   const Duration handshake_timeout_;
@@ -200,6 +202,7 @@ class Connector {
   std::set<std::pair<TimePoint, Attempt*>> unanswered_hellos_;  // By connected_at, until their notice.
   DialQueue dial_queue_;
   DialThrottle dial_throttle_;
+  StartupPacer startup_pacer_;
   std::optional<RunQueueDelayReader> delay_reader_;
   HandshakeWorkers workers_;
   bool is_joined_ = true;

@@ -58,6 +58,7 @@ class DialQueue {
     return dial;
   }
 
+  [[nodiscard]] std::size_t get_dial_count() const { return positions_.size(); }
   [[nodiscard]] bool is_empty() const { return positions_.empty(); }
 
  private:

@@ -279,8 +279,11 @@ std::optional<DialedConnection> Link::dial_now() {
   return DialedConnection{create_connection(*target), 1};
 }
 
-void Link::start_dial(Duration delay, bool /*is_urgent*/) {
-  check_that(delay <= 2s, "P3: a dial's delay of {} ms exceeds 2 s", delay / 1ms);
+void Link::start_dial(Duration delay, bool is_urgent) {
+  // An idle session that has never connected may leave the dial to a restarted peer.
+  const bool may_wait_for_peer = !is_urgent && peer.get_current_session()->connection.connection_count == 0;
+  const Duration max_delay = may_wait_for_peer ? 4250ms : 2s;
+  check_that(delay <= max_delay, "P3: a dial's delay of {} ms exceeds {} ms", delay / 1ms, max_delay / 1ms);
   if (has_dial_begun_) {
     is_dial_repeated_ = owner.world.scheduler.draw_percent(50);
     return;

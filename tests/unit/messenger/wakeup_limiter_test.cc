@@ -45,6 +45,12 @@ TEST_F(WakeupLimiterTest, DoesNotPollForAShortShortage) {
   EXPECT_EQ(simulate_load(200ms, 500us, 500us), 0us);
 }
 
+TEST_F(WakeupLimiterTest, PollsAtOnceAndBrieflyForASuddenSaturation) {
+  simulate_load(2s, 1ms, 20us);
+  EXPECT_EQ(simulate_load(2 * WakeupLimiter::kWindow, 1ms, 1ms), WakeupLimiter::kMaxPollInterval);
+  EXPECT_EQ(simulate_load(200ms, 1ms, 20us), 0us);
+}
+
 TEST_F(WakeupLimiterTest, StopsPollingAfterTheShortage) {
   ASSERT_GT(simulate_load(2s, 50us, 1ms), 0us);
   EXPECT_EQ(simulate_load(2s, 50us, 10us), 0us);

@@ -42,6 +42,7 @@ TEST_F(DialSchedulerTest, IdleDialsOfManyPeersFillTheWindowAndTheSidesDoNotOverl
   for (int index = 0; index < 1000; ++index) {
     ++counts.at((dialer.draw_idle_delay(Side::first) - 1ns) / 135ms);
     ASSERT_THAT(dialer.draw_idle_delay(Side::second), AllOf(Ge(1500ms), Le(2s)));
+    ASSERT_THAT(dialer.draw_idle_delay(Side::last), AllOf(Ge(3750ms), Le(4250ms)));
   }
   EXPECT_THAT(counts, testing::Each(AllOf(Ge(60), Le(140))));
 }

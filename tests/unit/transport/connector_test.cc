@@ -66,6 +66,32 @@ TEST_F(DialThrottleTest, IntervalNeedsBothAnOwnWaitAndLateAnswers) {
   EXPECT_EQ(record_answer(5s), 1600ms);
 }
 
+// Returns when the last of `dial_count` dials begins, if each wake-up waits for `wait`.
+Duration measure_startup(std::size_t dial_count, Duration wait, Duration first_dial_delay = {}) {
+  const TimePoint start_time(1h);
+  StartupPacer pacer;
+  pacer.start_pacing(start_time);
+  TimePoint now = start_time + first_dial_delay;
+  for (RunQueueDelay delay; dial_count-- > 0;) {
+    now = std::max(now, pacer.get_next_start());
+    delay = {delay.wait_time + wait, delay.wait_count + 1};
+    pacer.record_dial(delay, dial_count, now);
+  }
+  return now - start_time;
+}
+
+TEST(StartupPacerTest, SpreadsDialsOnlyWhileTheyWaitForACpu) {
+  EXPECT_LT(measure_startup(200, 20us), 300ms);
+  EXPECT_GT(measure_startup(200, 1ms), 3s);
+}
+
+TEST(StartupPacerTest, DelaysNoDialBeyondItsDurationAndFewDialsHardly) {
+  for (const std::size_t dial_count : {200, 5000})
+    EXPECT_LE(measure_startup(dial_count, 1s), StartupPacer::kDuration);
+  EXPECT_EQ(measure_startup(200, 1s, 4s), 4s);
+  EXPECT_LE(measure_startup(5, 1s), 100ms);
+}
+
 TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
   std::latch all_running(4);
   HandshakeWorkers workers("test", 3);

@@ -1,0 +1,38 @@
+# Handshakes in the spare CPU time
+
+## Problem
+
+In `failover`, the surviving writes of `peak` waited 132 to 327 ms in the second of the restart, against a target of 80 ms. None of them went to a restarted daemon.
+
+Half of that workload on 10 cores, which its load keeps 70% busy, shows the cause. The `peak` daemon's loop needs 75% of a core. For 1.5 s after the restart, the
+connectors took 4.7 cores, no core was idle, and that loop got 20 to 25%. The 200 other loops need little, so they got all of it. A fair scheduler
+puts the whole deficit on the thread that needs the most.
+
+The restarted daemons could not slow that down: their peers dialed 95% of the sessions, each peer only ten.
+
+## Decision
+
+1. **The new process dials.** After a peer's restart, an idle session waits about 4 s, and a waiting message still dials at once.
+2. **`StartupPacer`** spaces the new process's certificate dials by 60 times its wait for a CPU. It never plans a dial later than 3.5 s after the join, so a starved machine is not slowed.
+3. The parity of the two names decides who dials a first connection. With the order of names, the last daemon had nothing to dial for 1.5 s.
+4. **`WakeupLimiter` reacts within one window** to a mean wait above 0.6 ms. The start of the processes, at 26 ms each, and the map's update saturate the CPUs for 0.2 s, whatever the pace.
+
+## Measurements
+
+Cells are the worst-second p99 of `peak` in ms, for each of two restarts of 11 of 204 daemons. The machine's other cores were compiling.
+
+| Variant | Runs | Recovery, s |
+| --- | --- | --- |
+| Before | 419, 453; 1,169, 411 | 1.6 |
+| Rules 1 to 3 | 46, 103 | 3.4 to 4.1 |
+| The same with `batch_scheduling` | 56, 82 | |
+| Rule 4 too, at 0.3 ms | 78, 56 | |
+| Rule 4 too, at 0.6 ms (chosen) | 34, 41; 44, 63; 103, 49 | 3.4 to 4.1 |
+
+The cost: on a busy machine, a restarted daemon takes traffic about 2 s later, and its own first messages wait longer for their connections.
+
+| Not built | Why |
+| --- | --- |
+| Handshakes on a `SCHED_IDLE` thread | An unprivileged thread cannot leave that policy. Beside busy threads it would hold OpenSSL's locks for seconds |
+| Pacing the answers to ClientHellos | A ClientHello does not show that a message has started to wait for it |
+| A fixed, wider window | It would also slow a restart on an idle machine |

@@ -1,0 +1,49 @@
+// Spaces the certificate dials of a process that has just started, while its machine is short of CPU time.
+// Sans-I/O. See journal/startup-pacing.md.
+//
+// Once the CPUs are saturated, the scheduler gives each runnable thread an equal share, so the busiest daemon
+// bears the whole deficit. The handshakes of restarted daemons must therefore fit into the spare CPU time.
+// The pace is never so slow that a dial begins after kDuration, so a machine without any spare time loses
+// nothing.
+#pragma once
+
+#include <algorithm>
+
+#include "common/run_queue_delay.h"
+
+namespace seqlink::transport {
+
+class StartupPacer {
+ public:
+  static constexpr Duration kDuration = std::chrono::milliseconds(3500);
+  // A few dials take little CPU time.
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(25);
+
+  void start_pacing(TimePoint now) { end_time_ = now + kDuration; }
+
+  // `delay` is that of the dialing thread. `queued_count` dials remain.
+  void record_dial(const RunQueueDelay& delay, std::size_t queued_count, TimePoint now) {
+    if (delay.wait_count > last_delay_.wait_count) {
+      const Duration wait =
+          (delay.wait_time - last_delay_.wait_time) / (delay.wait_count - last_delay_.wait_count);
+      mean_wait_ += (std::min(wait, kMaxInterval) - mean_wait_) / kSmoothingCount;
+      last_delay_ = delay;
+    }
+    const Duration even_interval = (end_time_ - now) / static_cast<Duration::rep>(queued_count + 1);
+    next_start_ = now + std::min({mean_wait_ * kIntervalPerWait, even_interval, kMaxInterval});
+  }
+
+  [[nodiscard]] TimePoint get_next_start() const { return std::min(next_start_, end_time_); }
+
+ private:
+  // With spare CPUs, a wake-up waits for under 0.1 ms.
+  static constexpr int kIntervalPerWait = 60;
+  static constexpr int kSmoothingCount = 8;
+
+  RunQueueDelay last_delay_;
+  Duration mean_wait_{};
+  TimePoint end_time_;
+  TimePoint next_start_;
+};
+
+}  // namespace seqlink::transport
