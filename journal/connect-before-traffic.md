@@ -69,9 +69,13 @@ So `ConnectionWait` also runs after an outage, and a session with unwritten mess
 | Before | 2,550 | 5.3 |
 | After | 78 | 4.2 |
 
+On 25 machines with 300 daemons, the worst second then had a p99 of 369 to 503 ms in four faults, beside 189 and 256 ms without one. But single writes still took up to 10 s.
+That version let 5% of the sessions keep a backlog, and 112 and 213 sessions replayed for over 0.3 s after the flag had ended. Now every connected session must have written its backlog.
+
 **The recovery of 24 s** on 200 machines is that of one session. Seven of the ten hosts had written their backlog after 10 s, and the other three after 15 s, each with nearly all
 its long sessions at once, which suggests the capacity of those hosts' tunnels. Two sessions of the slowest one then took 18 and 24 s. Their receivers were on two of the fleet's
-slowest hosts, whose own writes took up to 400 ms. Whether BBR or `ReplayLimiter` held those two back is not known. The flag keeps new requests off a host that is draining.
+slowest hosts, whose own writes took up to 400 ms. On 25 machines, the 14 latest replays of each run also went to the one overloaded host, whose round trips took 70 to 170 ms.
+That happened with CUBIC too. By reading, `ReplayLimiter` takes such a standing queue for its own, and falls to its minimum rate until its allowed delay has doubled past it.
 
 ## Retry budgets
 

@@ -72,4 +72,5 @@ Where a line names the probe timeout, that is 136 to 745 ms. The run preceded [t
 
 The false `is_unresponsive` verdicts hit 35 daemons on seven hosts, for 0.2 to 2.7 s. On the five hosts that were checked, three quarters of their own writes took over 300 ms in such a
 second. A witness has one sample a second of such a host, and the host's own daemons have hundreds. So a suspect now gets its own probe timeout, up to twice the median.
-On a quiet network that costs at most 100 ms, and only for a daemon that has just seen a delay of that size.
+On 25 machines, two later runs had 15 and 1 false verdicts, and no `is_slow`.
+All 15 were on one host whose tunnel was saturated, and lasted for 0.1 to 1 s. On a quiet network, the rule costs at most 100 ms, and only for a daemon that has just seen a delay of that size.

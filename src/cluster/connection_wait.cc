@@ -6,7 +6,7 @@ namespace seqlink::cluster {
 namespace {
 
 // So few handshakes form no queue, and a first message starts its own at once.
-constexpr std::size_t kMaxUnreadyPercent = 5;
+constexpr std::size_t kMaxUnconnectedPercent = 5;
 constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(500);
 // The application of a daemon that was paused needs this long to send what has waited for it.
 constexpr Duration kBacklogGrowthTime = std::chrono::seconds(2);
@@ -17,6 +17,7 @@ void ConnectionWait::start_wait(TimePoint now, Duration check_delay) {
   is_waiting_ = true;
   start_time_ = progress_time_ = now;
   backlog_count_ = 0;
+  backlogged_peers_.reset();
   next_check_time_ = now + check_delay;
 }
 
@@ -33,19 +34,30 @@ void ConnectionWait::record_backlog(std::uint64_t message_count, TimePoint now) 
 void ConnectionWait::check_sessions(const std::vector<SessionStatus>& sessions, const map::DaemonMap& map,
                                     TimePoint now) {
   std::size_t peer_count = 0;
-  std::size_t unready_count = 0;
+  std::size_t unconnected_count = 0;
+  std::set<std::string> backlogged_peers;
   std::uint64_t message_count = 0;
   for (const SessionStatus& session : sessions) {
     const map::MapEntry* peer = map.find_entry(session.peer_name);
     if (peer == nullptr || !(is_available(*peer) || map::is_connecting(*peer))) continue;
     ++peer_count;
     message_count += session.unwritten_messages;
-    if (session.connection.state == ConnectionState::disconnected || session.unwritten_messages > 0)
-      ++unready_count;
+    if (session.connection.state == ConnectionState::disconnected) {
+      ++unconnected_count;
+    } else if (session.unwritten_messages > 0) {
+      backlogged_peers.insert(session.peer_name);
+    }
   }
+  // The busiest sessions take longest, so none is left out. But a busy daemon always has some unwritten
+  // message.
+  const bool has_backlog = std::ranges::any_of(backlogged_peers, [this](const std::string& name) {
+    return !backlogged_peers_ || backlogged_peers_->contains(name);
+  });
+  backlogged_peers_ = std::move(backlogged_peers);
   record_backlog(message_count, now);
   const TimePoint end_time = std::min(progress_time_ + kTimeout, start_time_ + kMaxDuration);
-  is_waiting_ = 100 * unready_count > kMaxUnreadyPercent * peer_count && now < end_time;
+  is_waiting_ =
+      (has_backlog || 100 * unconnected_count > kMaxUnconnectedPercent * peer_count) && now < end_time;
   const Duration interval = std::clamp((now - start_time_) / 8, kMinCheckInterval, kMaxCheckInterval);
   next_check_time_ = is_waiting_ ? std::min(now + interval, end_time) : TimePoint::max();
 }

@@ -1,9 +1,12 @@
-// Keeps a daemon flagged after its boot, and after its return from an outage, until most of its sessions are
-// ready: they are connected, and have written their backlog. Until then, a request would wait for a
+// Keeps a daemon flagged after its boot, and after its return from an outage, until it is ready: most of
+// its sessions are connected, and those have written their backlog. Until then, a request would wait for a
 // handshake, or its reply for that backlog. Sans-I/O, and owned by the agent's thread. See
 // journal/connect-before-traffic.md.
 #pragma once
 
+#include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "map/daemon_requests.h"
@@ -38,7 +41,8 @@ class ConnectionWait {
   bool is_waiting_ = true;
   TimePoint start_time_;
   TimePoint progress_time_;
-  std::uint64_t backlog_count_ = 0;  // The unwritten messages at that time.
+  std::uint64_t backlog_count_ = 0;                        // The unwritten messages at that time.
+  std::optional<std::set<std::string>> backlogged_peers_;  // At the last check of this wait.
   TimePoint next_check_time_ = TimePoint::max();
 };
 
