@@ -11,6 +11,9 @@ file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/build_paths.h CONTENT [[
 
 # A test's own code takes longer to compile than to run, unless it is a simulator.
 set(SEQLINK_TEST_OPTIMIZATION -Og)
+if(SEQLINK_SANITIZERS)
+  set(SEQLINK_TEST_OPTIMIZATION -O0)  # For clang, -Og is -O1.
+endif()
 seqlink_add_precompiled_header(test test.h -fPIE -DGTEST_HAS_PTHREAD=1 ${SEQLINK_TEST_OPTIMIZATION})
 seqlink_add_precompiled_header(simulation test.h -fPIE -DGTEST_HAS_PTHREAD=1)
 
