@@ -200,10 +200,7 @@ TEST_F(ApiTest, ResetNoticeReturnsEachUnconfirmedMessageWithItsState) {
   inbound.pause_delivery(0);
   send_messages(session, 1, 1);
   ASSERT_TRUE(wait_until([&] { return inbound.get_status().inbox_bytes > 0; }));
-  pair.update_relays([](TcpRelay& relay) {
-    relay.set_refusing(true);
-    relay.cut_connections();
-  });
+  pair.disconnect_nodes();
   ASSERT_TRUE(wait_until([&] { return !is_connected(session); }));
   send_messages(session, 2, 1);
   send_messages(session, 3, 1, 16, 3);

@@ -197,10 +197,7 @@ TEST_F(ProgressTest, MaximumTimeoutsNeverExpire) {
     config.handshake_timeout = config.connection_timeout = config.session_timeout = Duration::max();
   RelayedPair pair(configs[0], configs[1]);
   const Session session = establish_session(pair.open_first_session());
-  pair.update_relays([](TcpRelay& relay) {
-    relay.set_refusing(true);
-    relay.cut_connections();
-  });
+  pair.disconnect_nodes();
   EXPECT_TRUE(holds_for([&] { return !session.is_reset(); }, 1200ms));
   pair.update_relays([](TcpRelay& relay) { relay.set_refusing(false); });
   ASSERT_TRUE(session.send_wait(make_message(1), Duration::max()));

@@ -217,6 +217,12 @@ void RelayedPair::update_relays(const std::function<void(TcpRelay&)>& action) {
   action(relay_to_second);
 }
 
+// Both relays refuse first, or the nodes could answer the first cut with a handshake through the other.
+void RelayedPair::disconnect_nodes() {
+  update_relays([](TcpRelay& relay) { relay.set_refusing(true); });
+  update_relays([](TcpRelay& relay) { relay.cut_connections(); });
+}
+
 void RelayedPair::set_partitioned(bool is_partitioned) {
   update_relays([&](TcpRelay& relay) {
     relay.set_stalled(Direction::to_target, is_partitioned);

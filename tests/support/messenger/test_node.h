@@ -134,6 +134,8 @@ struct RelayedPair {
   [[nodiscard]] Session open_second_session() const { return second.open_session(first->get_name()); }
   // Applies `action` to both relays.
   void update_relays(const std::function<void(TcpRelay&)>& action);
+  // Cuts every connection and refuses new ones.
+  void disconnect_nodes();
   // Stalls or releases every byte between the nodes.
   void set_partitioned(bool is_partitioned);
   [[nodiscard]] std::size_t get_open_connection_count() const;
