@@ -1,0 +1,18 @@
+# Tests that fail now and then
+
+Two runs of `.ci/run` failed on commits whose tests had passed before. The second failed in three stages, and the kept end of its log named one test.
+
+## Method
+
+The first guess was starvation by the builds that run beside the tests. A full run on a machine with a load average of several hundred refuted it: only one test failed, and not for lack of CPU time.
+So the real-process tests ran repeatedly, in random order, with three to six tests for each core. Reading the tests for sleeps and upper bounds found nothing; every cause below came from a failure.
+
+| Test | Failures | Cause |
+| --- | --- | --- |
+| `check_link_that_carries_part_of_its_load` | 2 of 10 | One flow could take all of the shared link. Since admission, a steadily slow flow also has no backlog. Each peer now has its own limit, and admission is off. 20 of 20 passed |
+| `test_interrupted_call_through_a_partial_skips_no_message` | 2 of 5 | [Bug 480](bug-480-dispatch-reports-wait-for-a-tick.md) |
+| `test_clients_that_do_not_read_raise_nothing_in_the_server` | 1 of 5 | [Bug 481](bug-481-reply-to-a-client-that-is-already-stuck.md) |
+| `FlippedBitInLogSetsDiskAsideAndMonitorRejoins` | 2 of 7 | It stopped the monitor before the archive's deletion, which follows convergence |
+| `test_receiver_returns_the_memory_of_a_drained_backlog` | 1 of 5 | The expected failure passed: its senders stopped at their first timeout. They now send a fixed count |
+| `check_pause_sets_and_clears_is_unresponsive` | 1 of 2 under `tsan` | A slow command extended the pause, after which an outdated address probe made the daemon `stalled`. Both are fixed |
+| `ResetNoticeReturnsEachUnconfirmedMessageWithItsState` | 1 of 2 under `tsan` | By reading: the nodes could answer the cut of one relay with a handshake through the other |
