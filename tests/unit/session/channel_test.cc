@@ -26,7 +26,8 @@ class ChannelTest : public testing::Test {
   }
   void queue_message(const std::string& payload, const std::string& metadata = "") {
     ASSERT_TRUE(sender.try_accept_message(
-        {Payload::copy_from(payload), {}, 0, Payload::copy_from(metadata), {42}}, peer.condition));
+        {.payload = Payload::copy_from(payload), .metadata = Payload::copy_from(metadata), .call_tag = {42}},
+        peer.condition));
   }
   // The frame points into `buffer`.
   wire::Frame write_frame(const std::function<void(wire::FrameWriter&)>& write) {
