@@ -10,6 +10,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "common/backlog_allocator.h"
 #include "seqlink/config.h"
 
 namespace seqlink::python {
@@ -137,7 +138,7 @@ class FairQueue {
 
   // Start-time fair queueing, in virtual time. Equal times keep the order of their insertion.
   struct PeerQueue {
-    std::multimap<double, Entry> values;
+    std::multimap<double, Entry, std::less<>, BacklogAllocator<std::pair<const double, Entry>>> values;
     std::array<std::size_t, kChannelCount> value_counts{};
     std::array<double, kChannelCount> next_times{};
     double min_time = 0;           // Of the last barrier or popped value.

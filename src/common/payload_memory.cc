@@ -71,7 +71,32 @@ struct SmallAllocator {
   std::size_t alignment_bytes;  // 1 for the heap.
 };
 
+struct alignas(std::max_align_t) BacklogBlockHeader {
+  ProcessMemory* slab_memory = nullptr;  // Null for the heap.
+};
+
+BacklogBlockHeader* try_allocate_backlog_slot(std::size_t block_bytes) try {
+  ProcessMemory& memory = get_process_memory();
+  return new (memory.slabs.allocate_block(block_bytes, 1)) BacklogBlockHeader{&memory};
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
+
 }  // namespace
+
+void* allocate_backlog_block(std::size_t size) {
+  const std::size_t block_bytes = sizeof(BacklogBlockHeader) + size;
+  BacklogBlockHeader* header =
+      get_heap_block_bytes() > kMaxHeapBlockBytes ? try_allocate_backlog_slot(block_bytes) : nullptr;
+  if (header == nullptr) header = new (allocate_object_block(block_bytes)) BacklogBlockHeader();
+  return header + 1;
+}
+
+void free_backlog_block(void* block, std::size_t size) {
+  BacklogBlockHeader* header = static_cast<BacklogBlockHeader*>(block) - 1;
+  SmallAllocator<std::byte>(header->slab_memory)
+      .deallocate(reinterpret_cast<std::byte*>(header), sizeof(BacklogBlockHeader) + size);
+}
 
 std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size, std::size_t alignment_bytes) {
   if (size >= kMinExtentBytes) {

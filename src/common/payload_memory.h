@@ -17,6 +17,10 @@ namespace seqlink {
 [[nodiscard]] std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size,
                                                                    std::size_t alignment_bytes);
 
+// For BacklogAllocator. If no slab can be mapped, it uses the memory reserve or waits.
+[[nodiscard]] void* allocate_backlog_block(std::size_t size);
+void free_backlog_block(void* block, std::size_t size);
+
 // A heap block of `size` bytes becomes a payload. Unmaps as many free extent bytes as an allocation would.
 void adopt_heap_block(std::size_t size);
 

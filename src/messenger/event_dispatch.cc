@@ -1,5 +1,6 @@
 #include "messenger/event_dispatch.h"
 
+#include "common/backlog_allocator.h"
 #include "common/fallback_memory.h"
 #include "common/recycling_allocator.h"
 #include "messenger/peer_link.h"
@@ -9,6 +10,7 @@ namespace seqlink::detail {
 namespace {
 
 thread_local PendingDelivery* running_delivery = nullptr;
+thread_local bool was_confirmation_deferred = false;  // By the previous handler.
 
 // Stops the messages that follow a withdrawn call, for as long as it exists.
 class WithdrawalHold {
@@ -67,13 +69,18 @@ void run_message_handler(const Handlers& handlers, const std::shared_ptr<Pending
 
 void dispatch_message(const Handlers& handlers, std::shared_ptr<SessionHandle> handle,
                       session::Event& event) {
-  const auto state = std::allocate_shared<PendingDelivery>(RecyclingAllocator<PendingDelivery>(),
-                                                           std::move(handle), event.sequence, event.message);
+  const auto create_state = [&](auto allocator) {
+    return std::allocate_shared<PendingDelivery>(allocator, std::move(handle), event.sequence, event.message);
+  };
+  // Only a deferred confirmation lets these accumulate, and the heap is faster.
+  const auto state = was_confirmation_deferred ? create_state(BacklogAllocator<PendingDelivery>())
+                                               : create_state(RecyclingAllocator<PendingDelivery>());
   state->tenant_charge = std::move(event.tenant_verdict.charge);
   if (!session::is_reply_tag(event.message.call_tag) && !handlers.on_message)
     return;  // The destructor of `state` resets the session.
   running_delivery = state.get();
   run_message_handler(handlers, state, event);
+  was_confirmation_deferred = state->is_confirmation_deferred;
   if (!state->is_confirmation_deferred) state->confirm_message();
   running_delivery = nullptr;
   event.callback = nullptr;
