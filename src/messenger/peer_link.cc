@@ -118,7 +118,7 @@ void PeerLink::receive_frames(LinkConnection& connection) {
         exchange_listen_ports(connection);
         return !connection.is_closed;
       });
-  if (!continues_message && !is_dispatch_queued_ && peer_.has_event())
+  if (!continues_message && !is_dispatch_queued_ && needs_regular_turn())
     read_size_policy.record_small_message();
   connection.is_receiving_bulk = received_bytes > wire::kMaxRecordFrameBytes;
   if (result) {
@@ -134,10 +134,16 @@ void PeerLink::receive_frames(LinkConnection& connection) {
   peer_.handle_connection_error(connection.id, result.error(), get_receive_time());
 }
 
-std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
+std::optional<session::Event> PeerLink::take_event(Turn turn, bool is_turn_over, bool& needs_backlog_turn) {
   const PeerLock lock(mutex_);
-  if (is_slice_over || !peer_.has_event()) {
-    is_dispatch_queued_ = false;
+  if (is_turn_over || !(turn == Turn::regular ? needs_regular_turn() : peer_.has_event())) {
+    if (turn == Turn::regular) {
+      is_dispatch_queued_ = false;
+    } else {
+      backlog_channels_ = 0;
+    }
+    if (const std::uint8_t channels = is_turn_over ? get_dispatchable_channels() : 0; channels != 0)
+      needs_backlog_turn = std::exchange(backlog_channels_, channels) == 0;
     queue_transmit(shard_);  // A DispatchReport is due even if no handler has confirmed or sent anything.
     queue_events();
     return std::nullopt;
@@ -146,6 +152,15 @@ std::optional<session::Event> PeerLink::take_event(bool is_slice_over) {
   // A refusal wakes no waiter, so one may not have seen this event yet.
   if (event.kind == session::Event::Kind::writable) waiter_condition_.notify_all();
   return event;
+}
+
+std::uint8_t PeerLink::get_dispatchable_channels() const {
+  const session::SessionState* session = peer_.get_current_session();
+  unsigned channels = 0;
+  if (session == nullptr) return 0;
+  for (const session::ChannelState& channel : session->channels)
+    channels |= session::can_dispatch(channel) ? 1U << channel.index : 0U;
+  return static_cast<std::uint8_t>(channels);
 }
 
 void PeerLink::set_deadline(TimePoint deadline) {
@@ -158,7 +173,7 @@ void PeerLink::queue_events(bool wakes_waiters) {
   if (deadline_ != TimePoint::min() && !is_transmit_queued_)
     set_deadline(std::min(deadline_, peer_.get_next_deadline()));
   if (const auto time = peer_.take_wakeup_time()) shard_.schedule_wakeup(shared_from_this(), *time);
-  if (!is_dispatch_queued_ && peer_.has_event()) {
+  if (!is_dispatch_queued_ && needs_regular_turn()) {
     shard_.queue_dispatch(shared_from_this());
     is_dispatch_queued_ = true;
   }

@@ -142,8 +142,10 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   [[nodiscard]] bool handle_socket_event(LinkConnection& connection, std::uint32_t events);
   void handle_tick(TimePoint now, Duration dispatch_stall);
   void handle_local_pause(Duration duration, TimePoint now);
-  // Returns nothing when the link's time slice is over, and queues the link again if events remain.
-  [[nodiscard]] std::optional<session::Event> take_event(bool is_slice_over);
+  // Returns nothing at the end of the turn. The caller then queues a backlog turn if `needs_backlog_turn` is
+  // set, and the link queues any regular one.
+  [[nodiscard]] std::optional<session::Event> take_event(Turn turn, bool is_turn_over,
+                                                         bool& needs_backlog_turn);
   [[nodiscard]] Outcome transmit_queued(bool is_io_thread) override;
   void handle_wakeup(TimePoint now);
 
@@ -182,6 +184,11 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // `deadline`.
   [[nodiscard]] bool wait_for_change(const std::function<bool()>& condition, TimePoint deadline)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] std::uint8_t get_dispatchable_channels() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] bool needs_regular_turn() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return (backlog_channels_ == 0 || (get_dispatchable_channels() & ~backlog_channels_) != 0) &&
+           peer_.has_event();
+  }
   void queue_events(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_deadline(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_transmit(Shard& shard) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -212,7 +219,9 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
 
   alignas(64) Mutex send_mutex_ ABSL_ACQUIRED_AFTER(mutex_);
   LinkConnection* active_ ABSL_GUARDED_BY(mutex_) = nullptr;
-  bool is_dispatch_queued_ ABSL_GUARDED_BY(mutex_) = false;  // In the loop's ready list, or being dispatched.
+  bool is_dispatch_queued_ ABSL_GUARDED_BY(mutex_) = false;  // A regular turn is queued or running.
+  // Bit c: messages of channel c have outlasted a turn. Unless it is 0, a backlog turn is queued or running.
+  std::uint8_t backlog_channels_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_sending_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_shutting_down_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<const std::function<bool()>*> wakeup_conditions_

@@ -73,7 +73,7 @@ void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
     write_records(Writer::loop);
     set_deadline(peer_.get_next_deadline());
     queue_events();
-    if (!peer_.is_removable() || is_dispatch_queued_) return;
+    if (!peer_.is_removable() || is_dispatch_queued_ || backlog_channels_ != 0) return;
   }
   runtime_->remove_link(shared_from_this());
 }

@@ -60,6 +60,7 @@ void Shard::release_resources() {
   transmit_queue_.stop_threads();
   link_table_.clear_links();
   own_ready_.clear();
+  while (!backlogged_.empty()) std::ignore = backlogged_.pop_front();
   // Links and tasks may own the runtime, so they go now, and outside the lock.
   mutex_.lock();
   const auto released =
@@ -77,7 +78,7 @@ bool Shard::cancel_wait() {
 
 // Returns when the dispatch thread has work, at the latest `deadline`. New work before then wakes it.
 TimePoint Shard::begin_sleep(TimePoint deadline) {
-  if (!own_ready_.empty()) return TimePoint::min();
+  if (!own_ready_.empty() || !backlogged_.empty()) return TimePoint::min();
   const MutexLock lock(mutex_);
   deadline = std::min({deadline, assist_at_, tasks_.get_next_time()});
   if (!ready_.empty() || transmit_queue_.has_links() || is_stopping_) deadline = TimePoint::min();

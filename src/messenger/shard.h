@@ -23,6 +23,7 @@
 
 #include "common/mutex.h"
 #include "common/release_queue.h"
+#include "common/ring_queue.h"
 #include "messenger/link_table.h"
 #include "messenger/stall_timer.h"
 #include "messenger/task_queue.h"
@@ -86,7 +87,7 @@ class Shard {
   // Returns the shard that sends what this thread queues on a link of `owner`, or null if the thread must
   // send it at once.
   [[nodiscard]] Shard* choose_transmitter(Shard& owner) {
-    if (is_standby_active()) return nullptr;
+    if (is_standby_active() && may_miss_flush()) return nullptr;
     return &owner == this ? this : choose_foreign_transmitter(owner);
   }
   // Whether this thread may use the SubmissionQueues of the links of `owner`.
@@ -153,6 +154,11 @@ class Shard {
   void wake_dispatch_thread();
   [[nodiscard]] TimePoint begin_sleep(TimePoint deadline);
   [[nodiscard]] Task take_task(TaskKey key);
+  // Whether the running handler may be blocked. A round that is merely long keeps batching its sends, or it
+  // would cost a system call for each, and make the next round longer still.
+  [[nodiscard]] bool may_miss_flush() const {
+    return config_.separate_handler_thread || handler_serial_ == stalled_serial_;
+  }
   // Whether handlers have kept the dispatch thread from a flush for `delay`.
   [[nodiscard]] bool is_flush_delayed(Duration delay) const;
 
@@ -168,9 +174,10 @@ class Shard {
   // shard_dispatch.cc
   void collect_work(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] bool has_collected_work() const {
-    return !dispatching_.empty() || !due_tasks_.empty() || !releases_.empty();
+    return !dispatching_.empty() || !backlogged_.empty() || !due_tasks_.empty() || !releases_.empty();
   }
-  [[nodiscard]] bool dispatch_time_slices(PeerLink& link, TimePoint& now);
+  // Returns the current time.
+  [[nodiscard]] TimePoint dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePoint now);
   // After a link's turn or a task, which has ended at `now`. Both return the current time.
   [[nodiscard]] TimePoint flush_output_if_due(TimePoint now);
   TimePoint flush_output();
@@ -209,7 +216,8 @@ class Shard {
   std::size_t round_work_ = 0;  // For TransmitQueue::flush_links.
   TurnAllocator turn_allocator_;
   Links dispatching_;
-  Links own_ready_;  // Like ready_, for the links that this thread queues.
+  RingQueue<std::shared_ptr<PeerLink>> backlogged_;  // In the order of their next turns.
+  Links own_ready_;                                  // Like ready_, for the links that this thread queues.
   std::vector<TaskKey> due_tasks_;
   ReleaseBatch releases_;
   // Those that may have unsent output of this thread, and when it checks that no handler delays them.

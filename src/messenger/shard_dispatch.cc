@@ -30,7 +30,7 @@ void Shard::collect_work(TimePoint now) {
   tasks_.visit_due_tasks(now, [&](TaskKey key) { due_tasks_.push_back(key); });
   const std::uint64_t serial = handler_serial_.load(std::memory_order_relaxed);
   const std::uint64_t handler_count = (serial - std::exchange(collected_serial_, serial)) / 2;
-  is_batching_ = dispatching_.size() + due_tasks_.size() >= kMinBatchedTurnCount ||
+  is_batching_ = dispatching_.size() + backlogged_.size() + due_tasks_.size() >= kMinBatchedTurnCount ||
                  handler_count >= kMinBatchedHandlerCount;
   round_work_ = 0;
 }
@@ -45,33 +45,36 @@ void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer) {
   ++dispatch_phase_;
   if (stall_timer != nullptr) stall_timer->begin_phase(now);
   if (!releases_.empty()) run_handler([&] { releases_.run_callbacks(); });
-  turn_allocator_.begin_phase(now);
-  for (const auto& link : dispatching_) {
-    const TimePoint started_at = now;
-    const bool is_finished = dispatch_time_slices(*link, now);
-    now = flush_output_if_due(now);
-    turn_allocator_.record_turn(now - started_at, is_finished);
+  bool has_old_backlog = !backlogged_.empty();
+  for (std::shared_ptr<PeerLink>& link : dispatching_) {
+    turn_allocator_.record_regular_turn();
+    now = dispatch_turn(std::move(link), Turn::regular, now);
   }
   dispatching_.clear();
   for (const TaskKey key : due_tasks_) {
     // An earlier handler or task of this phase may have cancelled it.
     if (Task task = take_task(key); task && !is_stopping_) run_handler(task);
-    std::ignore = flush_output_if_due(Clock::now());
+    now = flush_output_if_due(Clock::now());
   }
   due_tasks_.clear();
+  // A backlog that has begun in this round has had its slice.
+  for (const TimePoint deadline = turn_allocator_.get_backlog_deadline(now);
+       !backlogged_.empty() && (std::exchange(has_old_backlog, false) || now < deadline) && !is_stopping_;)
+    now = dispatch_turn(backlogged_.pop_front(), Turn::backlog, now);
+  turn_allocator_.end_round(now);
   transmit_queue_.flush_links(round_work_);
   ++dispatch_phase_;
   if (stall_timer != nullptr) stall_timer->end_phase();
 }
 
-// A link gets one time slice for each multiple of the lowest weight in its channel's weight, and then spare
-// ones. What the handlers of a slice have sent leaves at its end. Returns false if the slices have run out.
-bool Shard::dispatch_time_slices(PeerLink& link, TimePoint& now) {
+// A link gets one time slice for each multiple of the lowest weight in its channel's weight. What the
+// handlers of a slice have sent leaves at its end.
+TimePoint Shard::dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePoint now) {
   TimePoint slice_end = now + TurnAllocator::kTimeSlice;
   std::uint32_t slice_count = 0;
-  Duration::rep extra_count = 0;
-  bool is_slice_over = false;
-  while (auto event = link.take_event(is_slice_over || is_stopping_)) {
+  bool is_turn_over = false;
+  bool needs_backlog_turn = false;
+  while (auto event = link->take_event(turn, is_turn_over || is_stopping_, needs_backlog_turn)) {
     const Channel channel = event->message.channel;
     run_handler([&] { dispatch_event(handlers_, *event); });
     now = Clock::now();
@@ -80,10 +83,10 @@ bool Shard::dispatch_time_slices(PeerLink& link, TimePoint& now) {
     slice_end = now + TurnAllocator::kTimeSlice;
     const std::uint32_t relative_weight =
         config_.channel_weights[channel] / std::ranges::min(config_.channel_weights);
-    is_slice_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices) &&
-                    !turn_allocator_.try_take_extra_slice(extra_count++);
+    is_turn_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices);
   }
-  return !is_slice_over;
+  if (needs_backlog_turn) backlogged_.push_back(std::move(link));
+  return flush_output_if_due(now);
 }
 
 TimePoint Shard::flush_output_if_due(TimePoint now) {
@@ -122,7 +125,9 @@ void Shard::finish_sessions() {
   const Links links = link_table_.list_links();
   for (const auto& link : links) link->change_identity(std::nullopt, ResetReason::shutdown);
   for (const auto& link : links) {
-    while (auto event = link->take_event(false)) run_handler([&] { dispatch_event(handlers_, *event); });
+    bool needs_backlog_turn = false;
+    while (auto event = link->take_event(Turn::backlog, false, needs_backlog_turn))
+      run_handler([&] { dispatch_event(handlers_, *event); });
   }
   closing_connections_.finish_connections();
   const MutexLock lock(mutex_);

@@ -7,42 +7,28 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class TurnAllocatorTest : public testing::Test {
- protected:
-  // Runs a phase with those turns and `other_time` of I/O and finished turns, and begins the next one.
-  void run_round(int finished_count, int unfinished_count, Duration other_time) {
-    for (int count = 0; count < finished_count; ++count) allocator_.record_turn({}, true);
-    for (int count = 0; count < unfinished_count; ++count) allocator_.record_turn(5ms, false);
-    allocator_.begin_phase(now_ += other_time + unfinished_count * 5ms);
-  }
-
-  int take_extra_slices() {
-    int count = 0;
-    while (allocator_.try_take_extra_slice(count)) ++count;
-    return count;
-  }
-
- private:
-  TurnAllocator allocator_;
-  TimePoint now_;
-};
-
-TEST_F(TurnAllocatorTest, BusiestLinksShareAsMuchTimeAsTheOtherWorkHasTaken) {
-  run_round(200, 4, 40ms);
-  for (int link_count = 0; link_count < 4; ++link_count) EXPECT_EQ(take_extra_slices(), 20);
-  EXPECT_EQ(take_extra_slices(), 0);
+// The time for backlogs after a round with that many regular turns, which have taken `other_time` with its
+// I/O.
+Duration get_backlog_time(int regular_turn_count, Duration other_time) {
+  TurnAllocator allocator;
+  const TimePoint started_at = TimePoint() + 1h;
+  allocator.record_regular_turn();
+  allocator.end_round(started_at);
+  for (int count = 0; count < regular_turn_count; ++count) allocator.record_regular_turn();
+  return allocator.get_backlog_deadline(started_at + other_time) - (started_at + other_time);
 }
 
-TEST_F(TurnAllocatorTest, FloodOfALoopThatKeepsUpGetsNoExtraSlice) {
-  run_round(10, 1, 400us);
-  EXPECT_EQ(take_extra_slices(), 0);
+TEST(TurnAllocatorTest, BacklogsShareAsMuchTimeAsTheOtherWorkHasTaken) {
+  EXPECT_EQ(get_backlog_time(200, 40ms), 40ms);
 }
 
-TEST_F(TurnAllocatorTest, SleepOrDelayOfTheThreadFreesNoSlice) {
-  run_round(200, 0, 1s);
-  EXPECT_EQ(take_extra_slices(), 0);
-  run_round(0, 2, 1s);
-  EXPECT_EQ(take_extra_slices(), 0);
+TEST(TurnAllocatorTest, FloodOfALoopThatKeepsUpGetsNoSecondSlice) {
+  EXPECT_LT(get_backlog_time(10, 400us), TurnAllocator::kTimeSlice);
+}
+
+TEST(TurnAllocatorTest, SleepOrDelayOfTheThreadFreesNoSlice) {
+  EXPECT_EQ(get_backlog_time(0, 1s), 0s);
+  EXPECT_EQ(get_backlog_time(2, 1s), 2 * TurnAllocator::kTimeSlice);
 }
 
 }  // namespace
