@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/assert.h"
+#include "messenger/event_dispatch.h"
 
 namespace seqlink::detail {
 
@@ -16,7 +17,9 @@ void SubmissionQueue::close_channels() {
 }
 
 SequenceNumber SubmissionQueue::submit_message(const Message& message) {
-  sends_.emplace_back().message = message;
+  Send& send = sends_.emplace_back();
+  send.message = message;
+  send.is_new_work = get_running_delivery() == nullptr;
   reserved_bytes_[message.channel] -= flow::get_message_cost(message);
   SequenceNumber& sequence = last_sequences_[message.channel];
   return sequence = sequence.get_next();
@@ -43,6 +46,7 @@ void SubmissionQueue::apply_submissions(session::Peer& peer) {
 }
 
 void SubmissionQueue::apply_send(session::Peer& peer, Send& send) {
+  if (send.is_new_work) peer.record_new_message(send.message.channel);
   if (!send.callback) {
     const SendResult result = peer.send_message(*session_, send.message, Retry::unneeded);
     SEQLINK_ASSERT(result.has_value(), "{}", to_string(result.error()));

@@ -58,6 +58,7 @@ class SubmissionQueue {
     Message message;
     CallCallback callback;  // Empty unless the message is a call's request.
     std::weak_ptr<const flow::MessageSource> source;
+    bool is_new_work = false;  // No message handler has sent it.
   };
   struct Release {
     SequenceNumber sequence;

@@ -39,28 +39,41 @@ AdmissionController::ChannelAdmission& AdmissionController::use_channel(Channel 
 
 bool AdmissionController::is_overloaded(Channel channel) const {
   return !is_open(channel) && std::ranges::any_of(channels_, [&](const ChannelAdmission& admission) {
-    return admission.channel->index == channel && admission.window->has_refusal();
+    return admission.channel->index == channel &&
+           (admission.window->has_refusal() ||
+            (admission.window->is_full(admission.channel->sender.get_last_accepted().value) &&
+             !is_exempt(admission)));
   });
 }
 
-bool AdmissionController::try_admit_to_window(const Message& message) {
-  // A handler continues admitted work, and runs only as often as this process dispatches.
-  if (context_.settings.is_in_message_handler()) return true;
-  ChannelAdmission& admission = use_channel(message.channel);
+bool AdmissionController::is_exempt(const ChannelAdmission& admission) const {
   // The backlog of an outage is no overload.
   if (context_.session->connection.state != ConnectionState::connected) return true;
   // A delay can have another cause than this sender, so a backlog within the guaranteed share always passes.
   const flow::MemoryAccount& account = admission.channel->sender.get_account();
-  const std::size_t cost = flow::get_message_cost(message);
-  if (account.get_used_bytes() + (admission.window->get_max_answer_count() + 1) * cost <=
-      account.get_budget().get_share_bytes(message.channel))
-    return true;
+  return account.get_used_bytes() + (admission.window->get_max_answer_count() + 1) * admission.last_cost <=
+         account.get_budget().get_share_bytes(admission.channel->index);
+}
+
+bool AdmissionController::try_admit_to_window(const Message& message) {
+  ChannelAdmission& admission = use_channel(message.channel);
+  admission.last_cost = flow::get_message_cost(message);
+  if (is_exempt(admission)) return true;
   const bool had_refusal = admission.window->has_refusal();
-  if (admission.window->try_admit_message(admission.channel->sender.get_last_accepted().value)) return true;
+  if (admission.window->try_admit_message(admission.channel->sender.get_last_accepted().value,
+                                          get_target_delay()))
+    return true;
   if (!had_refusal) update_channels(context_.host.get_time());
   ++context_.counters.would_block_count;
   ++context_.counters.overload_refusal_count;
   return false;
+}
+
+// A message can need one round trip for its credit, and one for itself.
+Duration AdmissionController::get_target_delay() const {
+  const Duration base_time = liveness_.get_base_round_trip_time();
+  return context_.settings.target_queueing_delay +
+         (base_time == Duration::max() ? Duration::zero() : 2 * base_time);
 }
 
 void AdmissionController::handle_request(const wire::DispatchRequest& request, TimePoint now) {
@@ -85,9 +98,11 @@ Result<void> AdmissionController::handle_report(const wire::DispatchReport& repo
 // paused or wait for a worker do not show that the dispatch thread is behind.
 flow::AdmissionWindow::Position AdmissionController::get_position(const ChannelAdmission& admission) const {
   const SendChannel& sender = admission.channel->sender;
-  flow::AdmissionWindow::Position position{.accepted_count = sender.get_last_accepted().value,
-                                           .peer_dispatched_count = admission.get_peer_dispatched().value,
-                                           .has_memory_refusal = sender.has_refusal()};
+  flow::AdmissionWindow::Position position{
+      .accepted_count = sender.get_last_accepted().value,
+      .peer_dispatched_count = admission.get_peer_dispatched().value,
+      .confirmed_count = sender.get_last_accepted().value - sender.get_queued_count(),
+      .has_memory_refusal = sender.has_refusal()};
   for (const ChannelState& channel : std::as_const(context_.session->channels)) {
     if (channel.index < admission.channel->index) continue;
     position.inbox_dispatched_count += channel.receiver.get_dispatched().value;
@@ -123,10 +138,7 @@ void AdmissionController::update_window(ChannelAdmission& admission, TimePoint n
   const flow::AdmissionWindow::Position position = get_position(admission);
   flow::AdmissionWindow& window = admission.window ? *admission.window : admission.window.emplace(position);
   const Duration target_delay = context_.settings.target_queueing_delay;
-  // A message can need one round trip for its credit, and one for itself.
-  const Duration base_time = liveness_.get_base_round_trip_time();
-  const Duration path_delay = base_time == Duration::max() ? Duration::zero() : 2 * base_time;
-  window.update_window(position, target_delay + path_delay, now);
+  window.update_window(position, get_target_delay(), now);
   if (window.try_end_refusal()) context_.session->has_writable_event = true;
   if (window.has_sample() && now >= next_sample_at_) next_sample_at_ = now + target_delay / 4;
 }
@@ -160,6 +172,14 @@ void AdmissionController::write_pending_frames(wire::FrameWriter& writer, TimePo
     }
   }
   update_flags(now);
+}
+
+void AdmissionController::handle_local_pause() {
+  for (ChannelAdmission& admission : channels_) {
+    // A loop that is far behind also has long gaps between its polls.
+    if (admission.window && !admission.window->is_limited()) admission.window.reset();
+  }
+  update_flags({});
 }
 
 void AdmissionController::handle_tick(TimePoint now) {

@@ -24,6 +24,8 @@ class AdmissionController {
 
   // For a message that is no reply or forward. A writable event follows a refusal.
   [[nodiscard]] bool try_admit_message(const Message& message) {
+    // A handler continues admitted work, and runs only as often as this process dispatches.
+    if (context_.settings.is_in_message_handler()) return true;
     record_new_message(message.channel);
     return is_open(message.channel) || try_admit_to_window(message);
   }
@@ -34,6 +36,7 @@ class AdmissionController {
   }
   // Whether try_admit_message succeeds for any number of messages.
   [[nodiscard]] bool is_open(Channel channel) const { return (closed_channels_ >> channel & 1U) == 0; }
+  // Whether try_admit_message would refuse a message like the last one.
   [[nodiscard]] bool is_overloaded(Channel channel) const;
   void record_dispatch() {
     if (is_timing_) update_channels(context_.host.get_time());
@@ -55,6 +58,8 @@ class AdmissionController {
   }
 
   [[nodiscard]] bool needs_tick() const { return closed_channels_ != 0; }
+  // The pause has made the timed messages late, and the sources now send what it has delayed.
+  void handle_local_pause();
   void handle_tick(TimePoint now);
 
  private:
@@ -62,6 +67,7 @@ class AdmissionController {
     const ChannelState* channel = nullptr;
     // This side as the sender.
     std::optional<flow::AdmissionWindow> window{};
+    std::size_t last_cost = 0;  // Of a new message.
     SequenceNumber peer_dispatched{};
     SequenceNumber sent_request{};  // On this connection.
     // This side as the receiver, on this connection.
@@ -89,6 +95,8 @@ class AdmissionController {
   [[nodiscard]] ChannelAdmission& use_channel(Channel channel);
   [[nodiscard]] flow::AdmissionWindow::Position get_position(const ChannelAdmission& admission) const;
   [[nodiscard]] bool try_admit_to_window(const Message& message);
+  [[nodiscard]] bool is_exempt(const ChannelAdmission& admission) const;
+  [[nodiscard]] Duration get_target_delay() const;
   void update_channels(TimePoint now);
   void update_window(ChannelAdmission& admission, TimePoint now);
   void update_flags(TimePoint now);

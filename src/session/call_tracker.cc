@@ -90,7 +90,6 @@ SendResult CallTracker::send_message(SessionState& session, const Message& messa
     if (retry == Retry::when_writable) return send_behind_deferrals(session, message);
     return tl::unexpected(flow_.get_refusal_code(session, message.channel));
   }
-  if (retry == Retry::unneeded) flow_.get_admission().record_new_message(message.channel);
   if (retry == Retry::when_writable && !flow_.get_admission().try_admit_message(message))
     return tl::unexpected(ErrorCode::would_block);
   if (retry != Retry::unneeded && !context_.use_channel(session, message.channel).sender.try_reserve_slot())

@@ -127,6 +127,7 @@ void Peer::handle_local_pause(Duration duration, TimePoint now) {
   liveness_.handle_local_pause(duration, now);
   connections_.handle_local_pause(duration, now);
   if (!context_.session) return;
+  flow_.get_admission().handle_local_pause();
   exclude_pause(context_.session->disconnected_at, duration, now);
   exclude_pause(context_.session->transmit_progress_at, duration, now);
   for (ChannelState& channel : context_.session->channels) {

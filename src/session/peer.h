@@ -88,6 +88,8 @@ class Peer {
   [[nodiscard]] std::size_t reserve_send_capacity(SessionState& session, Channel channel) {
     return session.reset_reason || session.deferrals ? 0 : flow_.reserve_send_capacity(session, channel);
   }
+  // Precedes a send with Retry::unneeded, unless a message handler has made it.
+  void record_new_message(Channel channel) { flow_.get_admission().record_new_message(channel); }
   // See Session::is_overloaded.
   [[nodiscard]] bool is_overloaded(const SessionState& session, Channel channel) const {
     return !session.reset_reason && flow_.get_admission().is_overloaded(channel);

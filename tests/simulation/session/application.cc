@@ -220,6 +220,7 @@ bool Application::try_send(const Send& send) {
     const bool is_reserved =
         send.payload_bytes % 4 == 1 &&
         flow::get_message_cost(message) <= peer.reserve_send_capacity(*send.session, send.channel);
+    if (is_reserved) peer.record_new_message(message.channel);
     result = peer.send_message(*send.session, message, is_reserved ? Retry::unneeded : Retry::when_writable);
     check_that(result || !is_reserved, "session {} has refused a message within its reserved capacity",
                send.session->id);

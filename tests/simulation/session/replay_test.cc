@@ -345,22 +345,29 @@ TEST(ReplayProgressTest, BacklogOnALossyPathDrainsAlmostAsFastAsWithoutAnOutage)
   }
 }
 
-// The link's queue is unlimited, so handshakes time out in it.
+std::size_t count_late_reconnects(std::size_t uplink_bytes_per_second, Duration target_queueing_delay) {
+  Options options = make_options(Direction::uplink);
+  options.uplink_bytes_per_second = uplink_bytes_per_second;
+  options.target_queueing_delay = target_queueing_delay;
+  Simulation simulation(1, options);
+  simulation.run_for(20s);
+  EXPECT_EQ(count_disconnected_sessions(simulation.get_process(0)), 0U);
+  simulation.cut_all_connections();
+  simulation.run_for(10s);
+  const std::size_t session_count = count_disconnected_sessions(simulation.get_process(0));
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+  return session_count;
+}
+
+TEST(OverloadedLinkTest, AdmissionLetsSessionsReconnectWithin10Seconds) {
+  EXPECT_EQ(count_late_reconnects(kLinkBytesPerSecond / 3, MessengerConfig().target_queueing_delay), 0U);
+}
+
+// Admission does not limit what handlers send, or a session with release 0.4.0. The link's queue is
+// unlimited, so handshakes time out in it.
 TEST(OverloadedLinkKnownIssueTest, SessionsReconnectWithin10Seconds) {
-  const auto count_late_reconnects = [](std::size_t uplink_bytes_per_second) {
-    Options options = make_options(Direction::uplink);
-    options.uplink_bytes_per_second = uplink_bytes_per_second;
-    Simulation simulation(1, options);
-    simulation.run_for(20s);
-    EXPECT_EQ(count_disconnected_sessions(simulation.get_process(0)), 0U);
-    simulation.cut_all_connections();
-    simulation.run_for(10s);
-    const std::size_t session_count = count_disconnected_sessions(simulation.get_process(0));
-    EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
-    return session_count;
-  };
-  ASSERT_EQ(count_late_reconnects(kLinkBytesPerSecond), 0U);
-  const std::size_t late_count = count_late_reconnects(kLinkBytesPerSecond / 3);
+  ASSERT_EQ(count_late_reconnects(kLinkBytesPerSecond, {}), 0U);
+  const std::size_t late_count = count_late_reconnects(kLinkBytesPerSecond / 3, {});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0U), "late_count");
 }
 

@@ -131,9 +131,11 @@ Duration LoadGenerator::start_due_operations(Worker& worker) {
       share.batch_size = !share.is_behind     ? kBatchSize
                          : lag > previous_lag ? std::min(2 * share.batch_size, kMaxBatchSize)
                                               : share.batch_size;
-      for (int count = 0; count < share.batch_size && share.next_time <= now; ++count) {
-        tracker_.start_operation(draw_operation(share, share.next_time, now), share.stream.queue_capacity);
-        advance_arrival(share);
+      // A refused operation is cheap. If it counted, the admitted ones would wait here for several rounds.
+      for (int count = 0; count < share.batch_size && share.next_time <= now; advance_arrival(share)) {
+        const std::shared_ptr<Operation> operation = draw_operation(share, share.next_time, now);
+        tracker_.start_operation(operation, share.stream.queue_capacity);
+        count += operation->is_finished ? 0 : 1;
       }
       share.is_behind = share.next_time <= now;
     }

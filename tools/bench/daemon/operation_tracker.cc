@@ -110,7 +110,7 @@ void OperationTracker::start_operation(const std::shared_ptr<Operation>& operati
     StreamQueues& queues = link.queues[operation->stream_index];
     refuse_expired_writes(peer_index, queues);
     const bool is_full = queues.requests.size() >= queue_capacity ||
-                         (may_shed && !queues.requests.empty() && link.handle != nullptr &&
+                         (may_shed && link.handle != nullptr &&
                           is_overloaded(sessions_->get_session(peer_index), traffic.channel));
     if (is_full) count_refusal(peer_index, *operation);
     return is_full;
