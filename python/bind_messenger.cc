@@ -21,7 +21,7 @@ std::unique_ptr<QueueMessenger> create_messenger(
     std::size_t max_message_bytes, double session_timeout, bool limit_wakeups,
     const std::optional<std::map<int, std::uint32_t>>& channel_weights, std::size_t payload_alignment_bytes,
     std::vector<std::size_t> channel_max_message_bytes, std::optional<double> flush_timeout,
-    std::size_t max_requests_in_progress) {
+    std::size_t max_requests_in_progress, double target_queueing_delay) {
   if (security != "encrypted" && security != "crc") {
     raise_error(
         {ErrorCode::invalid_argument, fmt::format("security '{}' is not 'encrypted' or 'crc'", security)});
@@ -38,6 +38,7 @@ std::unique_ptr<QueueMessenger> create_messenger(
                          .session_timeout = convert_seconds("session_timeout", session_timeout)};
   config.limit_wakeups = limit_wakeups;
   config.max_requests_in_progress = max_requests_in_progress;
+  config.target_queueing_delay = convert_seconds("target_queueing_delay", target_queueing_delay);
   config.payload_alignment_bytes = payload_alignment_bytes;
   config.channel_max_message_bytes = std::move(channel_max_message_bytes);
   if (channel_weights) {
@@ -57,15 +58,51 @@ std::unique_ptr<QueueMessenger> create_messenger(
   return std::make_unique<QueueMessenger>(std::move(config), confirm_on_receive, flush_timeout);
 }
 
+void bind_tenants(py::module_& module) {
+  using Limit = std::optional<std::uint64_t>;
+  py::class_<TenantLimits> limits(module, "TenantLimits");
+  limits
+      .def(
+          py::init([](std::uint32_t weight, Limit max_sessions, Limit max_requests, Limit max_request_bytes) {
+            constexpr std::uint64_t kUnlimited = TenantLimits::kUnlimited;
+            return TenantLimits{weight, max_sessions.value_or(kUnlimited), max_requests.value_or(kUnlimited),
+                                max_request_bytes.value_or(kUnlimited)};
+          }),
+          py::kw_only(), "weight"_a = 1, "max_sessions"_a = py::none(), "max_requests"_a = py::none(),
+          "max_request_bytes"_a = py::none())
+      .def_readonly("weight", &TenantLimits::weight);
+  for (const auto& [name, member] : {std::pair("max_sessions", &TenantLimits::max_sessions),
+                                     std::pair("max_requests", &TenantLimits::max_requests),
+                                     std::pair("max_request_bytes", &TenantLimits::max_request_bytes)}) {
+    limits.def_property_readonly(name, [limit = member](const TenantLimits& self) {
+      return self.*limit == TenantLimits::kUnlimited ? Limit() : self.*limit;
+    });
+  }
+  add_representation(limits);
+  add_representation(py::class_<TenantStatus>(module, "TenantStatus")
+                         .def_readonly("name", &TenantStatus::name)
+                         .def_readonly("limits", &TenantStatus::limits)
+                         .def_readonly("session_count", &TenantStatus::session_count)
+                         .def_readonly("dispatched_count", &TenantStatus::dispatched_count)
+                         .def_readonly("waiting_count", &TenantStatus::waiting_count)
+                         .def_readonly("inbox_bytes", &TenantStatus::inbox_bytes)
+                         .def_readonly("send_queue_bytes", &TenantStatus::send_queue_bytes)
+                         .def_readonly("messages_received", &TenantStatus::messages_received)
+                         .def_readonly("payload_bytes_received", &TenantStatus::payload_bytes_received)
+                         .def_readonly("limit_refusal_count", &TenantStatus::limit_refusal_count));
+}
+
 }  // namespace
 
 void bind_messenger(py::module_& module) {
   bind_session(module);
+  bind_tenants(module);
 
   py::class_<QueueMetrics>(module, "Metrics")
       .def_readonly("messages_accepted", &QueueMetrics::messages_accepted)
       .def_readonly("messages_delivered", &QueueMetrics::messages_delivered)
       .def_readonly("session_resets", &QueueMetrics::session_resets)
+      .def_readonly("overload_refusal_count", &QueueMetrics::overload_refusal_count)
       .def_readonly("calls_withdrawn", &QueueMetrics::calls_withdrawn)
       .def_readonly("send_queue_bytes", &QueueMetrics::send_queue_bytes)
       .def_readonly("peak_send_queue_bytes", &QueueMetrics::peak_send_queue_bytes)
@@ -88,7 +125,8 @@ void bind_messenger(py::module_& module) {
            "limit_wakeups"_a = defaults.limit_wakeups, "channel_weights"_a = py::none(),
            "payload_alignment_bytes"_a = defaults.payload_alignment_bytes,
            "channel_max_message_bytes"_a = py::tuple(), "flush_timeout"_a = kDefaultFlushTimeoutSeconds,
-           "max_requests_in_progress"_a = defaults.max_requests_in_progress)
+           "max_requests_in_progress"_a = defaults.max_requests_in_progress,
+           "target_queueing_delay"_a = std::chrono::duration<double>(defaults.target_queueing_delay).count())
       .def("cancel_call", &QueueMessenger::cancel_call, "call_id"_a)
       .def("get_metrics", &QueueMessenger::get_metrics)
       .def("start_timer", &QueueMessenger::start_timer, "delay"_a)
@@ -139,6 +177,13 @@ void bind_messenger(py::module_& module) {
       .def("__aexit__", [](const py::object& self, py::handle, py::handle exception,
                            py::handle) { return create_coroutine("exit_messenger", self, exception); })
       .def("list_sessions", [](Self self) { return self.get_messenger().list_sessions(); })
+      .def("list_tenants", [](Self self) { return self.get_messenger().list_tenants(); })
+      .def(
+          "set_tenant_limits",
+          [](Self self, const std::map<std::string, TenantLimits>& limits) {
+            get_value_or_raise(self.get_messenger().set_tenant_limits({limits.begin(), limits.end()}));
+          },
+          "limits"_a)
       .def(
           "replace_credentials",
           [](Self self, const Credentials& credentials) {

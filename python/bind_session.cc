@@ -107,6 +107,9 @@ void bind_events(py::module_& module) {
   add_result_property("call_id", &QueuedCallResult::call_id);
   add_result_property("is_never_sent", &QueuedCallResult::is_never_sent);
   add_result_property("is_rejected", &QueuedCallResult::is_rejected);
+  add_result_property("rejection_reason", [](const QueuedCallResult& self) {
+    return py::bytes(self.rejection_reason).attr("decode")("utf-8", "replace");
+  });
   add_result_property("session", &QueuedCallResult::session);
   add_result_property("error", [](const QueuedCallResult& self) {
     return self.reply ? std::nullopt : std::optional(to_string(self.error));
@@ -152,6 +155,10 @@ void bind_session(py::module_& module) {
       .def("flush", &flush_session, "timeout"_a = py::none())
       .def("close", &Session::close)
       .def("abort_connection", &Session::abort_connection)
+      .def(
+          "is_overloaded",
+          [](const QueueSession& self, int channel) { return self.is_overloaded(convert_channel(channel)); },
+          "channel"_a = 0)
       .def("get_status", &Session::get_status)
       .def(
           "get_confirmed_sequence",

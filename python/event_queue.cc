@@ -85,7 +85,8 @@ QueuedDelivery* get_delivery(const Event& event) {
 
 Handlers make_handlers(const std::shared_ptr<EventQueue>& queue) {
   const auto push_delivery = [&queue](Delivery& delivery) {
-    queue->push_event(std::make_shared<QueuedDelivery>(delivery, queue));
+    queue->push_event(
+        std::allocate_shared<QueuedDelivery>(BacklogAllocator<QueuedDelivery>(), delivery, queue));
   };
   const auto push_reset = [&queue](const Session& session, ResetNotice& notice) {
     queue->push_event(std::make_shared<SessionReset>(SessionReset{{session, queue}, std::move(notice)}));
@@ -106,6 +107,7 @@ CallCallback make_call_callback(std::shared_ptr<QueuedCallResult> result,
       result->error = reply.error();
       result->is_never_sent = reply.is_never_sent();
       result->is_rejected = reply.is_rejected();
+      result->rejection_reason = reply.get_rejection_reason();
       result->is_withdrawn = reply.is_never_sent() && reply.error() != ErrorCode::session_reset;
     }
     const auto queue = result_queue.lock();

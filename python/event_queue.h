@@ -58,6 +58,7 @@ struct QueuedCallResult {
   const Channel channel;
   std::shared_ptr<QueuedDelivery> reply;
   ErrorCode error{};  // Valid if there is no reply.
+  std::string rejection_reason;
   bool is_never_sent = false;
   bool is_rejected = false;
   bool is_withdrawn = false;  // It has an entry in WithdrawalHolds.

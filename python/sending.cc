@@ -18,8 +18,13 @@ constexpr std::size_t kMinUnlockedCopyBytes = std::size_t{1} << 20;
 constexpr std::size_t kMinSharedBytes = std::size_t{64} << 10;
 
 Error describe_error(const char* operation, const QueueSession& session, ErrorCode code) {
-  return {code,
-          fmt::format("{} on the session with {}: {}", operation, session.get_peer_name(), to_string(code))};
+  Error error{code, fmt::format("{} on the session with {}: {}", operation, session.get_peer_name(),
+                                to_string(code))};
+  if (code != ErrorCode::timed_out) return error;
+  const SessionStatus status = session.get_status();
+  if (status.connection.state == ConnectionState::disconnected && !status.last_connection_error.empty())
+    error.message += fmt::format(" (disconnected: {})", status.last_connection_error);
+  return error;
 }
 
 void record_send(const QueueSession& session, Channel channel,
@@ -281,7 +286,10 @@ std::shared_ptr<QueuedDelivery> run_call(const QueueSession& session, const Mess
   if (result->reply) return result->reply;
   if (!result->is_rejected) raise_error(report_error("call", session, result->error));
   const Error error = describe_error("call", session, result->error);
-  raise_rejected_error({error.code, error.message + " (rejected by the peer)"});
+  // The reason is the peer's text, which may be neither printable nor UTF-8.
+  const std::string reason =
+      result->rejection_reason.empty() ? "" : fmt::format(": {:?}", result->rejection_reason);
+  raise_rejected_error({error.code, fmt::format("{} (rejected by the peer{})", error.message, reason)});
 }
 
 void send_or_defer(const QueuedDelivery& delivery, const QueueSession& target, const Message& message,

@@ -107,9 +107,9 @@ class Session {
   // fenced (in place of session_reset, if that was the reason), protocol_error (see Message::min_map_epoch).
   [[nodiscard]] SendResult send(const Message& message) const;
 
-  // Whether `channel` has refused a message because its queues exceed target_queueing_delay, and still has no
-  // room. A source that cannot slow down should then drop or redirect new work. Check each target of a
-  // fan-out before the first send. Precondition: channel < kChannelCount.
+  // Whether `channel` refuses new messages because its queues exceed target_queueing_delay. A source that
+  // cannot slow down should then drop or redirect new work. Check each target of a fan-out before the first
+  // send. Precondition: channel < kChannelCount.
   [[nodiscard]] bool is_overloaded(Channel channel = 0) const;
 
   // Like send, but waits for queue space. Adds the errors timed_out and called_in_handler.

@@ -86,10 +86,39 @@ class SessionStatus:
     round_trip_seconds: float
     last_connection_error: str
 
+class TenantLimits:
+    """What the clients with one certificate name may use. None means no limit."""
+
+    weight: int
+    max_sessions: int | None
+    max_requests: int | None
+    max_request_bytes: int | None
+    def __init__(
+        self,
+        *,
+        weight: int = 1,
+        max_sessions: int | None = None,
+        max_requests: int | None = None,
+        max_request_bytes: int | None = None,
+    ) -> None: ...
+
+class TenantStatus:
+    name: str
+    limits: TenantLimits
+    session_count: int
+    dispatched_count: int  # Unconfirmed messages, including those that wait for receive.
+    waiting_count: int
+    inbox_bytes: int
+    send_queue_bytes: int
+    messages_received: int
+    payload_bytes_received: int
+    limit_refusal_count: int
+
 class Metrics:
     messages_accepted: int
     messages_delivered: int
     session_resets: int
+    overload_refusal_count: int
     calls_withdrawn: int
     send_queue_bytes: int
     peak_send_queue_bytes: int
@@ -146,6 +175,8 @@ class Session:
         """Ends the session without waiting. Both sides receive a ResetNotice."""
     def abort_connection(self) -> None:
         """Aborts the TCP connection. The session reconnects and replays."""
+    def is_overloaded(self, channel: int = 0) -> bool:
+        """Whether send would wait, because the channel's queues exceed target_queueing_delay."""
     def get_status(self) -> SessionStatus: ...
     def get_confirmed_sequence(self, channel: int = 0) -> int: ...
 
@@ -224,6 +255,7 @@ class CallResult:
     # is_rejected. Without either flag, the peer may still execute the request.
     error: str | None
     is_rejected: bool
+    rejection_reason: str  # The peer's text, which names a limit of TenantLimits that was reached.
     # The peer has a gap in that channel. Later messages wait until the thread or task that has received this
     # result calls receive again, or send, call or flush on that session.
     is_never_sent: bool
@@ -265,6 +297,7 @@ class Messenger:
         channel_max_message_bytes: Sequence[int] = (),
         flush_timeout: float | None = 30.0,
         max_requests_in_progress: int = 64,
+        target_queueing_delay: float = 0.15,
     ) -> None:
         """Without a `data_directory` the messenger is a client: it only dials, and may share its name."""
     def open_session(self, peer_name: str) -> Session:
@@ -294,6 +327,9 @@ class Messenger:
     def get_metrics(self) -> Metrics: ...
     def get_max_message_bytes(self, channel: int = 0) -> int: ...
     def list_sessions(self) -> list[SessionStatus]: ...
+    def list_tenants(self) -> list[TenantStatus]: ...
+    def set_tenant_limits(self, limits: Mapping[str, TenantLimits]) -> None:
+        """Replaces all limits. A key is a certificate name, or the start of one followed by "*"."""
     def replace_credentials(self, credentials: Credentials) -> None: ...
     def close(self) -> None:
         """Resets every session. Their notices can still be received. Flush first to lose nothing."""

@@ -405,6 +405,7 @@ MessengerMetrics Runtime::get_metrics() const {
   metrics.protocol_errors += protocol_error_count_;
   metrics.accept_errors += refused_peer_count_;
   for (const auto& group : groups_) {
+    metrics.tenant_refusal_count += group->peer_settings.tenants->get_refusal_count();
     metrics.send_queue_bytes += group->send_budget.get_used_bytes();
     metrics.deferred_bytes += group->send_budget.get_deferred_bytes();
     metrics.peak_send_queue_bytes += group->send_budget.get_peak_bytes();

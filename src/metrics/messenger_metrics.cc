@@ -37,6 +37,8 @@ std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
       make_counter("would_block", "Sends refused because a queue was full.", values.would_block_count),
       make_counter("overload_refusals", "Sends refused because queues exceeded target_queueing_delay.",
                    values.overload_refusal_count),
+      make_counter("tenant_limit_refusals", "Sessions and calls that the limits of any tenant have refused.",
+                   values.tenant_refusal_count),
       make_counter("calls_withdrawn", "Calls that ended while they were deferred, and were never sent.",
                    values.calls_withdrawn),
       make_counter("session_resets", "Sessions that ended.", values.session_resets),

@@ -70,6 +70,7 @@ TEST_F(TenantLimitTest, CallAboveMaxRequestsIsRejectedWithTheNameOfTheLimit) {
   EXPECT_EQ(tenants[0].session_count, 2);
   EXPECT_EQ(tenants[0].messages_received, 5);
   EXPECT_EQ(tenants[0].limit_refusal_count, 1);
+  EXPECT_EQ(server->get_metrics().tenant_refusal_count, 1);
   EXPECT_EQ(tenants[1].dispatched_count, 3);
   EXPECT_EQ(tenants[1].limit_refusal_count, 0);
 }
