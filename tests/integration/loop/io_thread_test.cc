@@ -34,11 +34,18 @@ class IoThreadTest : public testing::Test {
     });
   }
 
+  // The tests never wait for space, so a slow machine must not cause refusals.
+  [[nodiscard]] MessengerConfig make_sender_config() const {
+    MessengerConfig config = environment.make_config("daemon.0");
+    config.target_queueing_delay = {};
+    return config;
+  }
+
   const TestEnvironment environment;
   std::deque<TestNode> receivers;
   std::vector<Session> sessions;
   std::atomic<std::uint64_t> broadcast_count = 0;
-  const TestNode sender{environment.make_config("daemon.0")};
+  const TestNode sender{make_sender_config()};
 };
 
 TEST_F(IoThreadTest, DeliversOnceAndInOrderWhileConnectionsAreAborted) {
