@@ -1,6 +1,7 @@
 // The settings of a replica.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <functional>
 
@@ -21,7 +22,7 @@ struct Config {
 
   // Also the interval of probes and of other retries.
   Duration heartbeat_interval = std::chrono::milliseconds(100);
-  // A follower suspects a leader that sends nothing for this long.
+  // A follower suspects a leader that sends nothing for this long, or for get_punctual_timeout.
   Duration election_timeout = std::chrono::milliseconds(600);
   // Once the leader is suspected, the voters start pre-votes this far apart. Doubles after each attempt.
   Duration failover_timeout = std::chrono::milliseconds(30);
@@ -48,6 +49,11 @@ struct Config {
   std::uint64_t retained_log_bytes = std::uint64_t{128} << 20;
   std::uint64_t max_retained_log_bytes = std::uint64_t{4} << 30;
 
+  // Replaces election_timeout while neither the leader's messages nor the follower itself have been late.
+  // Load shows as short delays before it causes a long one.
+  [[nodiscard]] Duration get_punctual_timeout() const {
+    return std::min(std::max(election_timeout * 11 / 20, 3 * heartbeat_interval), election_timeout);
+  }
   // A leader that no majority has answered for this long is isolated.
   [[nodiscard]] Duration get_isolation_timeout() const { return election_timeout / 2; }
   // A peer that has not answered for this long counts as silent.

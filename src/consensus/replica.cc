@@ -22,6 +22,8 @@ constexpr int kVoteTimeoutFactor = 4;
 constexpr int kFirstCommitTimeoutFactor = 6;
 // Messages that a closed connection had received can follow the report of its disconnect by this much.
 constexpr Duration kDrainTimeout = std::chrono::milliseconds(5);
+// After a delay of half a heartbeat_interval, Config::get_punctual_timeout does not apply for this long.
+constexpr Duration kDelayLifetime = std::chrono::seconds(10);
 
 struct Follower {};
 
@@ -146,8 +148,8 @@ class RaftReplica final : public Replica {
         state_.now >= leader_round_expiry_time_ + 2 * state_.config.get_silence_timeout()) {
       return;
     }
-    leader_contact_time_ = state_.now;
-    if (state_.now >= leader_round_expiry_time_ - state_.config.election_timeout / 2)
+    record_leader_contact(*leader_);
+    if (state_.now >= leader_round_expiry_time_ - state_.config.election_timeout * 2 / 3)
       congestion_expiry_time_ = state_.now + 2 * state_.config.get_silence_timeout();
     answer_confirm(*leader_, {.run_id = leader_run_id_});
   }
@@ -342,7 +344,19 @@ class RaftReplica final : public Replica {
   // queued messages before it judges a peer silent.
   void advance_time(TimePoint now) {
     state_.now += std::clamp(now - host_time_, Duration::zero(), state_.config.heartbeat_interval);
+    // The host's start-up precedes its first tick.
+    if (leader_) record_delay(now - host_time_);
     host_time_ = now;
+  }
+
+  void record_delay(Duration delay) {
+    if (delay > state_.config.heartbeat_interval / 2) delay_expiry_time_ = state_.now + kDelayLifetime;
+  }
+
+  void record_leader_contact(MonitorId leader) {
+    if (std::exchange(last_leader_, leader) == leader)
+      record_delay(state_.now - leader_contact_time_ - state_.config.heartbeat_interval);
+    leader_contact_time_ = state_.now;
   }
 
   [[nodiscard]] bool is_halted() const { return is_fenced_ || excluding_fork_; }
@@ -369,8 +383,9 @@ class RaftReplica final : public Replica {
   }
 
   [[nodiscard]] bool is_leader_silent() const {
-    return state_.now - leader_contact_time_ >= state_.config.election_timeout &&
-           state_.now >= congestion_expiry_time_;
+    const Duration timeout = state_.now < delay_expiry_time_ ? state_.config.election_timeout
+                                                             : state_.config.get_punctual_timeout();
+    return state_.now - leader_contact_time_ >= timeout && state_.now >= congestion_expiry_time_;
   }
 
   // A current leader has every committed list. Only an earlier copy of an only voter's disk, which elects
@@ -429,7 +444,7 @@ class RaftReplica final : public Replica {
   void follow_leader(MonitorId leader) {
     become_follower();
     leader_ = leader;
-    leader_contact_time_ = state_.now;
+    record_leader_contact(leader);
     silent_term_.reset();
     election_timeout_ = state_.config.election_timeout;
     reset_election_timer();
@@ -521,9 +536,12 @@ class RaftReplica final : public Replica {
           follow_leader(sender);
         }
         if (sender == leader_ && message.run_id == leader_run_id_) {
-          const TimePoint isolation_time = state_.now - state_.config.get_isolation_timeout();
-          leader_contact_time_ =
-              message.is_reply_requested ? std::min(leader_contact_time_, isolation_time) : state_.now;
+          if (message.is_reply_requested) {
+            leader_contact_time_ =
+                std::min(leader_contact_time_, state_.now - state_.config.get_isolation_timeout());
+          } else {
+            record_leader_contact(sender);
+          }
           leader_round_expiry_time_ = state_.now + state_.config.election_timeout;
         }
         return answer_confirm(sender, message);
@@ -656,6 +674,8 @@ class RaftReplica final : public Replica {
   std::optional<MonitorId> leader_;
   RunId leader_run_id_{};
   TimePoint leader_contact_time_;
+  std::optional<MonitorId> last_leader_;  // Of leader_contact_time_.
+  TimePoint delay_expiry_time_;
   TimePoint congestion_expiry_time_;
   // Until then, an append of the disconnected leader is no sign of life.
   TimePoint drain_expiry_time_;

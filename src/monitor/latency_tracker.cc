@@ -42,6 +42,11 @@ void LatencyTracker::record_echo(MonitorId peer, Duration send_clock) {
   peers_[peer].echo_clock = clock_;
 }
 
+void LatencyTracker::record_offer(MonitorId peer, std::optional<Offer> offer) {
+  peers_[peer].offer = offer;
+  if (offer) peers_[peer].offered_estimates.add_sample(offer->estimate);
+}
+
 bool LatencyTracker::start_operation(Lane lane) {
   return operation_start_clocks_.emplace(lane, clock_).second;
 }
@@ -94,8 +99,10 @@ std::optional<MonitorId> LatencyTracker::finish_interval(
   for (const consensus::FollowerStatus& follower : followers) {
     const std::optional<Offer>& offer = peers_[follower.id].offer;
     if (!offer || !follower.is_caught_up || !membership.has_voter(follower.id)) continue;
-    const Duration latency = is_busy || offer->is_in_cooldown ? disk_latency : estimate_;
-    if (latency <= kSlowFactor * offer->estimate + kSlowMargin) continue;
+    const bool is_disk_slower = disk_latency > kSlowFactor * offer->estimate + kSlowMargin;
+    const bool is_slower =
+        estimate_ > kSlowFactor * peers_[follower.id].offered_estimates.get_maximum(0) + kSlowMargin;
+    if (!is_disk_slower && (is_busy || offer->is_in_cooldown || !is_slower)) continue;
     const int count = 1 + (previous_counts.contains(follower.id) ? previous_counts.at(follower.id) : 0);
     slow_interval_counts_[follower.id] = count;
     if (count >= kSlowIntervalCount && (!best || offer->estimate < best->first))

@@ -18,7 +18,8 @@ class LatencyTracker {
  public:
   static constexpr Duration kProbeInterval = std::chrono::seconds(1);
   // A leader resigns if its estimate exceeds kSlowFactor times a successor's plus kSlowMargin, in
-  // kSlowIntervalCount consecutive probe intervals.
+  // kSlowIntervalCount consecutive probe intervals. Unless the leader's disk is slow, the successor's highest
+  // recent estimate counts: if all monitors suffer alike, one of them is still fast for a few intervals.
   static constexpr int kSlowFactor = 4;
   static constexpr Duration kSlowMargin = std::chrono::milliseconds(50);
   static constexpr int kSlowIntervalCount = 4;
@@ -68,7 +69,7 @@ class LatencyTracker {
 
   [[nodiscard]] Duration get_estimate() const { return estimate_; }
   [[nodiscard]] bool is_in_cooldown() const { return clock_ < cooldown_end_clock_; }
-  void record_offer(consensus::MonitorId peer, std::optional<Offer> offer) { peers_[peer].offer = offer; }
+  void record_offer(consensus::MonitorId peer, std::optional<Offer> offer);
   [[nodiscard]] bool is_disk_stalled() const { return get_stall_age() > Duration::zero(); }
   [[nodiscard]] bool is_peer_disk_stalled(consensus::MonitorId id) const {
     const auto peer = peers_.find(id);
@@ -90,6 +91,7 @@ class LatencyTracker {
     Samples round_trips;
     Duration echo_clock{};
     std::optional<Offer> offer;
+    Samples offered_estimates;
   };
 
   // The age of the oldest unfinished operation, or 0 if it is below kLaneStallTimeout.

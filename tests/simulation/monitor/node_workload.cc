@@ -103,8 +103,7 @@ void NodeWorkload::send_request(Cluster& cluster, std::size_t index) {
       index % 2 == 0 && key.starts_with(kTenantPrefix) && key.find('/') != std::string::npos;
   const std::string client_name =
       is_tenant ? key.substr(0, key.find('/')) : fmt::format("{}{}", kClientPrefix, client);
-  if (uses_followers && !client::has_side_effect(request) && !request.has_renew_lease() &&
-      cluster.scheduler.draw_chance(400)) {
+  if (!client::has_side_effect(request) && !request.has_renew_lease() && cluster.scheduler.draw_chance(400)) {
     request.mutable_local_read();
     return send_to_monitor(cluster, cluster.scheduler.draw_below(cluster.get_machine_count()), client_name,
                            client::encode_message(client::MessageType::request, request));
@@ -352,7 +351,7 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
     const MonitorId requester = (id + 1) % cluster.get_name_count();
     cluster.deliver_input(id, [this, id, requester] { processes_[id]->request_transfer(requester); });
   }
-  if (uses_followers && random.draw_chance(200))
+  if (random.draw_chance(200))
     toggle_subscription(cluster, id, random.draw_choice({"key", "key0", "key1/1"}));
   // A real client fails a disabled transaction at once, so that delays none of its other requests.
   if (send_times_.size() >= kMaxUnansweredCount + disabled_indexes_.size()) return;

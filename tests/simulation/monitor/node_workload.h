@@ -30,7 +30,6 @@ class NodeWorkload final : public Workload {
 
   // Whether the last client reaches only followers, unless the leader has none.
   bool is_client_cut_from_leader = true;
-  bool uses_followers = true;  // For local reads and watch streams.
   RollingUpgrade rolling_upgrade;
   int response_loss_per_mille = 100;
   // If set, receives each response instead of the history.

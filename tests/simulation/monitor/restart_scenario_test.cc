@@ -30,19 +30,22 @@ TEST_F(RestartScenarioTest, CommitsWithinHalfASecondOfALeaderKill) {
 }
 
 TEST_F(RestartScenarioTest, PausesBelowHalfASecondAndFalseDisconnectsCauseNoElection) {
-  start_cluster();
-  Scheduler& scheduler = cluster->scheduler;
-  for (int round = 0; round < 200; ++round) {
-    for (const MonitorId id : ids) {
-      cluster->pause_monitor(id);
-      scheduler.schedule_after(scheduler.draw_duration(480ms), [this, id] { cluster->resume_monitor(id); });
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster(seed);
+    Scheduler& scheduler = cluster->scheduler;
+    for (int round = 0; round < 200; ++round) {
+      for (const MonitorId id : ids) {
+        cluster->pause_monitor(id);
+        scheduler.schedule_after(scheduler.draw_duration(480ms), [this, id] { cluster->resume_monitor(id); });
+      }
+      cluster->report_disconnect(ids[1 + scheduler.draw_below(4)], ids[0]);
+      workload->submit_operation(*cluster);
+      scheduler.run_for(580ms);
     }
-    cluster->report_disconnect(ids[1 + scheduler.draw_below(4)], ids[0]);
-    workload->submit_operation(*cluster);
-    scheduler.run_for(580ms);
+    verify_cluster();
+    EXPECT_EQ(cluster->checker.coverage.election_count, 1);
   }
-  verify_cluster();
-  EXPECT_EQ(cluster->checker.coverage.election_count, 1);
 }
 
 TEST_F(RestartScenarioTest, ElectsALeaderWhenEachWriteTakesLongerThanTheElectionTimeout) {

@@ -22,7 +22,6 @@ class ScenarioTest : public testing::Test {
     workload.emplace();
     workload->response_loss_per_mille = 0;
     workload->is_client_cut_from_leader = false;
-    workload->uses_followers = false;
     cluster.emplace(seed, settings, *workload);
     wait_until([this] {
       return get_node(0).get_feature_gate().get_enabled_version() == monitor::kLatestFeatureVersion &&

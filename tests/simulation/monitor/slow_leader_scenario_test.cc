@@ -25,10 +25,26 @@ class SlowLeaderScenarioTest : public ScenarioTest {
   }
 };
 
-TEST_F(SlowLeaderScenarioTest, PausedLeaderIsReplacedWithinASecond) {
+TEST_F(SlowLeaderScenarioTest, PausedLeaderIsReplacedWithin400Ms) {
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     start_cluster(seed);
     cluster->scheduler.run_for(cluster->scheduler.draw_duration(200ms));
+    const consensus::LogIndex index = cluster->checker.get_commit_index();
+    cluster->pause_monitor(ids[0]);
+    wait_until([&] { return cluster->checker.get_commit_index() > index; }, 400ms);
+  }
+}
+
+TEST_F(SlowLeaderScenarioTest, LeaderThatHasBeenLateMayPauseForHalfASecond) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    start_cluster(seed);
+    for (const Duration pause : {170ms, 470ms}) {
+      cluster->pause_monitor(ids[0]);
+      cluster->scheduler.run_for(pause);
+      cluster->resume_monitor(ids[0]);
+      cluster->scheduler.run_for(2s);
+    }
+    ASSERT_EQ(cluster->checker.coverage.election_count, 1);
     const consensus::LogIndex index = cluster->checker.get_commit_index();
     cluster->pause_monitor(ids[0]);
     wait_until([&] { return cluster->checker.get_commit_index() > index; }, 1s);

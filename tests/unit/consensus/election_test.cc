@@ -127,7 +127,7 @@ TEST_F(ElectionTest, StartsAPreVoteSoonAfterTheLeaderDisconnects) {
   start_follower();
   receive_append(4, 1, {});
   replica->handle_disconnect(2, now);
-  advance_time(500ms);
+  advance_time(config.get_punctual_timeout() - 10ms);
   EXPECT_EQ(get_status().role, Role::follower);
   replica->handle_disconnect(4, now);
   advance_time(config.failover_timeout);
@@ -175,7 +175,7 @@ TEST_F(ElectionTest, TransferOnACongestedLinkExtendsTheTimeoutOfOneLeader) {
   start_follower();
   receive_append(1, 1, {});
   receive_message(1, {.type = MessageType::confirm});
-  advance_time(400ms);
+  advance_time(250ms);
   replica->handle_leader_transfer(now);
   advance_time(2900ms);
   EXPECT_FALSE(request_vote(2, 1, {}, MessageType::pre_vote));
