@@ -37,6 +37,7 @@ seqlink_add_library(monitor_core
     repair/log_repair.cc
     service/change_reader.cc
     service/client_service.cc
+    service/client_service_staging.cc
     service/forwarding.cc
     service/get_response.cc
     service/lease_table.cc
@@ -45,6 +46,8 @@ seqlink_add_library(monitor_core
     service/recent_changes.cc
     service/watch_streams.cc
     service/watch_table.cc
+    staging/entry_receiver.cc
+    staging/entry_sender.cc
     state/access_policy.cc
     state/command.cc
     state/event_log.cc

@@ -80,7 +80,7 @@ std::optional<MonitorId> LatencyTracker::finish_interval(
     const std::vector<consensus::FollowerStatus>& followers, const Load& load) {
   const Load previous = std::exchange(load_, load);
   const bool has_backlog =
-      load.commit_index == previous.commit_index && load.uncommitted_bytes > kBacklogBytes;
+      load.has_staged_entries || (load.commit_index == previous.commit_index && load.uncommitted_bytes > kBacklogBytes);
   const bool is_busy = has_backlog || load.total_bytes - previous.total_bytes > kBusyLinkBytes;
   if (has_backlog) {
     backlog_clock_ = clock_;

@@ -46,6 +46,7 @@ class LatencyTracker {
     std::uint64_t total_bytes = 0;  // All data replicated or provided so far.
     consensus::LogIndex commit_index;
     std::uint64_t uncommitted_bytes = 0;
+    bool has_staged_entries = false;  // In this interval. Their bursts lengthen the round trips.
   };
 
   // Call on each tick. The tracker's clock leaves out the time in which this process was not scheduled.

@@ -27,6 +27,10 @@ Node::Node(const NodeConfig& config, std::unique_ptr<Volume> volume, Environment
     : config_(config),
       environment_(environment),
       volume_(std::move(volume)),
+      entry_sender_(config.cluster_id, config.max_inline_entry_bytes, feature_gate_, environment,
+                    [this](consensus::MonitorId recipient, Message message) {
+                      environment_.send_to_monitor(directory_->get_name(recipient), std::move(message));
+                    }),
       map_service_(config.name, *this, config.cluster_id),
       provider_(config.sync, config.cluster_id, *volume_, environment, *this),
       requester_(config.sync, config.cluster_id, *volume_, environment,
@@ -108,7 +112,7 @@ Result<void> Node::load_state() {
   replica_->handle_store_durable(state->applied.index);
   directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);
   membership_service_.emplace(config_.consensus.id, *replica_, *directory_, address_verifier_, environment_);
-  client_service_.emplace(config_.watches, *replica_, map_service_, *volume_, environment_,
+  client_service_.emplace(config_.watches, *replica_, entry_sender_, map_service_, *volume_, environment_,
                           static_cast<ClientServiceHost&>(*this));
   SEQLINK_RETURN_IF_ERROR(client_service_->load_state());
   durable_base_index_ = metadata->base.index;
@@ -176,10 +180,13 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
   switch (*kind) {
     case PeerMessageKind::consensus:
       return consensus::decode_message(message.payload).map([&](const consensus::PeerMessage& decoded) {
-        if (decoded.lists) directory_->add_contacts(decoded.lists->latest);
-        replica_->handle_message(sender, decoded, environment_.get_time());
-        handle_role_change();
+        handle_consensus_message(sender, decoded);
       });
+    case PeerMessageKind::entry_fragment:
+    case PeerMessageKind::staging_query:
+    case PeerMessageKind::staging_reply:
+    case PeerMessageKind::staged_append:
+      return handle_staging_message(sender, *kind, message);
     case PeerMessageKind::announcement:
       return dispatch_proto<proto::Announcement>(
           message, [&](const auto& body) { handle_announcement(sender, body); });
@@ -238,6 +245,30 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
                     fmt::format("malformed message of kind {}", static_cast<int>(*kind)));
 }
 
+void Node::handle_consensus_message(consensus::MonitorId sender, const consensus::PeerMessage& message) {
+  if (message.lists) directory_->add_contacts(message.lists->latest);
+  replica_->handle_message(sender, message, environment_.get_time());
+  handle_role_change();
+}
+
+// The sender need not be a member: the entries that this monitor lacks may add it.
+Result<void> Node::handle_staging_message(consensus::MonitorId sender, PeerMessageKind kind,
+                                          const Message& message) {
+  if (kind == PeerMessageKind::entry_fragment)
+    return entry_receiver_.handle_fragment(message, environment_.get_time());
+  if (kind == PeerMessageKind::staged_append) {
+    return entry_receiver_.take_append(message).map([&](const std::optional<consensus::PeerMessage>& append) {
+      if (append) handle_consensus_message(sender, *append);
+    });
+  }
+  return dispatch_proto<proto::StagingRound>(message, [&](const proto::StagingRound& round) {
+    if (kind == PeerMessageKind::staging_reply) return entry_sender_.handle_reply(sender, round);
+    environment_.send_to_monitor(
+        directory_->get_name(sender),
+        make_peer_message(config_.cluster_id, PeerMessageKind::staging_reply, entry_receiver_.answer_query(round)));
+  });
+}
+
 void Node::handle_monitor_disconnect(const std::string& monitor_name) {
   map_service_.handle_disconnect(monitor_name, environment_.get_time());
   // The directory keeps each name permanently, and each session of a client has a new one.
@@ -278,6 +309,8 @@ void Node::handle_tick() {
   record_rollback_reports();
   backups_.expire_transfers();
   provider_.review_transfers();
+  entry_sender_.handle_tick();
+  entry_receiver_.discard_expired_entries(environment_.get_time());
   if (is_stopped()) return;
   replica_->handle_tick(environment_.get_time());
   membership_service_->advance_requests(store_state_.applied.index);
@@ -307,6 +340,7 @@ void Node::flush() {
   do {
     if (is_stopped()) return;
     has_new_proposal_ = false;
+    client_service_->propose_staged_writes();
     Result<consensus::Ready> ready = replica_->take_ready(environment_.get_time());
     if (!ready) return handle_storage_error(ready.error());
     if (const Result<void> stored = store_write_marker(ready->write_marker); !stored)
@@ -314,10 +348,9 @@ void Node::flush() {
     directory_->publish_changes();
     handle_role_change();
     if (ready->write) write_log(std::move(*ready->write));
-    for (const consensus::OutgoingMessage& outgoing : ready->messages) {
-      environment_.send_to_monitor(directory_->get_name(outgoing.recipient),
-                                   make_consensus_message(config_.cluster_id, outgoing.message));
-    }
+    for (consensus::OutgoingMessage& outgoing : ready->messages)
+      entry_sender_.send_consensus_message(outgoing.recipient, std::move(outgoing.message));
+    entry_sender_.advance_transfers(*replica_);
     apply_committed_entries(std::move(ready->committed_entries));
     for (; !waiting_batches_.empty() && waiting_batches_.front().back().entry.index <= ready->apply_limit;
          waiting_batches_.pop_front())

@@ -17,6 +17,7 @@
 #include "monitor/revocation_exchange.h"
 #include "monitor/service/backup_service.h"
 #include "monitor/service/client_service.h"
+#include "monitor/staging/entry_receiver.h"
 #include "monitor/sync/log_retention.h"
 #include "monitor/sync/sync_provider.h"
 #include "monitor/sync/sync_requester.h"
@@ -31,6 +32,7 @@ struct NodeConfig {
   std::set<std::string> revoked_keys;            // From the files outside the store.
   SyncConfig sync;
   WatchConfig watches;
+  std::size_t max_inline_entry_bytes = std::size_t{16} << 10;  // See EntrySender.
   Duration announcement_interval = std::chrono::milliseconds(200);
   // The store is flushed after each consensus.retained_log_bytes / 2 of entries, so the log can be trimmed,
   // and this often after an eighth of that, so a restart replays little.
@@ -149,6 +151,10 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
                                  MembershipService::Responder respond) override;
   [[nodiscard]] Result<void> dispatch_monitor_message(consensus::MonitorId sender, const Message& message);
 
+  void handle_consensus_message(consensus::MonitorId sender, const consensus::PeerMessage& message);
+  [[nodiscard]] Result<void> handle_staging_message(consensus::MonitorId sender, PeerMessageKind kind,
+ const Message& message);
+
   // The work of a Ready (node.cc).
   void write_log(consensus::LogWrite write);
   void apply_committed_entries(std::vector<consensus::Entry> entries);
@@ -243,6 +249,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   std::optional<MembershipService> membership_service_;
   FeatureGate feature_gate_{config_.name};
   LatencyTracker latency_;
+  EntrySender entry_sender_;
+  EntryReceiver entry_receiver_;
   map::MapService map_service_;
   std::optional<ClientService> client_service_;
   RevocationExchange revocations_{config_.cluster_id, config_.revoked_keys, environment_};

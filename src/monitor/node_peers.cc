@@ -77,7 +77,8 @@ void Node::resign_if_slow() {
   const std::optional<consensus::MonitorId> successor =
       latency_.finish_interval(config_.consensus.id, replica_->get_membership(), followers,
                                {counters_.applied_bytes + provider_.get_sent_bytes(),
-                                handled_status_.commit_index, handled_status_.uncommitted_bytes});
+                                handled_status_.commit_index, handled_status_.uncommitted_bytes,
+ entry_sender_.take_activity()});
   if (!successor) return;
   environment_.write_log(LogLevel::warning,
                          fmt::format("resigning in favor of {}: this monitor needs {:.3f} s for a commit",

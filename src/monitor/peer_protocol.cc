@@ -17,6 +17,16 @@ std::string_view get_header_text(const Message& message) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+Channel get_channel(PeerMessageKind kind) {
+  using enum PeerMessageKind;
+  if (kind == staged_append) return 0;
+  if (kind >= entry_fragment) return kSyncChannel;
+  if (kind >= read_index_request) return kHeartbeatChannel;
+  if (kind >= forwarded_request) return kForwardingChannel;
+  if (kind >= peer_probe) return kHeartbeatChannel;
+  return kind >= sync_request ? kSyncChannel : Channel{0};
+}
+
 }  // namespace
 
 Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind, Payload payload) {
@@ -27,12 +37,7 @@ Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind, Pay
   header += encode_feature_version(kLatestFeatureVersion);
   return {.payload = std::move(payload),
           .header = MessageHeader(std::as_bytes(std::span(header))),
-          .channel = kind == PeerMessageKind::read_index_request || kind == PeerMessageKind::read_index_reply
-                         ? kHeartbeatChannel
-                     : kind >= PeerMessageKind::forwarded_request ? kForwardingChannel
-                     : kind >= PeerMessageKind::peer_probe        ? kHeartbeatChannel
-                     : kind >= PeerMessageKind::sync_request      ? kSyncChannel
-                                                                  : Channel{0}};
+          .channel = get_channel(kind)};
 }
 
 Message make_peer_message(std::string_view cluster_id, PeerMessageKind kind,

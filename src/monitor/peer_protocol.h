@@ -30,9 +30,14 @@ enum class PeerMessageKind : std::uint8_t {
   revoked_keys = 13,
   read_index_request = 14,  // See service/read_index_source.h.
   read_index_reply = 15,
+  // See staging/entry_sender.h. The metadata of a fragment is the entry's ID, its size and the offset.
+  entry_fragment = 16,
+  staging_query = 17,
+  staging_reply = 18,
+  staged_append = 19,  // An append whose metadata has the index and the ID of each entry that it omits.
 };
 
-// Sync messages have their own channel, so that a consensus message waits for one fragment at most.
+// Syncs and staged entries have their own channel, so that a consensus message waits for one fragment at most.
 inline constexpr Channel kSyncChannel = 1;
 // Confirmation rounds and peer probes overtake a large entry, which can take longer than election_timeout.
 inline constexpr Channel kHeartbeatChannel = 2;

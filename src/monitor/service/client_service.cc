@@ -416,13 +416,25 @@ void ClientService::propose_write(Change write) {
     return reads_.add_read(client_name, std::move(client_keys),
                            std::move(identity));  // See answer_from_memory.
   }
+  fill_proposal(get_certificate_name(client_name), request);
+  Payload command = encode_client_command(request);
+  PendingWrite pending{client_name, {}, size_bytes, std::move(identity)};
+  if (!client::is_key_write(request) || client_name == kExpiryClientName ||
+      !entry_sender_.needs_staging(command))
+    return append_write(std::move(pending), std::move(command));
+  Request summary;
+  copy_accessed_keys(request, summary);
+  *summary.mutable_proposal() = request.proposal();
+  stage_write({std::move(pending), std::move(command), std::move(client_keys), std::move(summary)});
+}
+
+void ClientService::append_write(PendingWrite write, Payload command) {
+  const auto& [client_name, position, size_bytes, request] = write;
   if (!write_quota_.try_admit_request(client_name, size_bytes)) {
     return send_error(
         client_name, request,
         {ErrorCode::would_block, fmt::format("{} writes are pending", write_quota_.get_request_count())});
   }
-  fill_proposal(get_certificate_name(client_name), request);
-  Payload command = encode_client_command(request);
   // Only a damaged disk is worth blocking reads on the node's thread.
   if (host_.is_disk_damaged()) {
     const Result<void> applied = apply_command_to_overlay(volume_.get_store()->create_snapshot(), command);
@@ -432,12 +444,13 @@ void ClientService::propose_write(Change write) {
       return send_error(client_name, request, applied.error());
     }
   }
-  const auto position = replica_.propose_entry(std::move(command));
-  if (!position) {
+  const auto proposed = replica_.propose_entry(std::move(command));
+  if (!proposed) {
     write_quota_.release_request(client_name, size_bytes);
-    return send_error(client_name, request, position.error());
+    return send_error(client_name, request, proposed.error());
   }
-  writes_.push_back({client_name, *position, size_bytes, std::move(identity)});
+  write.position = *proposed;
+  writes_.push_back(std::move(write));
 }
 
 void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entries) {
@@ -573,6 +586,10 @@ void ClientService::fail_pending_requests() {
   for (const Change& change : std::exchange(queued_changes_, {})) {
     queue_quota_.release_request(change.client_name, change.size_bytes);
     send_error(change.client_name, change.request, {ErrorCode::unavailable, ""});
+  }
+  for (const StagedWrite& staged : std::exchange(staged_writes_, {})) {
+    finish_staging(staged);
+    send_error(staged.write.client_name, staged.write.identity, {ErrorCode::unavailable, ""});
   }
   reads_.fail_pending_reads();
   std::string leader_name = host_.get_followed_leader();

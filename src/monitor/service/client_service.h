@@ -12,12 +12,14 @@
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "map/map_service.h"
 #include "monitor/feature_gate.h"
 #include "monitor/service/lease_table.h"
 #include "monitor/service/read_queue.h"
 #include "monitor/service/watch_streams.h"
+#include "monitor/staging/entry_sender.h"
 #include "monitor/state/access_policy.h"
 #include "monitor/state/write_history.h"
 
@@ -61,9 +63,10 @@ class ClientService final : ReadQueueHost {
   static constexpr std::size_t kMaxPendingWriteCount = 8192;
   static constexpr std::size_t kMaxPendingWriteBytes = std::size_t{32} << 20;
 
-  ClientService(const WatchConfig& watch_config, consensus::Replica& replica, map::MapService& map_service,
+  ClientService(const WatchConfig& watch_config, consensus::Replica& replica, EntrySender& entry_sender, map::MapService& map_service,
                 Volume& volume, Environment& environment, ClientServiceHost& host)
       : replica_(replica),
+        entry_sender_(entry_sender),
         map_service_(map_service),
         volume_(volume),
         environment_(environment),
@@ -98,6 +101,7 @@ class ClientService final : ReadQueueHost {
   // Call when the role or the term changes, and when the monitor stops serving.
   void fail_pending_requests();
   void start_reads();
+  void propose_staged_writes();
   [[nodiscard]] std::vector<std::string> advance_watches();
 
   // Each change of the policy creates a new object.
@@ -125,6 +129,18 @@ class ClientService final : ReadQueueHost {
     std::size_t size_bytes = 0;
     client::proto::Request identity;  // The echoed fields, change_access, and client_id.
   };
+
+  struct StagedWrite {
+    PendingWrite write;
+    Payload command;
+    ClientKeys client_keys;
+    client::proto::Request summary;  // The accessed keys and the proposal.
+  };
+
+  // Large writes (client_service_staging.cc).
+  void stage_write(StagedWrite staged);
+  void finish_staging(const StagedWrite& staged);
+  [[nodiscard]] bool is_staged_write_allowed(StagedWrite& staged);
 
   [[nodiscard]] bool has_applied_current_term() const;
   void set_access_policy(std::shared_ptr<const client::proto::AccessPolicy> policy);
@@ -154,6 +170,7 @@ class ClientService final : ReadQueueHost {
   void answer_lease_request(const PendingRead& read);
   void fill_proposal(std::string_view certificate_name, client::proto::Request& request);
   void propose_write(Change write);
+  void append_write(PendingWrite write, Payload command);
   void confirm_write(const PendingWrite& write, const Result<WriteResult>& result);
   void serve_membership_request(const std::string& client_name, const ClientKeys& client_keys,
                                 const client::proto::Request& request);
@@ -171,6 +188,7 @@ class ClientService final : ReadQueueHost {
   void handle_client_read_error(const Error& error) override { host_.handle_client_read_error(error); }
 
   consensus::Replica& replica_;
+  EntrySender& entry_sender_;
   map::MapService& map_service_;
   Volume& volume_;
   Environment& environment_;
@@ -192,6 +210,8 @@ class ClientService final : ReadQueueHost {
   std::optional<std::uint64_t> leadership_id_;  // Drawn at the first write of each term.
   RequestQuota write_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
   std::deque<PendingWrite> writes_;  // The changes of the policy are a suffix. Only the last can revoke.
+  RequestQuota staging_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
+  std::list<StagedWrite> staged_writes_;
   RequestQuota queue_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
   std::deque<Change> queued_changes_;
   // The requests that the map and membership services have not answered, except for member list queries.

@@ -18,6 +18,7 @@ inline constexpr FeatureVersion kDaemonFlagsFeatureVersion{2};
 inline constexpr FeatureVersion kReadIndexFeatureVersion{2};  // Only the leader must support it.
 inline constexpr FeatureVersion kQuotaFeatureVersion{2};
 inline constexpr FeatureVersion kEventFeatureVersion{2};
+inline constexpr FeatureVersion kStagingFeatureVersion{2};
 inline constexpr FeatureVersion kLatestFeatureVersion{2};
 
 // The body of CommandKind::enable_features, and the stored record.

@@ -24,6 +24,7 @@ struct ClusterSettings {
   int disk_stall_per_mille = 0;  // A stalled task takes up to 50 times longer.
   std::size_t sync_chunk_bytes = 256;
   std::uint64_t sync_window_chunks = 4;
+  std::size_t max_inline_entry_bytes = std::size_t{16} << 10;
   int sync_latency_divisor = 1;  // Shortens the disk tasks of a transfer.
   // A monitor that starts while it is set does not pad, and so writes a log of release 0.3.0.
   bool is_earlier_release = false;

@@ -34,7 +34,12 @@ void Network::send_packet(Packet packet) {
 }
 
 void Network::schedule_arrival(Packet packet) {
-  TimePoint time = scheduler_.get_time() + scheduler_.draw_duration(conditions.max_latency);
+  constexpr std::size_t kFramingBytes = 100;
+  TimePoint& send_end_time = send_end_times_[packet.sender];
+  send_end_time = std::max(send_end_time, scheduler_.get_time()) +
+                  ports[packet.sender].send_time_per_byte *
+                      static_cast<Duration::rep>(packet.message.payload.size() + kFramingBytes);
+  TimePoint time = send_end_time + scheduler_.draw_duration(conditions.max_latency);
   for (const MonitorId id : {packet.sender, packet.recipient}) {
     time += ports[id].delay;
     if (packet.message.payload.size() > ports[id].max_packet_bytes)

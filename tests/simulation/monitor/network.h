@@ -42,6 +42,8 @@ struct PortConditions {
   Duration delay{};
   // A larger packet closes its link, as it would stall a TCP connection.
   std::size_t max_packet_bytes = SIZE_MAX;
+  // What it sends takes this long for each byte, in one queue for all recipients.
+  Duration send_time_per_byte{};
 };
 
 class Network {
@@ -77,6 +79,7 @@ class Network {
   std::function<void(const Packet&)> deliver_;
   std::array<MonitorSet, consensus::kMaxMonitors> open_links_;
   std::array<std::array<TimePoint, consensus::kMaxMonitors>, consensus::kMaxMonitors> arrival_times_{};
+  std::array<TimePoint, consensus::kMaxMonitors> send_end_times_{};
   std::vector<Packet> held_packets_;
   std::uint64_t fingerprint_ = 0;
 };

@@ -58,6 +58,7 @@ PacketKind classify_message(const Message& message) {
   if (map::is_map_message(message)) return kOtherKind;
   switch (monitor::decode_peer_header(kClusterId, message).value()) {
     case PeerMessageKind::consensus:
+    case PeerMessageKind::staged_append:
       return get_kind(consensus::decode_message(message.payload).value().type);
     case PeerMessageKind::sync_request:
       return kSyncRequestKind;
@@ -160,6 +161,7 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
                                       .extends_log_limit = settings.extends_log_limit},
                              .watches = {.progress_bytes = settings.consensus.retained_log_bytes / 16,
                                          .recent_key_bytes = settings.consensus.cache_bytes}};
+  config.max_inline_entry_bytes = settings.max_inline_entry_bytes;
   config.disk_verification_interval =
       settings.disk_verification_interval.value_or(config.disk_verification_interval);
   incarnation_ = incarnation_.get_next();

@@ -141,19 +141,6 @@ TEST_F(SlowLeaderScenarioTest, LeaderStaysWhileItsLinkSendsALargeValue) {
   expect_no_further_election(1);
 }
 
-using SlowLinkKnownIssueTest = SlowLeaderScenarioTest;
-
-// The link takes longer than this test for a message above 512 KiB.
-TEST_F(SlowLinkKnownIssueTest, SmallWriteWaitsForALargeValue) {
-  start_cluster();
-  cluster->network.ports[ids[0]].max_packet_bytes = 512 << 10;
-  workload->submit_put(*cluster, "large", std::string(1 << 20, 'v'));
-  workload->submit_put(*cluster, "small", "value");
-  cluster->scheduler.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(dump_records(ids[0]).contains("ksmall")) << "the small write waits",
-                          "the small write waits");
-}
-
 using CpuShortageKnownIssueTest = SlowLeaderScenarioTest;
 
 // The delay of the apply lane stands for the CPU time of the large value on saturated cores. It ends before

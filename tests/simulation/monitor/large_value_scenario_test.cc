@@ -1,0 +1,106 @@
+// Large values, which the leader stages in its followers' memory before they enter the log.
+#include "simulation/monitor/scenario.h"
+
+namespace seqlink::monitor_simulation {
+namespace {
+
+class LargeValueScenarioTest : public ScenarioTest {
+ protected:
+  static constexpr Duration kSlowByteTime = 16us;  // 500 kbit/s.
+
+  void set_byte_time(Duration time) {
+    for (PortConditions& port : cluster->network.ports) port.send_time_per_byte = time;
+  }
+
+  void submit_value(const std::string& key, std::size_t size_bytes) {
+    std::string value(size_bytes, '\0');
+    for (std::size_t index = 0; index < size_bytes; ++index) value[index] = static_cast<char>(index % 251);
+    workload->submit_put(*cluster, key, value);
+  }
+
+  bool has_key(MonitorId id, const std::string& key) {
+    return get_node(id).get_store()->create_snapshot()->read_value("k" + key).value().has_value();
+  }
+
+  void wait_for_key(MonitorId id, const std::string& key, Duration timeout) {
+    for (Duration time{}; !has_key(id, key); time += 50ms) {
+      ASSERT_LT(time, timeout) << key << " is missing on monitor " << id;
+      cluster->scheduler.run_for(50ms);
+    }
+  }
+};
+
+// The four copies take 67 s on the leader's link.
+TEST_F(LargeValueScenarioTest, SlowLinkCausesNoElectionAndSmallWritesPass) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster(seed);
+    set_byte_time(kSlowByteTime);
+    submit_value("large", 1 << 20);
+    for (int count = 0; count < 20; ++count) {
+      cluster->scheduler.run_for(1500ms);
+      const std::string key = fmt::format("small{}", count);
+      submit_value(key, 10);
+      wait_for_key(ids[0], key, 1500ms);
+    }
+    EXPECT_FALSE(has_key(ids[0], "large"));
+    for (const MonitorId id : ids) wait_for_key(id, "large", 150s);
+    EXPECT_EQ(cluster->checker.coverage.election_count, 1);
+    set_byte_time({});
+    verify_cluster();
+  }
+}
+
+TEST_F(LargeValueScenarioTest, SmallerStagedValuePassesALargerOne) {
+  start_cluster();
+  set_byte_time(800ns);
+  submit_value("large", 8 << 20);
+  cluster->scheduler.run_for(1s);
+  submit_value("medium", 32 << 10);
+  wait_for_key(ids[0], "medium", 1s);
+  EXPECT_FALSE(has_key(ids[0], "large"));
+}
+
+// Such round trips come from distance or from saturated CPUs. They do not depend on the size of a burst.
+TEST_F(LargeValueScenarioTest, LongAndVaryingRoundTripsDoNotStopTheTransfer) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    start_cluster(seed);
+    cluster->network.conditions.max_latency = 80ms;
+    submit_value("large", 4 << 20);
+    wait_for_key(ids[0], "large", 15s);
+  }
+}
+
+TEST_F(LargeValueScenarioTest, FollowerThatLosesItsStagedBytesGetsThemAgain) {
+  start_cluster();
+  set_byte_time(800ns);
+  cluster->pause_monitor(ids[3]);
+  cluster->pause_monitor(ids[4]);
+  submit_value("large", 1 << 20);
+  cluster->scheduler.run_for(500ms);
+  ASSERT_FALSE(has_key(ids[0], "large"));
+  cluster->resume_monitor(ids[3]);
+  cluster->restart_monitor(ids[1]);
+  wait_for_key(ids[0], "large", 10s);
+  cluster->resume_monitor(ids[4]);
+  for (const MonitorId id : ids) wait_for_key(id, "large", 10s);
+  verify_cluster();
+}
+
+TEST_F(LargeValueScenarioTest, LostAndReorderedFragmentsAreRepeated) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    start_cluster(seed);
+    cluster->network.conditions = {.loss_per_mille = 50, .reorder_per_mille = 100, .duplicate_per_mille = 100};
+    for (int count = 0; count < 4; ++count) submit_value(fmt::format("large{}", count), 600 << 10);
+    for (int step = 0; step < 40; ++step) {
+      cluster->scheduler.run_for(200ms);
+      cluster->network.release_packets(300);
+    }
+    cluster->network.conditions = {};
+    for (int count = 0; count < 4; ++count) wait_for_key(ids[1], fmt::format("large{}", count), 10s);
+    verify_cluster();
+  }
+}
+
+}  // namespace
+}  // namespace seqlink::monitor_simulation
