@@ -114,6 +114,9 @@ void bind_cluster_client(py::module_& module) {
       .def(py::init(create_client), "config_path"_a, py::kw_only(), "confirm_on_receive"_a = true,
            "flush_timeout"_a = kDefaultFlushTimeoutSeconds)
       .def("wait_for_map", &wait_for_map, "timeout"_a = py::none(), py::kw_only(), "min_epoch"_a = 0)
+      .def(
+          "get_monitor_client", [](Self self) { return ClosableClient(self.share_monitor_client()); },
+          py::keep_alive<0, 1>())
       .def("get_map_epoch", [](Self self) { return self.get_cluster_client().get_map_epoch().value; })
       .def("get_map",
            [](Self self) {

@@ -19,6 +19,8 @@ class ClosableClient {
     }));
   }
 
+  explicit ClosableClient(std::shared_ptr<MonitorClient> client) : client_(std::move(client)) {}
+
   // Returns the value of operation(client), which runs without the GIL.
   auto call_client(const auto& operation) const {
     std::shared_ptr<MonitorClient> client = get_client();

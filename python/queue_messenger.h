@@ -34,6 +34,9 @@ class QueueMessenger {
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
   // Precondition: it was constructed from a ProcessConfig.
   [[nodiscard]] ClusterClient& get_cluster_client() const { return *cluster_client_; }
+  [[nodiscard]] std::shared_ptr<MonitorClient> share_monitor_client() const {
+    return {cluster_client_, &cluster_client_->get_monitor_client()};
+  }
   [[nodiscard]] QueueSession open_session(const std::string& peer_name);
   std::shared_ptr<Timer> start_timer(double delay);
   bool cancel_call(std::uint64_t call_id);

@@ -15,6 +15,7 @@
 
 #include "seqlink/cluster_map.h"
 #include "seqlink/messenger.h"
+#include "seqlink/monitor_client.h"
 #include "seqlink/process_config.h"
 
 namespace seqlink {
@@ -33,7 +34,8 @@ class ClusterClient {
   // Handlers may run before this returns. Errors: invalid_argument, and those of Messenger::create.
   [[nodiscard]] static Result<std::unique_ptr<ClusterClient>> create(const ProcessConfig& config,
                                                                      Handlers handlers = {},
-                                                                     MapChangeHandler on_map_change = {});
+                                                                     MapChangeHandler on_map_change = {},
+ MonitorClientOptions monitor_options = {});
 
   ClusterClient(const ClusterClient&) = delete;
   ClusterClient& operator=(const ClusterClient&) = delete;
@@ -49,6 +51,10 @@ class ClusterClient {
   [[nodiscard]] Messenger& get_messenger() const;
   // What the daemons get from Session::get_peer_client_id.
   [[nodiscard]] ClientId get_client_id() const { return get_messenger().get_client_id(); }
+
+  // The store, on the session and the thread that carry the map. So a callback that blocks also delays the map.
+  // After shutdown, its calls fail with shutting_down.
+  [[nodiscard]] MonitorClient& get_monitor_client() const { return *monitor_client_; }
 
   [[nodiscard]] MapEpoch get_map_epoch() const;
   [[nodiscard]] std::optional<DaemonInfo> find_daemon(std::string_view name) const;
@@ -67,13 +73,15 @@ class ClusterClient {
   // Uses `credentials` for later handshakes, with daemons and with monitors. No session is reset.
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
 
-  // Stops following the map, and shuts the messenger down.
+  // Stops following the map, and shuts the messenger and the monitor client down. Must not run in a callback
+  // of the latter.
   void shutdown();
 
  private:
   explicit ClusterClient(std::unique_ptr<cluster::ClientRuntime> runtime);
 
   std::unique_ptr<cluster::ClientRuntime> runtime_;
+  std::unique_ptr<MonitorClient> monitor_client_;
 };
 
 }  // namespace seqlink

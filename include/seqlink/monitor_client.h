@@ -390,6 +390,7 @@ class MonitorClient {
   [[nodiscard]] ClientId get_client_id() const;
 
  private:
+  friend class ClusterClient;
   friend class DaemonAdmin;
   friend class MonitorAdmin;
   struct State;

@@ -122,17 +122,6 @@ MonitorClient::~MonitorClient() {
 
 Result<std::unique_ptr<MonitorClient>> MonitorClient::create(const ProcessConfig& config,
                                                              MonitorClientOptions options) try {
-  if (config.messenger.peer_addresses.empty()) {
-    return make_error(ErrorCode::invalid_argument, "messenger.peer_addresses lists no monitor");
-  }
-  for (const auto& monitor : config.messenger.peer_addresses)
-    SEQLINK_RETURN_IF_ERROR(validate_name(monitor.first));
-  if (options.request_timeout <= Duration::zero() || options.request_timeout > kMaxRequestTimeout) {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("request_timeout {} s must be above 0 and at most {} s",
-                                  std::chrono::duration<double>(options.request_timeout).count(),
-                                  kMaxRequestTimeout.count()));
-  }
   auto router = RequestRouter::create(config, options);
   SEQLINK_RETURN_IF_ERROR(router);
   return std::unique_ptr<MonitorClient>(new MonitorClient(std::make_unique<State>(std::move(*router))));

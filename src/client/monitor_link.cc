@@ -11,6 +11,10 @@ namespace {
 // The monitors replace a dead or paused leader sooner.
 constexpr Duration kProbeTimeout = std::chrono::seconds(1);
 
+SessionStatus get_session_status(const MonitorLink& link) {
+  return link.session ? link.session.get_status() : SessionStatus{};
+}
+
 bool is_link_silent(const MonitorLink& link, TimePoint now) {
   return link.is_probe_outstanding &&
          now - std::max(link.last_probe_time, link.progress_time) >= kProbeTimeout;
@@ -19,7 +23,7 @@ bool is_link_silent(const MonitorLink& link, TimePoint now) {
 }  // namespace
 
 bool is_client_refused(const MonitorLink& link) {
-  const SessionStatus status = link.session.get_status();
+  const SessionStatus status = get_session_status(link);
   if (status.connection.state != ConnectionState::disconnected) return link.is_of_another_cluster;
   // After a renewal, the old certificate's connection is closed with such an error, and the next one
   // succeeds.
@@ -31,12 +35,12 @@ bool is_client_refused(const MonitorLink& link) {
 }
 
 bool has_connection_failed(const MonitorLink& link) {
-  const SessionStatus status = link.session.get_status();
+  const SessionStatus status = get_session_status(link);
   return status.connection.state == ConnectionState::disconnected && status.last_connection_error_code;
 }
 
 bool is_at_resource_limit(const MonitorLink& link) {
-  const SessionStatus status = link.session.get_status();
+  const SessionStatus status = get_session_status(link);
   return status.connection.state == ConnectionState::disconnected &&
          status.last_connection_error_code == ErrorCode::resource_exhausted;
 }
@@ -47,7 +51,7 @@ void update_link_progress(MonitorLink& link, TimePoint now) {
   constexpr std::uint64_t kMinProgressBytes = 1024;
   constexpr Duration kMaxSampleAge = std::chrono::seconds(1);
   if (!link.is_probe_outstanding || now - link.last_probe_time < kMinProbeAge) return;
-  const std::uint64_t byte_count = link.session.get_status().transferred_bytes;
+  const std::uint64_t byte_count = get_session_status(link).transferred_bytes;
   // A new connection starts at 0.
   if (link.transferred_bytes && byte_count >= *link.transferred_bytes) {
     if (byte_count - *link.transferred_bytes >= kMinProgressBytes) {
@@ -74,7 +78,8 @@ bool is_forwarding_in_progress(const MonitorLinks& links, TimePoint now) {
 }
 
 std::string describe_link(const MonitorLink& link) {
-  const SessionStatus status = link.session.get_status();
+  if (!link.session) return "not contacted";
+  const SessionStatus status = get_session_status(link);
   if (status.connection.state == ConnectionState::disconnected) {
     // A failed dial's description starts with the address.
     const std::string address = to_string(link.address);

@@ -12,7 +12,9 @@ namespace seqlink::client {
 
 struct MonitorLink {
   Address address;
-  Session session;
+  Session session;  // Empty while the client needs none.
+  bool is_held = false;  // See RequestRouter::hold_session.
+  TimePoint last_use_time;
   bool is_probe_outstanding = false;
   TimePoint last_probe_time;
   bool is_probe_forwarded = false;
@@ -31,6 +33,7 @@ struct MonitorLink {
   std::string wait_reason;          // From its latest refusal.
   std::string leader_name;          // Likewise.
   TimePoint refusal_time;           // Likewise.
+  std::optional<TimePoint> first_refusal_time;  // Since it last served.
 };
 
 using MonitorLinks = std::map<std::string, MonitorLink>;  // By monitor name.

@@ -31,6 +31,8 @@ class MonitorSelector {
   // poll_target_change returns true next. Precondition: `names` is not empty.
   void set_monitors(const std::vector<std::string>& names);
 
+  void set_silence_timeout(Duration timeout) { timeouts_.silence = timeout; }
+
   // Makes `name` the target, for example because it has said that it leads.
   void select_target(std::string_view name);
 

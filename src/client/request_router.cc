@@ -6,10 +6,10 @@
 #include <random>
 
 #include "client/revoked_keys_file.h"
-#include "common/allocation.h"
 #include "common/log.h"
 #include "common/result.h"
 #include "config/config_loader.h"
+#include "map/map_message.h"
 
 namespace seqlink::client {
 namespace {
@@ -26,6 +26,9 @@ constexpr auto kWatchRetryDelay = milliseconds(250);
 constexpr MonitorSelector::Timeouts kSelectorTimeouts{.silence = milliseconds(300),
                                                       .retry_delay = milliseconds(10)};
 
+// A forwarded request also waits while the monitors replace a paused leader.
+constexpr auto kForwardingSilenceTimeout = milliseconds(600);
+
 constexpr std::string_view kRemovedMonitorCause = "it is no longer a member of the cluster";
 
 thread_local bool is_running_completion = false;
@@ -35,6 +38,18 @@ std::string generate_client_id() {
   std::string id(kClientIdBytes, '\0');
   std::ranges::generate(id, [&] { return static_cast<char>(device()); });
   return id;
+}
+
+Result<void> validate_arguments(const ProcessConfig& config, const MonitorClientOptions& options) {
+  if (config.messenger.peer_addresses.empty())
+    return make_error(ErrorCode::invalid_argument, "messenger.peer_addresses lists no monitor");
+  for (const auto& monitor : config.messenger.peer_addresses)
+    SEQLINK_RETURN_IF_ERROR(validate_name(monitor.first));
+  if (options.request_timeout > Duration::zero() && options.request_timeout <= kMaxRequestTimeout) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    fmt::format("request_timeout {} s must be above 0 and at most {} s",
+                                std::chrono::duration<double>(options.request_timeout).count(),
+                                kMaxRequestTimeout.count()));
 }
 
 }  // namespace
@@ -58,18 +73,54 @@ bool RequestRouter::PendingRequest::is_outstanding_on(const Session& session) co
                              [&](const auto& attempt) { return attempt.second == session; });
 }
 
-RequestRouter::RequestRouter(const ProcessConfig& config, MonitorClientOptions options)
+RequestRouter::RequestRouter(const ProcessConfig& config, MonitorClientOptions options,
+                             std::optional<SubscriberHandlers> subscriber)
     : options_(options),
+      subscriber_(std::move(subscriber)),
       client_id_(generate_client_id()),
       directory_(config),
       selector_(directory_.list_monitor_names(), static_cast<unsigned char>(client_id_[0]),
                 kSelectorTimeouts),
       followers_(static_cast<unsigned char>(client_id_[1])),
-      window_(options.request_timeout) {}
+      window_(options.request_timeout) {
+  const PeerRole role = get_peer_role(config.messenger.name);
+  if (subscriber_ || (role != PeerRole::admin && role != PeerRole::monitor))
+    policy_.emplace(selector_.get_target(), subscriber_.has_value(), Clock::now());
+}
+
+Handlers RequestRouter::make_handlers() {
+  const auto handle_delivery = [this](Delivery& delivery) {
+    if (subscriber_ && map::is_map_message(delivery.message)) return subscriber_->on_message(delivery);
+    const Result<MessageType> type = get_message_type(delivery.message);
+    if (type == MessageType::watch_events) return handle_watch_events(delivery);
+    run_locked([&] { handle_message(delivery); });
+    if (subscriber_ && type == MessageType::directory) subscriber_->on_message(delivery);
+  };
+  const auto report_connection = [this](const Session& session, bool is_connected) {
+    if (const auto listener = get_stream_listener(); listener && !is_connected)
+      listener->handle_disconnect(session);
+    if (subscriber_) subscriber_->on_connection_change(session, is_connected);
+  };
+  return {.on_message = handle_delivery,
+          .on_reset =
+              [=, this](const Session& session, ResetNotice&) {
+                run_locked([&] { handle_reset(session); });
+                report_connection(session, false);
+              },
+          .on_writable = [this](const Session&) { run_locked([] {}); },
+          .on_connection_change =
+              [=, this](const Session& session, const ConnectionChange& change) {
+                const bool is_connected = change.state != ConnectionState::disconnected;
+                run_locked([&] { handle_connection_change(session, is_connected); });
+                report_connection(session, is_connected);
+              }};
+}
 
 Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig& config,
-                                                             MonitorClientOptions options) {
-  std::unique_ptr<RequestRouter> owner(new RequestRouter(config, options));
+                                                             MonitorClientOptions options,
+                                                             std::optional<SubscriberHandlers> subscriber) {
+  SEQLINK_RETURN_IF_ERROR(validate_arguments(config, options));
+  std::unique_ptr<RequestRouter> owner(new RequestRouter(config, options, std::move(subscriber)));
   RequestRouter* router = owner.get();
   SEQLINK_RETURN_IF_ERROR(load_revoked_keys(config, router->directory_));
   if (get_peer_role(config.messenger.name) == PeerRole::admin) {
@@ -87,38 +138,24 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
   messenger_config.dispatch_threads = 1;
   messenger_config.application_loops = false;
   messenger_config.busy_poll_time = {};
-  Handlers handlers{.on_message =
-                        [=](Delivery& delivery) {
-                          if (get_message_type(delivery.message) == MessageType::watch_events)
-                            return router->handle_watch_events(delivery);
-                          router->run_locked([&] { router->handle_message(delivery); });
-                        },
-                    .on_reset =
-                        [=](const Session& session, ResetNotice&) {
-                          router->run_locked([&] { router->handle_reset(session); });
-                          if (const auto listener = router->get_stream_listener())
-                            listener->handle_disconnect(session);
-                        },
-                    .on_writable = [=](const Session&) { router->run_locked([] {}); },
-                    .on_connection_change =
-                        [=](const Session& session, const ConnectionChange& change) {
-                          router->handle_connection_change(session,
-                                                           change.state != ConnectionState::disconnected);
-                        }};
   fit_channels_to_protocol(messenger_config);
   const std::lock_guard lock(router->mutex_);
-  auto messenger = Messenger::create(std::move(messenger_config), std::move(handlers));
+  auto messenger = Messenger::create(std::move(messenger_config), router->make_handlers());
   SEQLINK_RETURN_IF_ERROR(messenger);
   router->messenger_ = std::move(*messenger);
   router->apply_directory();
-  const auto handle_edit = [=](const std::map<std::string, Address>& addresses) {
-    router->run_locked([&] {
-      router->directory_.apply_configured_monitors(addresses);
-      router->apply_directory();
-    });
-  };
-  config::start_config_reload(*router->messenger_, config, {.on_monitor_address_change = handle_edit});
+  if (router->subscriber_) return owner;
+  config::start_config_reload(
+      *router->messenger_, config,
+      {.on_monitor_address_change = std::bind_front(&RequestRouter::apply_configured_monitors, router)});
   return owner;
+}
+
+void RequestRouter::apply_configured_monitors(const std::map<std::string, Address>& addresses) {
+  run_locked([&] {
+    directory_.apply_configured_monitors(addresses);
+    apply_directory();
+  });
 }
 
 void RequestRouter::close_router() {
@@ -186,7 +223,7 @@ bool RequestRouter::is_in_completion() { return is_running_completion; }
 void RequestRouter::add_request(PendingRequest&& pending) {
   const std::uint64_t number = next_request_number_++;
   pending.request.set_request_number(number);
-  if (is_store_write(pending.request)) pending.request.set_client_id(client_id_);
+  if (is_store_write(pending.request) || pending.request.has_watch()) pending.request.set_client_id(client_id_);
   if (!has_side_effect(pending.request) || pending.request.has_transaction())
     pending.request.set_max_response_bytes(messenger_->get_max_message_bytes(kReadChannel));
   if (pending.request.has_local_read())
@@ -233,9 +270,13 @@ void RequestRouter::add_request(PendingRequest&& pending) {
     direct_requests_.emplace(number, std::move(pending));
     return;
   }
+  if (policy_) policy_->record_message(pending.size_bytes, now);
   // After an idle period the target may have lost its leadership, or its quorum.
   if (leader_requests_.empty() && now > next_probe_time_) {
     is_target_leader_ = false;
+    if (prefers_forwarding(now) && policy_->get_home() != selector_.get_target() &&
+        monitors_.at(policy_->get_home()).is_connected)
+      selector_.select_target(policy_->get_home());
     // The selector's deadlines stay if they show a fault, because one request may be too short to reach them.
     const MonitorLink& link = monitors_.at(selector_.get_target());
     if (!link.is_probe_outstanding && !has_connection_failed(link))
@@ -255,7 +296,7 @@ void RequestRouter::add_request(PendingRequest&& pending) {
 
 void RequestRouter::handle_message(const Delivery& delivery) {
   const std::string& name = delivery.session.get_peer_name();
-  if (!monitors_.contains(name)) return;
+  if (!monitors_.contains(name) || monitors_.at(name).session != delivery.session) return;
   const Result<MessageType> type = get_message_type(delivery.message);
   if (type == MessageType::watch_progress) return handle_watch_progress(delivery.message);
   if (type == MessageType::directory) {
@@ -268,6 +309,7 @@ void RequestRouter::handle_message(const Delivery& delivery) {
     has_directory_ = has_directory_ || has_changed.has_value();
     if (has_changed.value_or(false)) apply_directory();
     if (!reported_keys_.empty()) report_revoked_keys(delivery);
+    schedule_session_update();
     return;
   }
   proto::Response response;
@@ -281,6 +323,7 @@ void RequestRouter::handle_message(const Delivery& delivery) {
     }
     handle_probe_response(name, response);
   } else {
+    if (policy_) policy_->record_message(delivery.message.payload.size(), Clock::now());
     handle_response(name, std::move(response));
   }
 }
@@ -315,16 +358,8 @@ void RequestRouter::apply_directory() {
   directory_.configure_messenger(*messenger_);
   const std::map<std::string, Address>& addresses = directory_.get_monitors();
   for (const auto& [name, address] : addresses) {
-    if (!monitors_.contains(name)) {
-      Result<Session> session = messenger_->open_session(name);
-      while (!session && session.error().code == ErrorCode::resource_exhausted) {
-        handle_allocation_failure();
-        session = messenger_->open_session(name);
-      }
-      if (!session) return;  // The names are valid, so the messenger is shutting down.
-      monitors_[name].session = *session;
-    }
-    monitors_.at(name).address = address;
+    monitors_[name].address = address;
+    if (!policy_) open_session(name);
   }
   for (auto entry = direct_requests_.begin(); entry != direct_requests_.end();) {
     const auto& [number, pending] = *entry++;
@@ -334,11 +369,12 @@ void RequestRouter::apply_directory() {
   }
   std::erase_if(monitors_, [&](const auto& monitor) {
     if (addresses.contains(monitor.first)) return false;
-    monitor.second.session.close();
+    if (monitor.second.session) monitor.second.session.close();
     return true;
   });
   if (!addresses.contains(selector_.get_target())) is_target_leader_ = false;
   selector_.set_monitors(directory_.list_monitor_names());
+  update_sessions();
 }
 
 void RequestRouter::record_position(const proto::Response& response) {
@@ -369,6 +405,7 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
     return send_probe(name, Clock::now());
   }
   link.wait_reason = "it leads, and has not completed the request";
+  link.first_refusal_time.reset();
   const TimePoint now = Clock::now();
   quorum_time_ = now;
   selector_.handle_reply(name, /*is_still_waiting=*/false, now);
@@ -376,6 +413,7 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   next_probe_time_ = now + get_probe_interval();
   selector_.select_target(name);
   if (std::exchange(is_target_leader_, true)) return;
+  if (policy_) policy_->handle_serving_monitor(name, now);
   unsent_numbers_.clear();
   unsent_renewal_numbers_.clear();
   held_numbers_.clear();
@@ -400,6 +438,7 @@ void RequestRouter::handle_watch_progress(const Message& message) {
 
 void RequestRouter::handle_refusal(const std::string& name, const proto::Response& response) {
   MonitorLink& link = monitors_.at(name);
+  const bool has_new_leader = !response.leader_name().empty() && response.leader_name() != link.leader_name;
   link.leader_name = response.leader_name();
   link.wait_reason = response.error_message();
   if (link.wait_reason.empty()) {
@@ -409,10 +448,12 @@ void RequestRouter::handle_refusal(const std::string& name, const proto::Respons
   if (name == selector_.get_target()) is_target_leader_ = false;
   const TimePoint now = Clock::now();
   link.refusal_time = now;
+  if (keep_refusing_target(name, has_new_leader, now)) return;
   selector_.handle_redirect(name, response.leader_name(), now);
   // The selector avoids a suspected leader until that replies, which needs a request.
   const auto leader = monitors_.find(response.leader_name());
-  if (leader != monitors_.end() && now - leader->second.last_probe_time >= kProbeInterval) {
+  const bool is_served = policy_ && is_target_leader_;
+  if (leader != monitors_.end() && !is_served && now - leader->second.last_probe_time >= kProbeInterval) {
     send_probe(leader->first, now);
   }
 }
@@ -495,24 +536,20 @@ void RequestRouter::handle_failed_attempt(const std::string& name, PendingReques
 }
 
 void RequestRouter::handle_connection_change(const Session& session, bool is_connected) {
-  run_locked([&] {
-    selector_.handle_connection_change(session.get_peer_name(), is_connected, Clock::now());
-    const auto monitor = monitors_.find(session.get_peer_name());
-    if (monitor != monitors_.end() && monitor->second.session == session)
-      monitor->second.is_connected = is_connected;
-  });
-  if (const auto listener = get_stream_listener(); listener && !is_connected)
-    listener->handle_disconnect(session);
+  const auto monitor = monitors_.find(session.get_peer_name());
+  if (monitor == monitors_.end() || monitor->second.session != session) return;
+  monitor->second.is_connected = is_connected;
+  selector_.handle_connection_change(monitor->first, is_connected, Clock::now());
+  update_sessions();
 }
 
 void RequestRouter::handle_reset(const Session& session) {
   const std::string& name = session.get_peer_name();
   const auto monitor = monitors_.find(name);
-  if (is_closed_ || monitor == monitors_.end()) return;
-  MonitorLink& link = monitor->second;
-  link = {.address = link.address, .session = messenger_->open_session(name).value_or(session)};
-  if (name == selector_.get_target()) is_target_leader_ = false;
-  selector_.handle_connection_change(name, false, Clock::now());
+  if (is_closed_ || monitor == monitors_.end() || monitor->second.session != session) return;
+  forget_session(name);
+  if (!policy_) open_session(name);
+  update_sessions();
 }
 
 void RequestRouter::handle_tick(TimePoint tick_time) {
@@ -522,6 +559,10 @@ void RequestRouter::handle_tick(TimePoint tick_time) {
   }
   const TimePoint now = Clock::now();
   for (auto& [name, link] : monitors_) update_link_progress(link, now);
+  // Only a refused dial is a connection change, and no other monitor has been dialed meanwhile.
+  if (const MonitorLink& target = monitors_.at(selector_.get_target());
+      policy_ && !leader_requests_.empty() && !target.is_connected && has_connection_failed(target))
+    selector_.handle_connection_change(selector_.get_target(), false, now);
   expire_requests(now);
 }
 
@@ -540,20 +581,25 @@ void RequestRouter::advance_requests() {
   if (leader_requests_.empty() && direct_requests_.empty()) return;
   const TimePoint now = Clock::now();
   for (auto& [number, pending] : direct_requests_) {
-    const Session& session = monitors_.at(pending.monitor_name).session;
-    if (pending.is_outstanding_on(session)) continue;
+    open_session(pending.monitor_name);
+    MonitorLink& link = monitors_.at(pending.monitor_name);
+    if (!link.session || pending.is_outstanding_on(link.session)) continue;
     pending.request.set_cluster_id(directory_.get_cluster_id());
     // After a refusal, the next tick tries again.
-    std::ignore = send_attempt(pending, session);
+    std::ignore = send_attempt(pending, link, now);
   }
   if (!leader_requests_.empty()) {
+    selector_.set_silence_timeout(prefers_forwarding(now) ? kForwardingSilenceTimeout
+                                                          : kSelectorTimeouts.silence);
     if (selector_.poll_target_change(now)) {
       is_target_leader_ = false;
       next_probe_time_ = now;
     }
     if (now >= next_probe_time_) {
       next_probe_time_ = now + kProbeInterval;
-      selector_.handle_request_sent(now);
+      // The leader has already left a request unanswered for kProbeInterval.
+      const bool is_leader_late = is_target_leader_ && !has_only_sent_watches();
+      selector_.handle_request_sent(is_leader_late ? now - kProbeInterval / 2 : now);
       send_probe(selector_.get_target(), now);
     }
     send_unsent_requests(now);
@@ -598,8 +644,8 @@ std::set<std::uint64_t>& RequestRouter::get_unsent_numbers(const PendingRequest&
 }
 
 bool RequestRouter::send_to_target(PendingRequest& pending, TimePoint now) {
-  const MonitorLink& link = monitors_.at(selector_.get_target());
-  const std::string_view unreachable_leader = get_unreachable_leader(monitors_, link, now);
+  MonitorLink& link = monitors_.at(selector_.get_target());
+  const std::string_view unreachable_leader = choose_forwarding_leader(link, now);
   // Release 0.4.0 refuses a transaction above 16 KiB before it parses the request_number, so that attempt
   // would stay unanswered.
   if (needs_transactions(pending.request) && (link.lacks_transactions || link.leader_lacks_transactions)) {
@@ -625,31 +671,35 @@ bool RequestRouter::send_to_target(PendingRequest& pending, TimePoint now) {
   }
   if (pending.request.unreachable_leader() != unreachable_leader)
     pending.request.set_unreachable_leader(std::string(unreachable_leader));
-  return send_attempt(pending, link.session);
+  return send_attempt(pending, link, now);
 }
 
 void RequestRouter::send_probe(const std::string& name, TimePoint now) {
   MonitorLink& link = monitors_.at(name);
-  if (link.is_probe_outstanding) return;
+  open_session(name);
+  if (!link.session || link.is_probe_outstanding) return;
   proto::Request probe;
   probe.set_request_number(kProbeNumber);
   probe.set_cluster_id(directory_.get_cluster_id());
   // A second follower's OK would repeat the requests that are still on their way through the first.
   if ((is_target_leader_ && name == selector_.get_target()) || !is_forwarding_in_progress(monitors_, now))
-    probe.set_unreachable_leader(std::string(get_unreachable_leader(monitors_, link, now)));
+    probe.set_unreachable_leader(std::string(choose_forwarding_leader(link, now)));
   link.is_probe_forwarded = !probe.unreachable_leader().empty();
+  probe.set_client_id(client_id_);
   probe.set_open_watch_count(static_cast<std::uint32_t>(open_watch_count_));
   proto::FindLeader& find_leader = *probe.mutable_find_leader();
   *find_leader.mutable_seen_position() = get_highest_position();
   *find_leader.mutable_seen_map_position() = seen_map_position_;
   link.probed_index = seen_position_.index();
   link.probed_epoch = seen_map_position_.epoch();
-  link.last_probe_time = now;
+  link.last_probe_time = link.last_use_time = now;
   link.transferred_bytes.reset();
   link.is_probe_outstanding = link.session.send(encode_message(MessageType::request, probe)).has_value();
 }
 
-bool RequestRouter::send_attempt(PendingRequest& pending, const Session& session) {
+bool RequestRouter::send_attempt(PendingRequest& pending, MonitorLink& link, TimePoint now) {
+  const Session& session = link.session;
+  link.last_use_time = now;
   pending.request.set_attempt(pending.request.attempt() + 1);
   if (pending.request.has_watch() || pending.request.has_find_leader())
     pending.request.set_open_watch_count(static_cast<std::uint32_t>(open_watch_count_));

@@ -7,6 +7,9 @@
 // would only queue another copy of the response behind the one that is arriving. Any other read ends at its
 // deadline, and further ones wait until its response has arrived, so that retries cannot build a backlog.
 //
+// Administrators and monitors have a session with every monitor, so that each gets their revocations and shows
+// its member list. The others follow a SessionPolicy.
+//
 // Safe from any thread. Completions run with no lock held.
 #pragma once
 
@@ -24,6 +27,8 @@
 #include "client/monitor_selector.h"
 #include "client/protocol.h"
 #include "client/send_window.h"
+#include "client/session_policy.h"
+#include "client/subscriber_handlers.h"
 #include "common/fork.h"
 
 namespace seqlink::client {
@@ -48,8 +53,11 @@ class RequestRouter {
   using Completion = std::function<void(Result<proto::Response>&&)>;
   using WatchProgress = std::shared_ptr<std::atomic<std::uint64_t>>;
 
-  [[nodiscard]] static Result<std::unique_ptr<RequestRouter>> create(const ProcessConfig& config,
-                                                                     MonitorClientOptions options);
+  // With a `subscriber`, the caller reloads the configuration file.
+  // Errors: invalid_argument, and those of Messenger::create.
+  [[nodiscard]] static Result<std::unique_ptr<RequestRouter>> create(
+      const ProcessConfig& config, MonitorClientOptions options,
+      std::optional<SubscriberHandlers> subscriber = {});
   ~RequestRouter() { close_router(); }
 
   // Fails the pending requests and all later ones. Must not run in a completion.
@@ -74,6 +82,14 @@ class RequestRouter {
   // These two run no completion.
   [[nodiscard]] std::optional<Session> choose_stream_monitor() const;
   void avoid_follower(const std::string& name);
+
+  // These five are for the subscriber.
+  [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
+  [[nodiscard]] std::string get_home_monitor() const;
+  // The router keeps it open until release_session. Empty if the monitor is unknown or the router is closed.
+  [[nodiscard]] Session hold_session(const std::string& name);
+  void release_session(const std::string& name);
+  void apply_configured_monitors(const std::map<std::string, Address>& addresses);
 
   // Runs `task` on the client's thread, unless the router closes first. It must not block.
   TaskHandle schedule_task(TimePoint time, std::function<void()> task) {
@@ -117,7 +133,9 @@ class RequestRouter {
   };
   using RequestMap = std::map<std::uint64_t, PendingRequest>;
 
-  RequestRouter(const ProcessConfig& config, MonitorClientOptions options);
+  RequestRouter(const ProcessConfig& config, MonitorClientOptions options,
+                std::optional<SubscriberHandlers> subscriber);
+  [[nodiscard]] Handlers make_handlers();
 
   // Runs `action` with mutex_ held, and then the completions that it produced without it.
   template <typename Action>
@@ -143,6 +161,17 @@ class RequestRouter {
   void apply_directory();
   void report_revoked_keys(const Delivery& directory_delivery) const;
 
+  // Sessions (request_router_sessions.cc).
+  void open_session(const std::string& name);
+  void forget_session(const std::string& name);
+  void schedule_session_update();
+  void update_sessions();
+  [[nodiscard]] bool prefers_forwarding(TimePoint now) const;
+  // The leader to which `link` is to forward, or "".
+  [[nodiscard]] std::string_view choose_forwarding_leader(const MonitorLink& link, TimePoint now) const;
+  // Returns true if monitor `name`, which has refused a request, is to be probed again.
+  [[nodiscard]] bool keep_refusing_target(const std::string& name, bool has_new_leader, TimePoint now);
+
   [[nodiscard]] bool has_only_sent_watches() const;
   [[nodiscard]] Duration get_probe_interval() const;
   void add_request(PendingRequest&& pending);
@@ -153,7 +182,7 @@ class RequestRouter {
   // Returns false if the target's send queue is full.
   [[nodiscard]] bool send_to_target(PendingRequest& pending, TimePoint now);
   void release_window_slot(PendingRequest& pending);
-  [[nodiscard]] bool send_attempt(PendingRequest& pending, const Session& session);
+  [[nodiscard]] bool send_attempt(PendingRequest& pending, MonitorLink& link, TimePoint now);
   void complete_request(std::uint64_t number, Result<proto::Response>&& result);
   void fail_request(std::uint64_t number, ErrorCode code, const std::string& cause);
   // Whether most monitors refuse this client, and no other can still name their successors.
@@ -163,6 +192,7 @@ class RequestRouter {
   void record_expired_read(const PendingRequest& pending);
 
   const MonitorClientOptions options_;
+  const std::optional<SubscriberHandlers> subscriber_;
   const std::string client_id_;
   const ForkDetector fork_detector_;
   std::atomic<std::size_t> open_watch_count_ = 0;
@@ -173,6 +203,8 @@ class RequestRouter {
   MonitorLinks monitors_;
   MonitorSelector selector_;
   FollowerSelector followers_;
+  std::optional<SessionPolicy> policy_;  // Empty: a session with every monitor.
+  bool is_session_update_scheduled_ = false;
   std::weak_ptr<StreamListener> stream_listener_;
   bool is_target_leader_ = false;
   bool is_closed_ = false;

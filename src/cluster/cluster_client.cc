@@ -1,5 +1,6 @@
 #include "seqlink/cluster_client.h"
 
+#include "client/monitor_client_state.h"
 #include "cluster/map_runtime.h"
 #include "common/allocation.h"
 #include "common/log.h"
@@ -11,8 +12,8 @@ namespace cluster {
 
 class ClientRuntime final : public MapRuntime {
  public:
-  ClientRuntime(ProcessConfig config, MapChangeHandler on_map_change)
-      : MapRuntime(std::move(config), std::move(on_map_change)) {}
+  ClientRuntime(ProcessConfig config, MapChangeHandler on_map_change, MonitorClientOptions monitor_options)
+      : MapRuntime(std::move(config), std::move(on_map_change)), monitor_options_(monitor_options) {}
   ~ClientRuntime() override { shutdown(); }
 
   Result<void> start(MessengerConfig config, Handlers handlers) {
@@ -21,11 +22,36 @@ class ClientRuntime final : public MapRuntime {
     return start_monitor_messenger();
   }
 
-  void shutdown() { stop_messengers(); }
+  void shutdown() {
+    stop_messengers();
+    if (router_) router_->close_router();
+  }
+
+  [[nodiscard]] const std::shared_ptr<client::RequestRouter>& get_router() const { return router_; }
 
  private:
+  // The router owns the messenger and its sessions, and configures it from a directory of its own.
+  Result<std::shared_ptr<Messenger>> create_monitor_messenger(const ProcessConfig& config,
+                                                              client::SubscriberHandlers handlers) override {
+    auto router = client::RequestRouter::create(config, monitor_options_, std::move(handlers));
+    SEQLINK_RETURN_IF_ERROR(router);
+    router_ = std::move(*router);
+    return std::shared_ptr<Messenger>(router_, &router_->get_messenger());
+  }
+  void configure_monitor_messenger() override {}
+  void handle_configured_monitors(const std::map<std::string, Address>& addresses) override {
+    router_->apply_configured_monitors(addresses);
+    MapRuntime::handle_configured_monitors(addresses);
+  }
+  Session hold_monitor_session(const std::string& name) override { return router_->hold_session(name); }
+  void release_monitor_session(const Session& session) override {
+    router_->release_session(session.get_peer_name());
+  }
+
   void start_protocol(const std::vector<std::string>& monitor_names, const std::string& cluster_id) override {
-    subscriber_.emplace(messenger_->get_name(), cluster_id, monitor_names, 0, *this);
+    const auto home = std::ranges::find(monitor_names, router_->get_home_monitor());
+    subscriber_.emplace(messenger_->get_name(), cluster_id, monitor_names,
+                        static_cast<std::size_t>(home - monitor_names.begin()), *this);
     probe_reporter_.emplace(*this, *subscriber_);
   }
 
@@ -67,6 +93,9 @@ class ClientRuntime final : public MapRuntime {
         {next_renewal_time_, subscriber_->get_next_deadline(), probe_reporter_->get_next_deadline()});
   }
 
+  const MonitorClientOptions monitor_options_;
+  std::shared_ptr<client::RequestRouter> router_;
+
   // Owned by the protocol's thread.
   std::optional<MapSubscriber> subscriber_;
   std::optional<ProbeReporter> probe_reporter_;
@@ -76,7 +105,8 @@ class ClientRuntime final : public MapRuntime {
 }  // namespace cluster
 
 Result<std::unique_ptr<ClusterClient>> ClusterClient::create(const ProcessConfig& config, Handlers handlers,
-                                                             MapChangeHandler on_map_change) try {
+                                                             MapChangeHandler on_map_change,
+ MonitorClientOptions monitor_options) try {
   if (!config.messenger.is_client) {
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("messenger.is_client is not set for {}; a daemon uses ClusterMember",
@@ -84,7 +114,7 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::create(const ProcessConfig
   }
   if (config.messenger.peer_addresses.empty())
     return make_error(ErrorCode::invalid_argument, "messenger.peer_addresses lists no monitor");
-  auto runtime = std::make_unique<cluster::ClientRuntime>(config, std::move(on_map_change));
+  auto runtime = std::make_unique<cluster::ClientRuntime>(config, std::move(on_map_change), monitor_options);
   SEQLINK_RETURN_IF_ERROR(runtime->start(config.messenger, std::move(handlers)));
   return std::unique_ptr<ClusterClient>(new ClusterClient(std::move(runtime)));
 } catch (const std::bad_alloc&) {
@@ -92,7 +122,8 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::create(const ProcessConfig
 }
 
 ClusterClient::ClusterClient(std::unique_ptr<cluster::ClientRuntime> runtime)
-    : runtime_(std::move(runtime)) {}
+    : runtime_(std::move(runtime)),
+      monitor_client_(new MonitorClient(std::make_unique<MonitorClient::State>(runtime_->get_router()))) {}
 
 ClusterClient::~ClusterClient() {
   shutdown();

@@ -187,24 +187,38 @@ Result<void> MapRuntime::start_application_messenger(MessengerConfig config, Han
   return {};
 }
 
+Result<std::shared_ptr<Messenger>> MapRuntime::create_monitor_messenger(const ProcessConfig& config,
+                                                                        client::SubscriberHandlers handlers) {
+  MessengerConfig messenger_config = config.messenger;
+  messenger_config.peer_addresses.clear();
+  messenger_config.data_directory.clear();
+  const auto report_connection = handlers.on_connection_change;
+  return Messenger::create(
+      std::move(messenger_config),
+      {.on_message = std::move(handlers.on_message),
+       .on_reset = [=](const Session& session, ResetNotice&) { report_connection(session, false); },
+       .on_connection_change =
+           [=](const Session& session, const ConnectionChange& change) {
+             report_connection(session, change.state != ConnectionState::disconnected);
+           }});
+}
+
 Result<void> MapRuntime::start_monitor_messenger() {
   const MessengerConfig& base = process_config_.messenger;
-  auto messenger = Messenger::create(
-      {.name = base.name,
-       .credentials = base.credentials,
-       .listen_address = {base.listen_address.ip, 0},
-       .is_client = true,
-       .security = base.security},
-      {.on_message = [this](Delivery& delivery) { handle_monitor_message(delivery); },
-       .on_reset = [this](const Session& session,
-                          ResetNotice&) { handle_monitor_connection(session, false); },
-       .on_connection_change =
-           [this](const Session& session, const ConnectionChange& change) {
-             handle_monitor_connection(session, change.state != ConnectionState::disconnected);
-           }});
+  ProcessConfig config = process_config_;
+  config.messenger = {.name = base.name,
+                      .credentials = base.credentials,
+                      .data_directory = base.data_directory,
+                      .listen_address = {base.listen_address.ip, 0},
+                      .peer_addresses = base.peer_addresses,
+                      .is_client = true,
+                      .security = base.security};
+  auto messenger =
+      create_monitor_messenger(config, {std::bind_front(&MapRuntime::handle_monitor_message, this),
+                                        std::bind_front(&MapRuntime::handle_monitor_connection, this)});
   SEQLINK_RETURN_IF_ERROR(messenger);
   monitor_messenger_ = std::move(*messenger);
-  directory_.configure_messenger(*monitor_messenger_);
+  configure_monitor_messenger();
   post_protocol_task([this] { start_protocol(shuffle_monitor_names(), process_config_.cluster_id); });
   enable_probes();
   config::start_config_reload(
@@ -215,13 +229,14 @@ Result<void> MapRuntime::start_monitor_messenger() {
                SEQLINK_LOG(error, "keeping the old credentials: {}", result.error().message);
              }
            },
-       .on_monitor_address_change =
-           [this](const std::map<std::string, Address>& addresses) {
-             directory_.apply_configured_monitors(addresses);
-             apply_directory();
-             run_protocol();
-           }});
+       .on_monitor_address_change = std::bind_front(&MapRuntime::handle_configured_monitors, this)});
   return {};
+}
+
+void MapRuntime::handle_configured_monitors(const std::map<std::string, Address>& addresses) {
+  directory_.apply_configured_monitors(addresses);
+  apply_directory();
+  run_protocol();
 }
 
 void MapRuntime::enable_probes() {
@@ -247,7 +262,7 @@ void MapRuntime::probe_peer(const std::string& peer_name) {
 }
 
 void MapRuntime::apply_directory() {
-  directory_.configure_messenger(*monitor_messenger_);
+  configure_monitor_messenger();
   messenger_->set_revoked_keys(directory_.get_revoked_keys());
   get_subscriber().set_monitors(shuffle_monitor_names());
 }
@@ -352,30 +367,38 @@ void MapRuntime::run_protocol() {
 }
 
 void MapRuntime::send_to_monitor(const std::string& monitor_name, const Message& message) {
-  const auto session = monitor_messenger_->open_session(monitor_name);
-  if (!session) return;  // The messenger is shutting down.
-  if (std::exchange(monitor_sessions_[monitor_name], *session) != *session) {
+  const Session session = hold_monitor_session(monitor_name);
+  if (!session) return;
+  const SessionStatus status = session.get_status();
+  const bool is_connected = status.connection.state != ConnectionState::disconnected;
+  const bool is_new = std::exchange(monitor_sessions_[monitor_name], session) != session;
+  if (is_new && is_connected) {
+    // The store has connected it, so no event follows.
+    monitor_messenger_->post_task([this, session] {
+      handle_monitor_connection(session, session.get_status().connection.state != ConnectionState::disconnected);
+    });
+  } else if (is_new) {
     // Only a refused dial is a connection change. After another failure, the subscriber would wait for its
     // silence timeout.
-    monitor_messenger_->schedule_task(Clock::now() + kFirstDialCheckDelay, [this, session = *session] {
-      const SessionStatus status = session.get_status();
-      check_monitor_refusal(status);
+    monitor_messenger_->schedule_task(Clock::now() + kFirstDialCheckDelay, [this, session] {
+      const SessionStatus later_status = session.get_status();
+      check_monitor_refusal(later_status);
       // The error can be that of an earlier session, and an unknown secret is no failure of the monitor.
-      const std::optional<ErrorCode> code = status.last_connection_error_code;
-      if (status.connection.connection_count == 0 && code && code != ErrorCode::connection_refused &&
+      const std::optional<ErrorCode> code = later_status.last_connection_error_code;
+      if (later_status.connection.connection_count == 0 && code && code != ErrorCode::connection_refused &&
           code != ErrorCode::unavailable)
         handle_monitor_connection(session, false);
     });
   }
-  const SessionStatus status = session->get_status();
   check_monitor_refusal(status);
-  if (status.connection.state == ConnectionState::disconnected && status.queued_messages > 0) return;
+  // A session that the store has opened holds its probe, and still needs the subscription.
+  if (!is_connected && !is_new && status.queued_messages > 0) return;
   // The next message replaces a refused one.
-  static_cast<void>(session->send(message));
+  static_cast<void>(session.send(message));
 }
 
 void MapRuntime::close_monitor_session(const std::string& monitor_name) {
-  if (const auto node = monitor_sessions_.extract(monitor_name)) node.mapped().close();
+  if (const auto node = monitor_sessions_.extract(monitor_name)) release_monitor_session(node.mapped());
 }
 
 Result<MapChanges> MapRuntime::apply_map_update(const map::proto::MapUpdate& update) {

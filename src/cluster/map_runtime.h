@@ -15,6 +15,7 @@
 #include <string>
 
 #include "client/cluster_directory.h"
+#include "client/subscriber_handlers.h"
 #include "cluster/probe_reporter.h"
 #include "common/fork.h"
 #include "seqlink/messenger.h"
@@ -49,6 +50,17 @@ class MapRuntime : public virtual SubscriberHost {
   // Runs `task` on the protocol's thread, and then the protocol's timers.
   void post_protocol_task(std::function<void()> task);
 
+  // A client overrides these five, to share its sessions with the store.
+  [[nodiscard]] virtual Result<std::shared_ptr<Messenger>> create_monitor_messenger(
+      const ProcessConfig& config, client::SubscriberHandlers handlers);
+  virtual void configure_monitor_messenger() { directory_.configure_messenger(*monitor_messenger_); }
+  virtual void handle_configured_monitors(const std::map<std::string, Address>& addresses);
+  // Empty if the messenger is shutting down.
+  [[nodiscard]] virtual Session hold_monitor_session(const std::string& name) {
+    return monitor_messenger_->open_session(name).value_or(Session());
+  }
+  virtual void release_monitor_session(const Session& session) { session.close(); }
+
   // On the protocol's thread.
   virtual void start_protocol(const std::vector<std::string>& monitor_names,
                               const std::string& cluster_id) = 0;
@@ -76,7 +88,7 @@ class MapRuntime : public virtual SubscriberHost {
   mutable std::mutex mutex_;
   mutable std::condition_variable state_changed_;
   std::unique_ptr<Messenger> messenger_;
-  std::unique_ptr<Messenger> monitor_messenger_;
+  std::shared_ptr<Messenger> monitor_messenger_;
 
  private:
   void handle_monitor_message(const Delivery& delivery);

@@ -285,6 +285,7 @@ void Node::handle_monitor_reset(const std::string& monitor_name) {
   // A new process takes its report's age from its wall clock, which may have been stepped.
   if (monitor_name == rollback_report_sender_) rollback_report_sender_.clear();
   if (monitor_name == get_followed_leader()) client_service_->handle_leader_reset();
+  client_service_->handle_follower_reset(monitor_name);
   handle_monitor_disconnect(monitor_name);
   peers_.erase(monitor_name);
   requester_.handle_session_reset(monitor_name);

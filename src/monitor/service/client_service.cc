@@ -194,14 +194,13 @@ bool ClientService::record_watch_count(const std::string& client_name, const Req
   const std::string_view name = get_certificate_name(client_name);
   if (const std::uint64_t limit = get_max_watch_count(quotas_, name);
       request.watch().is_new() && has_applied_current_term() &&
-      watch_counts_.get_total_with(client_name, request.open_watch_count()) > limit) {
+      watch_counts_.get_total_with(client_name, request.client_id(), request.open_watch_count()) > limit) {
     Response response = client::make_response(request);
     client::set_quota_refusal(response, "another watch", name, "max_watches", limit);
     send_response(client_name, response);
     return false;
   }
-  // No reset would end the count of a forwarded client.
-  if (!is_forwarded_name(client_name)) watch_counts_.set_count(client_name, request.open_watch_count());
+  watch_counts_.set_count(client_name, request.client_id(), request.open_watch_count());
   return true;
 }
 

@@ -95,7 +95,11 @@ class ClientService final : ReadQueueHost {
   }
   void handle_client_reset(const std::string& client_name) {
     streams_.remove_stream(client_name);
-    watch_counts_.set_count(client_name, 0);
+    watch_counts_.remove_session(client_name);
+    forwarder_.handle_client_reset(client_name);
+  }
+  void handle_follower_reset(const std::string& monitor_name) {
+    watch_counts_.remove_sessions_with_suffix(make_forwarded_name("", monitor_name));
   }
   void handle_applied_entries(const std::vector<AppliedEntry>& entries);
   // Call when the role or the term changes, and when the monitor stops serving.

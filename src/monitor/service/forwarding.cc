@@ -104,12 +104,23 @@ Result<void> RequestForwarder::forward_request(const std::string& leader_name, c
                                    request.has_find_leader(),
                                    request.has_watch(),
                                    environment_.get_time() + kResponseTimeout};
+      if (request.open_watch_count() > 0) watch_count_leaders_[client_name] = leader_name;
       return {};
     }
     quota.release_request(client_name, size_bytes);
   }
   return make_error(ErrorCode::would_block,
                     fmt::format("{} forwarded requests are pending", requests_.size()));
+}
+
+void RequestForwarder::handle_client_reset(const std::string& client_name) {
+  const auto leader = watch_count_leaders_.extract(client_name);
+  if (!leader) return;
+  client::proto::Request probe;
+  probe.mutable_find_leader();
+  environment_.send_to_monitor(
+      leader.mapped(), make_envelope(cluster_id_, PeerMessageKind::forwarded_request, client_name,
+                                     client::encode_message(client::MessageType::request, probe)));
 }
 
 void RequestForwarder::handle_leader_message(const std::string& leader_name, ForwardedMessage forwarded) {

@@ -61,6 +61,8 @@ class RequestForwarder {
                                              const ClientKeys& client_keys,
                                              const client::proto::Request& request, const Message& message);
   void handle_leader_message(const std::string& leader_name, ForwardedMessage forwarded);
+  // Ends the count of the client's watches at the leader.
+  void handle_client_reset(const std::string& client_name);
   void handle_backlog() { backlog_deadline_ = environment_.get_time() + kResponseTimeout; }
   // Answers the requests that are due by `time`, so that their clients retry.
   void expire_requests(TimePoint time);
@@ -85,6 +87,7 @@ class RequestForwarder {
   // A watch is pending nearly always, so watches would leave no quota for other requests.
   RequestQuota watch_quota_{kMaxWatchCount, kMaxPendingBytes, kMaxWatchesPerClient};
   std::map<RequestKey, PendingRequest> requests_;
+  std::map<std::string, std::string> watch_count_leaders_;  // By client: where it has reported watches.
   TimePoint backlog_deadline_;  // kResponseTimeout after the last sign of a backlog.
 };
 

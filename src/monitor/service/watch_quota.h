@@ -23,38 +23,61 @@ class WatchCounts {
  public:
   using Totals = std::map<std::string, std::uint64_t, std::less<>>;  // By certificate name. None is 0.
 
-  void set_count(const std::string& client_name, std::uint32_t count) {
-    const std::uint64_t total = get_total_with(client_name, count);
-    const std::string tenant_name(get_certificate_name(client_name));
-    set_or_erase(totals_, tenant_name, total);
-    set_or_erase(counts_, client_name, count);
+  // A client can report through several sessions. Its count ends with the one that has reported last.
+  void set_count(const std::string& session_name, const std::string& client_id, std::uint32_t count) {
+    remove_session(session_name);
+    std::string key = make_client_key(session_name, client_id);
+    if (const auto previous = sessions_by_client_.find(key); previous != sessions_by_client_.end())
+      remove_session(std::string(previous->second));
+    if (count == 0) return;
+    totals_[std::string(get_certificate_name(session_name))] += count;
+    sessions_by_client_[key] = session_name;
+    reports_[session_name] = {std::move(key), count};
+  }
+
+  void remove_session(const std::string& session_name) {
+    const auto report = reports_.extract(session_name);
+    if (!report) return;
+    sessions_by_client_.erase(report.mapped().client_key);
+    const auto total = totals_.find(get_certificate_name(session_name));
+    total->second -= report.mapped().count;
+    if (total->second == 0) totals_.erase(total);
+  }
+
+  void remove_sessions_with_suffix(std::string_view suffix) {
+    std::vector<std::string> names;
+    for (const auto& [name, report] : reports_) {
+      if (name.ends_with(suffix)) names.push_back(name);
+    }
+    for (const std::string& name : names) remove_session(name);
   }
 
   // The total of the client's tenant, if the client had `count`.
-  [[nodiscard]] std::uint64_t get_total_with(const std::string& client_name, std::uint32_t count) const {
-    return get_total(get_certificate_name(client_name)) - get_or_zero(counts_, client_name) + count;
+  [[nodiscard]] std::uint64_t get_total_with(const std::string& session_name, const std::string& client_id,
+                                             std::uint32_t count) const {
+    const auto session = sessions_by_client_.find(make_client_key(session_name, client_id));
+    const std::uint32_t own_count = session == sessions_by_client_.end() ? 0 : reports_.at(session->second).count;
+    return get_total(get_certificate_name(session_name)) - own_count + count;
   }
 
   [[nodiscard]] std::uint64_t get_total(std::string_view tenant_name) const {
-    return get_or_zero(totals_, tenant_name);
+    const auto found = totals_.find(tenant_name);
+    return found == totals_.end() ? 0 : found->second;
   }
   [[nodiscard]] const Totals& get_totals() const { return totals_; }
 
  private:
-  static std::uint64_t get_or_zero(const auto& counts, const auto& name) {
-    const auto found = counts.find(name);
-    return found == counts.end() ? 0 : found->second;
+  struct Report {
+    std::string client_key;
+    std::uint32_t count = 0;  // Not 0.
+  };
+
+  static std::string make_client_key(const std::string& session_name, const std::string& client_id) {
+    return client_id.empty() ? session_name : std::string(get_certificate_name(session_name)) + "/" + client_id;
   }
 
-  static void set_or_erase(auto& counts, const std::string& name, std::uint64_t count) {
-    if (count == 0) {
-      counts.erase(name);
-    } else {
-      counts[name] = count;
-    }
-  }
-
-  std::unordered_map<std::string, std::uint64_t> counts_;  // By client name. None is 0.
+  std::unordered_map<std::string, Report> reports_;  // By session name.
+  std::unordered_map<std::string, std::string> sessions_by_client_;
   Totals totals_;
 };
 

@@ -2,7 +2,7 @@ find_package(nlohmann_json REQUIRED)
 
 seqlink_add_test(monitor_client_test LABEL integration PROCESSORS 2
   SOURCES access_test.cc client_limits_test.cc client_sessions_test.cc delayed_request_test.cc isolation_test.cc
-          events_test.cc lease_test.cc quota_test.cc monitor_address_test.cc session_limit_test.cc
+          events_test.cc lease_test.cc quota_test.cc monitor_address_test.cc one_session_test.cc session_limit_test.cc
           monitor_client_test.cc request_router_test.cc transaction_test.cc watch_test.cc
-  LIBRARIES seqlink::messenger_test_support seqlink::monitor seqlink::test_cluster nlohmann_json::nlohmann_json)
+  LIBRARIES seqlink::cluster seqlink::messenger_test_support seqlink::monitor seqlink::test_cluster nlohmann_json::nlohmann_json)
 add_dependencies(monitor_client_test seqlink_cli seqlink-load seqlink-monitor)
