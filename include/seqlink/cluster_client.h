@@ -32,10 +32,9 @@ class ClusterClient {
  public:
   // config.messenger must have is_client set, and the monitors in peer_addresses. Does not wait for the map.
   // Handlers may run before this returns. Errors: invalid_argument, and those of Messenger::create.
-  [[nodiscard]] static Result<std::unique_ptr<ClusterClient>> create(const ProcessConfig& config,
-                                                                     Handlers handlers = {},
-                                                                     MapChangeHandler on_map_change = {},
- MonitorClientOptions monitor_options = {});
+  [[nodiscard]] static Result<std::unique_ptr<ClusterClient>> create(
+      const ProcessConfig& config, Handlers handlers = {}, MapChangeHandler on_map_change = {},
+      MonitorClientOptions monitor_options = {});
 
   ClusterClient(const ClusterClient&) = delete;
   ClusterClient& operator=(const ClusterClient&) = delete;
@@ -52,8 +51,8 @@ class ClusterClient {
   // What the daemons get from Session::get_peer_client_id.
   [[nodiscard]] ClientId get_client_id() const { return get_messenger().get_client_id(); }
 
-  // The store, on the session and the thread that carry the map. So a callback that blocks also delays the map.
-  // After shutdown, its calls fail with shutting_down.
+  // The store, on the session and the thread that carry the map. So a callback that blocks also delays the
+  // map. After shutdown, its calls fail with shutting_down.
   [[nodiscard]] MonitorClient& get_monitor_client() const { return *monitor_client_; }
 
   [[nodiscard]] MapEpoch get_map_epoch() const;

@@ -562,8 +562,6 @@ class ClusterClient(Messenger):
     ) -> None: ...
     def wait_for_map(self, timeout: float | None = None, *, min_epoch: int = 0) -> None:
         """Waits until the client has a map with at least `min_epoch`. Raises TimeoutError."""
-    def get_monitor_client(self) -> MonitorClient:
-        """The store, on the session that carries the map. It works until this client is closed."""
     def get_map_epoch(self) -> int: ...
     def get_map(self) -> ClusterMap:
         """Copies the daemons and the values of one epoch."""

@@ -12,7 +12,7 @@ namespace seqlink::client {
 
 struct MonitorLink {
   Address address;
-  Session session;  // Empty while the client needs none.
+  Session session;       // Empty while the client needs none.
   bool is_held = false;  // See RequestRouter::hold_session.
   TimePoint last_use_time;
   bool is_probe_outstanding = false;
@@ -29,10 +29,10 @@ struct MonitorLink {
   bool lacks_transactions = false;
   bool leader_lacks_transactions = false;
   bool is_connected = false;
-  bool serves_local_reads = false;  // And watch streams. Known from its directory.
-  std::string wait_reason;          // From its latest refusal.
-  std::string leader_name;          // Likewise.
-  TimePoint refusal_time;           // Likewise.
+  bool serves_local_reads = false;              // And watch streams. Known from its directory.
+  std::string wait_reason;                      // From its latest refusal.
+  std::string leader_name;                      // Likewise.
+  TimePoint refusal_time;                       // Likewise.
   std::optional<TimePoint> first_refusal_time;  // Since it last served.
 };
 

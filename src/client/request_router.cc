@@ -223,7 +223,8 @@ bool RequestRouter::is_in_completion() { return is_running_completion; }
 void RequestRouter::add_request(PendingRequest&& pending) {
   const std::uint64_t number = next_request_number_++;
   pending.request.set_request_number(number);
-  if (is_store_write(pending.request) || pending.request.has_watch()) pending.request.set_client_id(client_id_);
+  if (is_store_write(pending.request) || pending.request.has_watch())
+    pending.request.set_client_id(client_id_);
   if (!has_side_effect(pending.request) || pending.request.has_transaction())
     pending.request.set_max_response_bytes(messenger_->get_max_message_bytes(kReadChannel));
   if (pending.request.has_local_read())

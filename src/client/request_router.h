@@ -7,8 +7,8 @@
 // would only queue another copy of the response behind the one that is arriving. Any other read ends at its
 // deadline, and further ones wait until its response has arrived, so that retries cannot build a backlog.
 //
-// Administrators and monitors have a session with every monitor, so that each gets their revocations and shows
-// its member list. The others follow a SessionPolicy.
+// Administrators and monitors have a session with every monitor, so that each gets their revocations and
+// shows its member list. The others follow a SessionPolicy.
 //
 // Safe from any thread. Completions run with no lock held.
 #pragma once

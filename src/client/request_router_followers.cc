@@ -71,7 +71,9 @@ const MonitorLinks::value_type* RequestRouter::choose_follower() const {
   if (is_closed_ || monitors_.at(selector_.get_target()).leader_lacks_transactions) return nullptr;
   const auto* follower = policy_ ? &*monitors_.find(policy_->get_home())
                                  : followers_.choose_monitor(monitors_, selector_.get_target());
-  return follower && can_serve_local_reads(follower->second) && !directory_.find_conflict(follower->first) ? follower : nullptr;
+  return follower && can_serve_local_reads(follower->second) && !directory_.find_conflict(follower->first)
+             ? follower
+             : nullptr;
 }
 
 std::optional<Session> RequestRouter::choose_stream_monitor() const {

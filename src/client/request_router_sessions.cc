@@ -70,7 +70,8 @@ void RequestRouter::update_sessions() {
   }
   if (changes.should_open_home) open_session(policy_->get_home());
   // The leader's count of this client's watches may have ended with a closed session.
-  if (!changes.closed_names.empty() && open_watch_count_ > 0 && monitors_.at(policy_->get_home()).is_connected)
+  if (!changes.closed_names.empty() && open_watch_count_ > 0 &&
+      monitors_.at(policy_->get_home()).is_connected)
     send_probe(policy_->get_home(), Clock::now());
   if (!changes.is_settled) schedule_session_update();
 }

@@ -106,7 +106,7 @@ class ClientRuntime final : public MapRuntime {
 
 Result<std::unique_ptr<ClusterClient>> ClusterClient::create(const ProcessConfig& config, Handlers handlers,
                                                              MapChangeHandler on_map_change,
- MonitorClientOptions monitor_options) try {
+                                                             MonitorClientOptions monitor_options) try {
   if (!config.messenger.is_client) {
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("messenger.is_client is not set for {}; a daemon uses ClusterMember",

@@ -375,7 +375,8 @@ void MapRuntime::send_to_monitor(const std::string& monitor_name, const Message&
   if (is_new && is_connected) {
     // The store has connected it, so no event follows.
     monitor_messenger_->post_task([this, session] {
-      handle_monitor_connection(session, session.get_status().connection.state != ConnectionState::disconnected);
+      handle_monitor_connection(session,
+                                session.get_status().connection.state != ConnectionState::disconnected);
     });
   } else if (is_new) {
     // Only a refused dial is a connection change. After another failure, the subscriber would wait for its

@@ -79,8 +79,8 @@ std::optional<MonitorId> LatencyTracker::finish_interval(
     MonitorId own_id, const consensus::Membership& membership,
     const std::vector<consensus::FollowerStatus>& followers, const Load& load) {
   const Load previous = std::exchange(load_, load);
-  const bool has_backlog =
-      load.has_staged_entries || (load.commit_index == previous.commit_index && load.uncommitted_bytes > kBacklogBytes);
+  const bool has_backlog = load.has_staged_entries || (load.commit_index == previous.commit_index &&
+                                                       load.uncommitted_bytes > kBacklogBytes);
   const bool is_busy = has_backlog || load.total_bytes - previous.total_bytes > kBusyLinkBytes;
   if (has_backlog) {
     backlog_clock_ = clock_;

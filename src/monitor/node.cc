@@ -263,9 +263,9 @@ Result<void> Node::handle_staging_message(consensus::MonitorId sender, PeerMessa
   }
   return dispatch_proto<proto::StagingRound>(message, [&](const proto::StagingRound& round) {
     if (kind == PeerMessageKind::staging_reply) return entry_sender_.handle_reply(sender, round);
-    environment_.send_to_monitor(
-        directory_->get_name(sender),
-        make_peer_message(config_.cluster_id, PeerMessageKind::staging_reply, entry_receiver_.answer_query(round)));
+    environment_.send_to_monitor(directory_->get_name(sender),
+                                 make_peer_message(config_.cluster_id, PeerMessageKind::staging_reply,
+                                                   entry_receiver_.answer_query(round)));
   });
 }
 

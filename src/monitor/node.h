@@ -153,7 +153,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
 
   void handle_consensus_message(consensus::MonitorId sender, const consensus::PeerMessage& message);
   [[nodiscard]] Result<void> handle_staging_message(consensus::MonitorId sender, PeerMessageKind kind,
- const Message& message);
+                                                    const Message& message);
 
   // The work of a Ready (node.cc).
   void write_log(consensus::LogWrite write);

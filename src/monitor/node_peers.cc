@@ -45,8 +45,10 @@ void Node::probe_peers_if_due() {
     probe.set_latency_estimate_ms(estimate_ms);
   }
   probe.set_is_disk_stalled(latency_.is_disk_stalled());
-  const bool is_padded = ++probe_count_ % kProbesPerPaddedProbe == 0;
+  std::uint64_t turn = ++probe_count_;
   for (const std::string& name : directory_->list_contacts()) {
+    // The peers take turns, because heartbeats wait behind all padding on a slow link.
+    const bool is_padded = turn++ % kProbesPerPaddedProbe == 0;
     // Padding for a peer that is down would only fill its send queue.
     probe.mutable_padding()->resize(is_padded && has_recent_announcement(name) ? kProbePaddingBytes : 0);
     environment_.send_to_monitor(name,
@@ -74,11 +76,10 @@ void Node::resign_if_slow() {
   // the same monitor could be elected and resign again without any commit.
   std::vector<consensus::FollowerStatus> followers;
   if (handled_status_.has_committed_in_term) followers = replica_->get_followers(environment_.get_time());
-  const std::optional<consensus::MonitorId> successor =
-      latency_.finish_interval(config_.consensus.id, replica_->get_membership(), followers,
-                               {counters_.applied_bytes + provider_.get_sent_bytes(),
-                                handled_status_.commit_index, handled_status_.uncommitted_bytes,
- entry_sender_.take_activity()});
+  const std::optional<consensus::MonitorId> successor = latency_.finish_interval(
+      config_.consensus.id, replica_->get_membership(), followers,
+      {counters_.applied_bytes + provider_.get_sent_bytes(), handled_status_.commit_index,
+       handled_status_.uncommitted_bytes, entry_sender_.take_activity()});
   if (!successor) return;
   environment_.write_log(LogLevel::warning,
                          fmt::format("resigning in favor of {}: this monitor needs {:.3f} s for a commit",

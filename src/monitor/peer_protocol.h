@@ -37,7 +37,8 @@ enum class PeerMessageKind : std::uint8_t {
   staged_append = 19,  // An append whose metadata has the index and the ID of each entry that it omits.
 };
 
-// Syncs and staged entries have their own channel, so that a consensus message waits for one fragment at most.
+// Syncs and staged entries have their own channel, so that a consensus message waits for one fragment at
+// most.
 inline constexpr Channel kSyncChannel = 1;
 // Confirmation rounds and peer probes overtake a large entry, which can take longer than election_timeout.
 inline constexpr Channel kHeartbeatChannel = 2;

@@ -63,8 +63,9 @@ class ClientService final : ReadQueueHost {
   static constexpr std::size_t kMaxPendingWriteCount = 8192;
   static constexpr std::size_t kMaxPendingWriteBytes = std::size_t{32} << 20;
 
-  ClientService(const WatchConfig& watch_config, consensus::Replica& replica, EntrySender& entry_sender, map::MapService& map_service,
-                Volume& volume, Environment& environment, ClientServiceHost& host)
+  ClientService(const WatchConfig& watch_config, consensus::Replica& replica, EntrySender& entry_sender,
+                map::MapService& map_service, Volume& volume, Environment& environment,
+                ClientServiceHost& host)
       : replica_(replica),
         entry_sender_(entry_sender),
         map_service_(map_service),

@@ -13,9 +13,9 @@ constexpr std::size_t kMaxLoggedLargeWriteBytes = std::size_t{4} << 20;
 
 void ClientService::stage_write(StagedWrite staged) {
   if (!staging_quota_.try_admit_request(staged.write.client_name, staged.write.size_bytes)) {
-    return send_error(
-        staged.write.client_name, staged.write.identity,
-        {ErrorCode::would_block, fmt::format("{} large writes are pending", staging_quota_.get_request_count())});
+    return send_error(staged.write.client_name, staged.write.identity,
+                      {ErrorCode::would_block,
+                       fmt::format("{} large writes are pending", staging_quota_.get_request_count())});
   }
   entry_sender_.start_staging(staged.command);
   staged_writes_.push_back(std::move(staged));

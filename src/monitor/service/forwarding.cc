@@ -118,9 +118,9 @@ void RequestForwarder::handle_client_reset(const std::string& client_name) {
   if (!leader) return;
   client::proto::Request probe;
   probe.mutable_find_leader();
-  environment_.send_to_monitor(
-      leader.mapped(), make_envelope(cluster_id_, PeerMessageKind::forwarded_request, client_name,
-                                     client::encode_message(client::MessageType::request, probe)));
+  environment_.send_to_monitor(leader.mapped(),
+                               make_envelope(cluster_id_, PeerMessageKind::forwarded_request, client_name,
+                                             client::encode_message(client::MessageType::request, probe)));
 }
 
 void RequestForwarder::handle_leader_message(const std::string& leader_name, ForwardedMessage forwarded) {

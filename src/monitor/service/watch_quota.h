@@ -56,7 +56,8 @@ class WatchCounts {
   [[nodiscard]] std::uint64_t get_total_with(const std::string& session_name, const std::string& client_id,
                                              std::uint32_t count) const {
     const auto session = sessions_by_client_.find(make_client_key(session_name, client_id));
-    const std::uint32_t own_count = session == sessions_by_client_.end() ? 0 : reports_.at(session->second).count;
+    const std::uint32_t own_count =
+        session == sessions_by_client_.end() ? 0 : reports_.at(session->second).count;
     return get_total(get_certificate_name(session_name)) - own_count + count;
   }
 
@@ -73,7 +74,8 @@ class WatchCounts {
   };
 
   static std::string make_client_key(const std::string& session_name, const std::string& client_id) {
-    return client_id.empty() ? session_name : std::string(get_certificate_name(session_name)) + "/" + client_id;
+    return client_id.empty() ? session_name
+                             : std::string(get_certificate_name(session_name)) + "/" + client_id;
   }
 
   std::unordered_map<std::string, Report> reports_;  // By session name.

@@ -1,5 +1,5 @@
-// Chooses how many bytes of large entries one follower gets before it must answer, so that they occupy its link
-// for about kTargetDuration. Sans-I/O. See journal/large-values.md.
+// Chooses how many bytes of large entries one follower gets before it must answer, so that they occupy its
+// link for about kTargetDuration. Sans-I/O. See journal/large-values.md.
 //
 // A long round trip alone does not lower the size: the cause may be distance or a shortage of CPU time, and
 // smaller bursts would then only stop the transfer. It is compared with that of an empty burst.
@@ -47,8 +47,10 @@ class BurstSizer {
 
  private:
   void adjust_limit(Duration burst_duration) {
-    const double factor = std::chrono::duration<double>(kTargetDuration) / std::max(burst_duration, Duration(1));
-    const auto bytes = static_cast<std::size_t>(static_cast<double>(limit_bytes_) * std::clamp(factor, 0.5, 2.0));
+    const double factor =
+        std::chrono::duration<double>(kTargetDuration) / std::max(burst_duration, Duration(1));
+    const auto bytes =
+        static_cast<std::size_t>(static_cast<double>(limit_bytes_) * std::clamp(factor, 0.5, 2.0));
     limit_bytes_ = std::clamp(bytes, kMinBytes, kMaxBytes);
   }
 

@@ -32,7 +32,8 @@ Result<void> EntryReceiver::handle_fragment(const Message& message, TimePoint no
   if (found == entries_.end()) {
     if (offset > 0) return {};
     while (staged_bytes_ + size_bytes > kMaxStagedBytes)
-      erase_entry(std::ranges::min_element(entries_, {}, [](const auto& item) { return item.second.use_time; }));
+      erase_entry(
+          std::ranges::min_element(entries_, {}, [](const auto& item) { return item.second.use_time; }));
     found = entries_.emplace(id, StagedEntry{PayloadBuffer(size_bytes), size_bytes}).first;
     staged_bytes_ += size_bytes;
   }

@@ -11,7 +11,8 @@ namespace seqlink::monitor {
 
 class EntryReceiver {
  public:
-  // Exceeds what a leader stages, holds in appends and keeps unused. The least recently used entry goes first.
+  // Exceeds what a leader stages, holds in appends and keeps unused. The least recently used entry goes
+  // first.
   static constexpr std::size_t kMaxStagedBytes = std::size_t{192} << 20;
   static constexpr Duration kLifetime = std::chrono::seconds(60);  // After an entry's last fragment.
 

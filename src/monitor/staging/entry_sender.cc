@@ -22,7 +22,8 @@ constexpr std::size_t kMaxUnusedTransferBytes = std::size_t{32} << 20;
 
 // The map's commands are small for the cluster's links, and verdicts must not wait for further round trips.
 bool EntrySender::needs_staging(const Payload& data) const {
-  if (data.size() <= max_inline_bytes_ || feature_gate_.get_enabled_version() < kStagingFeatureVersion) return false;
+  if (data.size() <= max_inline_bytes_ || feature_gate_.get_enabled_version() < kStagingFeatureVersion)
+    return false;
   const auto kind = static_cast<CommandKind>(data.get_text().front());
   return kind == CommandKind::write || kind == CommandKind::transaction;
 }
@@ -36,7 +37,8 @@ bool EntrySender::is_staged_on_majority(const Payload& data, const consensus::Me
   const auto has_command = [&](const auto& item) {
     return membership.has_voter(item.first) && has_entry(item.second, data);
   };
-  return std::cmp_greater_equal(1 + std::ranges::count_if(followers_, has_command), membership.get_majority());
+  return std::cmp_greater_equal(1 + std::ranges::count_if(followers_, has_command),
+                                membership.get_majority());
 }
 
 void EntrySender::finish_staging(const Payload& data) {
@@ -153,8 +155,8 @@ void EntrySender::start_round(MonitorId id, Follower& follower, bool takes_unlog
   send_query(id, round);
 }
 
-// Half of a burst goes to the transfers that are nearest to their end, so that a far larger one does not block
-// them. The rest goes to the oldest, so that none starves.
+// Half of a burst goes to the transfers that are nearest to their end, so that a far larger one does not
+// block them. The rest goes to the oldest, so that none starves.
 void EntrySender::send_burst(MonitorId id, const std::vector<Transfer*>& transfers, std::size_t limit_bytes,
                              Round& round) {
   std::map<std::uint64_t, std::size_t> shares;  // By ID.
@@ -209,7 +211,8 @@ void EntrySender::discard_unused_transfers(Follower& follower) const {
   }
   std::size_t kept_bytes = 0;
   for (const auto& [id, transfer] : unused_transfers) {
-    const bool is_kept = kept_bytes < kMaxUnusedTransferBytes && now - transfer->use_time < kUnusedTransferLifetime;
+    const bool is_kept =
+        kept_bytes < kMaxUnusedTransferBytes && now - transfer->use_time < kUnusedTransferLifetime;
     kept_bytes += transfer->data.size();
     if (!is_kept) follower.transfers.erase(transfer->data.data());
   }

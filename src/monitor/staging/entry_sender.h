@@ -24,8 +24,8 @@ class EntrySender {
   using MessageSender = std::function<void(consensus::MonitorId, Message)>;
 
   // Larger commands of clients are staged, once `feature_gate` allows it.
-  EntrySender(std::string cluster_id, std::size_t max_inline_bytes, const FeatureGate& feature_gate, Environment& environment,
-              MessageSender send_message)
+  EntrySender(std::string cluster_id, std::size_t max_inline_bytes, const FeatureGate& feature_gate,
+              Environment& environment, MessageSender send_message)
       : cluster_id_(std::move(cluster_id)),
         max_inline_bytes_(max_inline_bytes),
         feature_gate_(feature_gate),
@@ -36,7 +36,8 @@ class EntrySender {
 
   // These three take a command that is not in the log yet, and identify it by its address.
   void start_staging(const Payload& data) { unlogged_commands_.push_back(data); }
-  [[nodiscard]] bool is_staged_on_majority(const Payload& data, const consensus::Membership& membership) const;
+  [[nodiscard]] bool is_staged_on_majority(const Payload& data,
+                                           const consensus::Membership& membership) const;
   void finish_staging(const Payload& data);
 
   // Takes every message of the replica.

@@ -17,12 +17,14 @@ class OneSessionTest : public CommandTest {
   // Includes the three of the fixture's administrator.
   std::size_t count_monitor_connections() {
     std::set<std::uint16_t> ports;
-    for (const auto& [name, address] : load_config("admin.0").messenger.peer_addresses) ports.insert(address.port);
+    for (const auto& [name, address] : load_config("admin.0").messenger.peer_addresses)
+      ports.insert(address.port);
     std::size_t count = 0;
     for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
       sockaddr_in address{};
       socklen_t size = sizeof(address);
-      if (::getpeername(std::stoi(entry.path().filename()), reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+      if (::getpeername(std::stoi(entry.path().filename()), reinterpret_cast<sockaddr*>(&address), &size) ==
+              0 &&
           address.sin_family == AF_INET)
         count += ports.count(ntohs(address.sin_port));
     }
@@ -94,11 +96,11 @@ TEST_F(OneSessionTest, ThreeMonitorsServeMoreClientsThanOneAdmits) {
   constexpr std::size_t kSessionLimit = 20;
   create_cluster();
   for (const std::string& name : get_layout().list_names("monitor")) {
-    get_process(name) = unwrap_result(deploy::ChildProcess::start_program(
-        {"prlimit", "--nofile=" + std::to_string(8 * kSessionLimit),
-         deploy::get_sibling_program_path("seqlink-monitor"), "run", "--config",
-         get_layout().get_config_path(name)},
-        get_layout().get_log_path(name)));
+    get_process(name) = unwrap_result(
+        deploy::ChildProcess::start_program({"prlimit", "--nofile=" + std::to_string(8 * kSessionLimit),
+                                             deploy::get_sibling_program_path("seqlink-monitor"), "run",
+                                             "--config", get_layout().get_config_path(name)},
+                                            get_layout().get_log_path(name)));
   }
   wait_for_voters();
   std::vector<std::unique_ptr<MonitorClient>> clients;

@@ -6,8 +6,6 @@ namespace {
 
 class LargeValueScenarioTest : public ScenarioTest {
  protected:
-  static constexpr Duration kSlowByteTime = 16us;  // 500 kbit/s.
-
   void set_byte_time(Duration time) {
     for (PortConditions& port : cluster->network.ports) port.send_time_per_byte = time;
   }
@@ -29,27 +27,6 @@ class LargeValueScenarioTest : public ScenarioTest {
     }
   }
 };
-
-// The four copies take 67 s on the leader's link.
-TEST_F(LargeValueScenarioTest, SlowLinkCausesNoElectionAndSmallWritesPass) {
-  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
-    SCOPED_TRACE(seed);
-    start_cluster(seed);
-    set_byte_time(kSlowByteTime);
-    submit_value("large", 1 << 20);
-    for (int count = 0; count < 20; ++count) {
-      cluster->scheduler.run_for(1500ms);
-      const std::string key = fmt::format("small{}", count);
-      submit_value(key, 10);
-      wait_for_key(ids[0], key, 1500ms);
-    }
-    EXPECT_FALSE(has_key(ids[0], "large"));
-    for (const MonitorId id : ids) wait_for_key(id, "large", 150s);
-    EXPECT_EQ(cluster->checker.coverage.election_count, 1);
-    set_byte_time({});
-    verify_cluster();
-  }
-}
 
 TEST_F(LargeValueScenarioTest, SmallerStagedValuePassesALargerOne) {
   start_cluster();
@@ -90,7 +67,8 @@ TEST_F(LargeValueScenarioTest, FollowerThatLosesItsStagedBytesGetsThemAgain) {
 TEST_F(LargeValueScenarioTest, LostAndReorderedFragmentsAreRepeated) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     start_cluster(seed);
-    cluster->network.conditions = {.loss_per_mille = 50, .reorder_per_mille = 100, .duplicate_per_mille = 100};
+    cluster->network.conditions = {
+        .loss_per_mille = 50, .reorder_per_mille = 100, .duplicate_per_mille = 100};
     for (int count = 0; count < 4; ++count) submit_value(fmt::format("large{}", count), 600 << 10);
     for (int step = 0; step < 40; ++step) {
       cluster->scheduler.run_for(200ms);

@@ -29,7 +29,8 @@ ClusterSettings draw_settings(Scheduler& random) {
     settings.sync_window_chunks *= 48;
   }
   // Most writes are then staged, or all.
-  if (settings.sync_chunk_bytes == 200) settings.max_inline_entry_bytes = settings.sync_window_chunks == 2 ? 0 : 64;
+  if (settings.sync_chunk_bytes == 200)
+    settings.max_inline_entry_bytes = settings.sync_window_chunks == 2 ? 0 : 64;
   consensus::Config& config = settings.consensus;
   settings.monitor_count =
       random.draw_chance(10) ? 1 : random.draw_choice<MonitorId>({3, 3, 4, 5, 5, 5, 5, 5});
