@@ -212,6 +212,7 @@ Result<void> MapRuntime::start_monitor_messenger() {
                       .listen_address = {base.listen_address.ip, 0},
                       .peer_addresses = base.peer_addresses,
                       .is_client = true,
+                      .client_index = base.client_index,
                       .security = base.security};
   auto messenger =
       create_monitor_messenger(config, {std::bind_front(&MapRuntime::handle_monitor_message, this),
