@@ -116,3 +116,17 @@ Cells are ms of CPU time for each session. None had a false mark-down.
 Kept: a nearly idle loop ticks up to half an interval early when it is awake anyway, and a status with its answer leaves the standby timer stopped.
 Their gain by themselves was not measured. Postponed probes were not kept, because they would delay the detection of faults on a busy host, and
 slower maintenance would delay the release of memory. No variant makes the cost flat.
+
+## Idle clients
+
+A daemon with 18,000 idle clients used 0.26 cores, because a client's session kept the interval of 2 s. The reason was a failure in one direction: the server notices it and cannot dial,
+and the client still hears the server's next keepalive. With the long interval alone, the reconnect would take up to 13.5 s.
+
+| Option | Result |
+| --- | --- |
+| The client sends `PING` every 6 s | Each one wakes the server |
+| The server sends a keepalive only after it has heard the client | Its messages hide the failure just as well |
+| The client checks after 3 s that TCP has delivered what it wrote (chosen) | Two system calls for each keepalive, at the client |
+
+Behind a proxy that acknowledges and discards one direction, the client reconnects only when the server's close reaches it, after about 10 s.
+A monitor's sessions keep 2 s, because their clients change to another monitor when the connection times out.

@@ -33,6 +33,7 @@ std::vector<std::byte> encode_parameters(const PeerContext& context, const Hands
     parameters.frame_types &= ~(std::uint64_t{1} << wire::kFrameType<wire::DispatchRequest>);
   if (!context.host.get_map_epoch())
     parameters.frame_types &= ~(std::uint64_t{1} << wire::kFrameType<wire::EpochData>);
+  parameters.allows_idle_client = allows_idle_client(settings);
   if (settings.is_client) {
     if (const auto start = handshake.get_peer_start_time())
       (start->is_upper_bound ? parameters.min_receiver_age : parameters.receiver_age) = now - start->time;
@@ -387,7 +388,7 @@ void ConnectionManager::open_connection(ConnectionId connection, const wire::Acc
   // Dispatch threads read this without a lock once the session is open.
   if (!handshake_.is_epoch_open()) context_.session->peer_incarnation = handshake_.get_peer_incarnation();
   handshake_.open_connection(accept);
-  liveness_.set_peer_connection_timeout(peer_parameters_.connection_timeout);
+  liveness_.set_peer_parameters(peer_parameters_.connection_timeout, peer_parameters_.allows_idle_client);
   flow_.set_peer_limits(peer_parameters_.limits);
   flow_.get_admission().set_peer_frame_types(peer_parameters_.frame_types);
   activate_connection(connection, ActiveConnection::State::opening, origin);

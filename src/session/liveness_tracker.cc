@@ -25,6 +25,10 @@ Duration get_tick_interval(const PeerSettings& settings) {
                    settings.handshake_timeout / 4, settings.session_timeout / 4});
 }
 
+bool allows_idle_client(const PeerSettings& settings) {
+  return settings.is_client || get_peer_role(settings.local_name) != PeerRole::monitor;
+}
+
 void LivenessTracker::start_session(bool keeps_probe, TimePoint now) {
   last_heard_at_ = waiting_since_ = last_tick_at_ = now;
   silence_ = peer_dispatch_stall_ = {};
@@ -36,12 +40,13 @@ void LivenessTracker::start_session(bool keeps_probe, TimePoint now) {
   long_outage_at_ = TimePoint::min();
 }
 
-void LivenessTracker::set_peer_connection_timeout(Duration timeout) {
+void LivenessTracker::set_peer_parameters(Duration timeout, bool peer_allows_idle_client) {
   connection_timeout_ = get_effective_timeout(context_.settings.connection_timeout, timeout);
   const Duration peer_timeout = get_effective_timeout(timeout, context_.settings.connection_timeout);
   keepalive_interval_ = std::min(connection_timeout_, peer_timeout) / kKeepalivesPerConnectionTimeout;
-  // A server cannot dial a client, so the client has to notice a dead connection for both.
-  const bool may_idle = !context_.settings.is_client && !context_.is_peer_client;
+  const bool has_client = context_.settings.is_client || context_.is_peer_client;
+  const bool may_idle = !has_client || (peer_allows_idle_client && allows_idle_client(context_.settings));
+  checks_writes_ = may_idle && context_.settings.is_client;
   idle_interval_ = keepalive_interval_ * (may_idle ? kKeepaliveIntervalsPerIdleInterval : 1);
   first_idle_interval_ = keepalive_interval_ + (idle_interval_ - keepalive_interval_) / 256 *
                                                    static_cast<int>(context_.random() % 256);
@@ -51,6 +56,7 @@ void LivenessTracker::set_peer_connection_timeout(Duration timeout) {
 void LivenessTracker::start_streaming(TimePoint now) {
   condition_.is_connected = true;
   connection_.last_written_at = now;
+  schedule_write_check(now);
   connection_.inherited_stall = context_.session->get_transmit_stall(now);
   // The messages of a first flight did not pass write_frames, which would have started the wait.
   if (is_waiting_for_peer()) waiting_since_ = std::min(waiting_since_, now);
@@ -79,6 +85,7 @@ Result<void> LivenessTracker::handle_pong(const wire::Pong& pong) {
 
 void LivenessTracker::write_frames(wire::FrameWriter& writer, TimePoint now) {
   connection_.last_written_at = now;
+  schedule_write_check(now);
   connection_.is_idle = connection_.keepalive == Keepalive::due_while_idle;
   if (waiting_since_ > now && is_waiting_for_peer()) waiting_since_ = now;
   if (std::exchange(connection_.is_observing, needs_observation_) != needs_observation_)
@@ -141,13 +148,14 @@ void LivenessTracker::advance_probe(Duration elapsed) {
 TimePoint LivenessTracker::get_next_deadline() const {
   if (!is_streaming() || is_silent_ || dispatch_stall_ > Duration::zero() || has_send_backlog())
     return kNextTick;
-  return std::min(get_keepalive_send_time(), get_keepalive_read_time());
+  return std::min({get_keepalive_send_time(), get_keepalive_read_time(), connection_.write_check.due_at});
 }
 
 Duration LivenessTracker::handle_tick(TimePoint now) {
   const Duration elapsed = std::max(Duration::zero(), now - std::exchange(last_tick_at_, now));
   update_silence(now);
   update_send_progress(now);
+  check_writes(now);
   if (is_silent_) record_outage(now);
   return elapsed;
 }
@@ -181,7 +189,8 @@ bool LivenessTracker::is_connection_failing() const {
       is_streaming() && connection_.send_position.has_backlog() && context_.session->has_data_in_flight()
           ? context_.session->get_transmit_stall(last_tick_at_) - connection_.inherited_stall
           : Duration::zero();
-  return is_streaming() && std::max(get_connection_stall(), send_stall) >= connection_timeout_ / 12 * 7;
+  return connection_.write_check.is_write_lost ||
+         (is_streaming() && std::max(get_connection_stall(), send_stall) >= connection_timeout_ / 12 * 7);
 }
 
 void LivenessTracker::add_status(TimePoint now, SessionStatus& status) const {
@@ -262,6 +271,24 @@ void LivenessTracker::update_send_progress(TimePoint now) {
   }
   connection_.send_position = position;
   connection_.send_position_at = now;
+}
+
+// With the idle interval, a tick for each and the dial's delay, this time is within P3's 10 s.
+void LivenessTracker::schedule_write_check(TimePoint now) {
+  if (checks_writes_ && connection_.write_check.due_at == TimePoint::max())
+    connection_.write_check.due_at = now + connection_timeout_ / 2;
+}
+
+void LivenessTracker::check_writes(TimePoint now) {
+  WriteCheck& check = connection_.write_check;
+  if (now < check.due_at) return;
+  const SendPosition position = context_.host.get_send_position();
+  const bool is_stuck = position.has_backlog() && position.acked_bytes == check.acked_bytes;
+  // The transmit stall covers messages.
+  check.is_write_lost = is_stuck && !context_.session->has_data_in_flight();
+  if (is_stuck) return;
+  check = {.acked_bytes = position.acked_bytes};
+  if (position.has_backlog()) schedule_write_check(now);
 }
 
 Duration LivenessTracker::update_data_stall(TimePoint now) {

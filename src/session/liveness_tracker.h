@@ -16,6 +16,8 @@ namespace seqlink::session {
 inline constexpr Duration kMaxTickInterval = std::chrono::milliseconds(250);
 
 [[nodiscard]] Duration get_tick_interval(const PeerSettings& settings);
+// A monitor's clients must notice soon that it is silent, because they can use another one.
+[[nodiscard]] bool allows_idle_client(const PeerSettings& settings);
 
 class LivenessTracker {
  public:
@@ -26,7 +28,7 @@ class LivenessTracker {
 
   // With `keeps_probe`, a peer that was stuck stays stuck.
   void start_session(bool keeps_probe, TimePoint now);
-  void set_peer_connection_timeout(Duration timeout);
+  void set_peer_parameters(Duration timeout, bool peer_allows_idle_client);
   // The peer's Resume has arrived.
   void start_streaming(TimePoint now);
   void end_connection();
@@ -104,8 +106,10 @@ class LivenessTracker {
   [[nodiscard]] bool is_closely_observed() const { return is_closely_observed_; }
   // True while no frame has arrived for half of connection_timeout.
   [[nodiscard]] bool is_silent() const { return is_silent_; }
-  // Whether the peer's answer is late, and TCP has not delivered everything.
-  [[nodiscard]] bool has_send_backlog() const { return connection_.send_position.has_backlog(); }
+  // Whether an answer is late, and TCP has not delivered everything.
+  [[nodiscard]] bool has_send_backlog() const {
+    return connection_.send_position.has_backlog() || connection_.write_check.is_write_lost;
+  }
   // Whether a replacement should be dialed beside the active connection.
   [[nodiscard]] bool is_connection_failing() const;
   // The backlog of a short outage cannot delay other packets for longer than the outage lasted.
@@ -124,6 +128,14 @@ class LivenessTracker {
   // A keepalive that is due gets a record of its own.
   enum class Keepalive : std::uint8_t { none, piggybacked, due, due_while_idle };
 
+  // A server cannot dial its client, and its keepalives hide a failure of the other direction for too long.
+  // So a client that may idle checks that TCP delivers whatever it writes.
+  struct WriteCheck {
+    TimePoint due_at = TimePoint::max();  // The maximum while all writes are known to be delivered.
+    std::uint64_t acked_bytes = 0;        // At the last check.
+    bool is_write_lost = false;
+  };
+
   // What ends with the active connection.
   struct Connection {
     Keepalive keepalive = Keepalive::none;
@@ -140,6 +152,7 @@ class LivenessTracker {
     SendPosition send_position;  // Sampled only while the peer's answer is late.
     TimePoint send_position_at;
     TimePoint send_progress_at;  // When TCP last delivered a part of a backlog.
+    WriteCheck write_check;
   };
 
   [[nodiscard]] bool is_streaming() const { return condition_.is_connected; }
@@ -159,6 +172,8 @@ class LivenessTracker {
   void update_observation();
   void update_silence(TimePoint now);
   void update_send_progress(TimePoint now);
+  void schedule_write_check(TimePoint now);
+  void check_writes(TimePoint now);
   // Returns for how long the peer has received none of the message bytes on the active connection.
   [[nodiscard]] Duration update_data_stall(TimePoint now);
   void write_keepalive(wire::FrameWriter& writer);
@@ -168,6 +183,7 @@ class LivenessTracker {
   bool is_closely_observed_ = false;
   bool needs_observation_ = false;  // This side requests keepalives while the session is idle.
   bool is_silent_ = false;
+  bool checks_writes_ = false;
   bool has_probe_ = false;       // condition_.unanswered_time is running.
   bool has_first_ping_ = false;  // Since stop_probing.
   PeerProbe peer_probe_{context_};

@@ -16,7 +16,8 @@ constexpr std::uint16_t kFrameTypes = 3;
 constexpr std::uint16_t kSenderAge = 4;
 constexpr std::uint16_t kReceiverAge = 5;
 constexpr std::uint16_t kMinReceiverAge = 6;
-constexpr std::uint16_t kKnownTypeCount = 7;
+constexpr std::uint16_t kAllowsIdleClient = 7;
+constexpr std::uint16_t kKnownTypeCount = 8;
 // The difference from a TimePoint must not overflow.
 constexpr Duration kMaxAge = std::chrono::years(100);
 
@@ -70,6 +71,7 @@ std::vector<std::byte> encode_parameters(const Parameters& parameters) {
   if (parameters.sender_age) write_parameter(kSenderAge, get_bytes(*parameters.sender_age));
   if (parameters.receiver_age) write_parameter(kReceiverAge, get_bytes(*parameters.receiver_age));
   if (parameters.min_receiver_age) write_parameter(kMinReceiverAge, get_bytes(*parameters.min_receiver_age));
+  if (parameters.allows_idle_client) write_parameter(kAllowsIdleClient, get_bytes(std::uint8_t{1}));
   return {writer.get_written_bytes().begin(), writer.get_written_bytes().end()};
 }
 
@@ -104,6 +106,7 @@ Result<Parameters> decode_parameters(Bytes input) {
   SEQLINK_RETURN_IF_ERROR(read_age("sender_age", values[kSenderAge], parameters.sender_age));
   SEQLINK_RETURN_IF_ERROR(read_age("receiver_age", values[kReceiverAge], parameters.receiver_age));
   SEQLINK_RETURN_IF_ERROR(read_age("min_receiver_age", values[kMinReceiverAge], parameters.min_receiver_age));
+  parameters.allows_idle_client = !values[kAllowsIdleClient].empty();
   if (parameters.connection_timeout <= Duration::zero()) {
     return make_protocol_error("parameter connection_timeout {} ns is not positive",
                                parameters.connection_timeout.count());

@@ -41,6 +41,8 @@ struct Parameters {
   // age.
   std::optional<Duration> receiver_age;
   std::optional<Duration> min_receiver_age;  // Otherwise, since the client learned that incarnation.
+  bool allows_idle_client =
+      false;  // If both sides do, a client's session uses the long keepalive interval too.
 };
 
 [[nodiscard]] std::vector<std::byte> encode_parameters(const Parameters& parameters);

@@ -17,6 +17,14 @@ class KeepaliveTest : public testing::Test {
     link = &simulation->get_process(0).get_link("daemon.1");
     simulation->run_for(30s);
   }
+  // `link` is then the client's.
+  void connect_client() {
+    connect_daemons({.daemon_count = 2, .client_count = 1});
+    Process& client = simulation->get_process(2);
+    link = &client.get_link("daemon.1");
+    client.application.send_message(*link, 0, 100);
+    simulation->run_for(30s);
+  }
   [[nodiscard]] SessionStatus get_status() const {
     return link->peer.get_status(*link->current_session, link->owner.world.scheduler.get_time());
   }
@@ -105,6 +113,27 @@ TEST_F(KeepaliveTest, MessageIntoADeadIdleConnectionIsDeliveredAfterTheParallelD
     link->owner.application.send_message(*link, 0, 100);
     simulation->run_for(5s);
     EXPECT_EQ(simulation->get_statistics().deliveries, delivery_count + 1) << idle_time / 1s << " s";
+  }
+}
+
+TEST_F(KeepaliveTest, IdleClientSessionUsesTheLongIntervalAndKeepsItsConnection) {
+  connect_client();
+  EXPECT_THAT(measure_max_silence(), testing::AllOf(testing::Gt(5s), testing::Lt(6s)));
+  EXPECT_EQ(get_status().connection.connection_count, 1U);
+}
+
+TEST_F(KeepaliveTest, IdleClientReconnectsWithin10SecondsIfEitherDirectionFails) {
+  connect_client();
+  for (Duration idle_time = 100ms; idle_time < 10s; idle_time += 300ms) {
+    for (const bool is_outbound : {false, true}) {
+      simulation->run_for(idle_time);
+      const std::uint64_t connection_count = get_status().connection.connection_count;
+      Socket& socket = link->owner.world.network.get_socket(link->peer.get_active_connection());
+      (is_outbound ? *socket.remote : socket).is_severed = true;
+      simulation->run_for(9500ms);
+      EXPECT_EQ(get_status().connection.connection_count, connection_count + 1) << idle_time / 1ms << " ms";
+      EXPECT_EQ(get_status().connection.state, ConnectionState::connected);
+    }
   }
 }
 

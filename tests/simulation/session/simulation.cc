@@ -267,9 +267,7 @@ bool Simulation::is_connected(const Link& link) {
 
 bool Simulation::is_idle(const Link& link) {
   const SessionStatus status = link.peer.get_status(*link.current_session, world_.scheduler.get_time());
-  const bool is_between_daemons =
-      !link.owner.is_client && get_certificate_name(link.peer_name) == link.peer_name;
-  return is_between_daemons && world_.options.session_timeout > kIdleInterval &&
+  return world_.options.session_timeout > kIdleInterval &&
          status.connection.state != ConnectionState::disconnected && status.queued_messages == 0 &&
          !status.is_closely_observed && status.silence < kIdleInterval;
 }

@@ -68,6 +68,26 @@ TEST_P(SessionUrgencyTest, IdleReopeningsAreSpread) {
   expect_spread_reconnects();
 }
 
+TEST_P(SessionUrgencyTest, IdleSessionsLeaveTheDialToARestartedPeerForAWhile) {
+  hub.crash_process(/*is_silent=*/false);
+  simulation.start_process(GetParam());
+  const Process& successor = simulation.get_process(GetParam());
+  std::vector<Link*> links;
+  for (Process* process : peers) {
+    Link& link = *links.emplace_back(&process->get_link(hub.name));
+    link.update_peer(
+        [&](Peer& peer) { peer.observe_incarnation(successor.stored_incarnation, false, link.get_time()); });
+  }
+  simulation.run_for(10ms);
+  for (Link* link : links)
+    link->update_peer([&](Peer& peer) { std::ignore = peer.open_session(link->get_time()); });
+  send_message(*peers.front(), successor);
+  simulation.run_for(3500ms);
+  EXPECT_EQ(std::ranges::count_if(links, is_connected), 1);
+  simulation.run_for(1s);
+  EXPECT_TRUE(std::ranges::all_of(links, is_connected));
+}
+
 TEST_P(SessionUrgencyTest, MessageExpeditesItsRedialAndItsReopening) {
   simulation.cut_all_connections();
   simulation.run_for(10ms);

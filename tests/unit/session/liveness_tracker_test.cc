@@ -12,7 +12,7 @@ class LivenessTrackerTest : public testing::Test, public PeerHost {
  public:
   LivenessTrackerTest() {
     tracker.start_session(/*keeps_probe=*/false, now);
-    tracker.set_peer_connection_timeout(settings.connection_timeout);
+    tracker.set_peer_parameters(settings.connection_timeout, false);
     tracker.start_streaming(now);
   }
 
@@ -69,7 +69,7 @@ TEST_F(LivenessTrackerTest, PongEndsTheUnansweredTimeBeforeItsRecordIsCounted) {
   EXPECT_EQ(tracker.get_condition().unanswered_time, 0s);
 }
 
-TEST_F(LivenessTrackerTest, IdleSessionWithAClientKeepsTheShortKeepaliveInterval) {
+TEST_F(LivenessTrackerTest, IdleSessionWithAClientOfRelease040KeepsTheShortKeepaliveInterval) {
   std::array<std::byte, 256> buffer{};
   wire::FrameWriter writer(buffer);
   for (int interval_index = 0; interval_index < 3; ++interval_index) {
