@@ -1,6 +1,7 @@
 // The public Delivery and DeferredConfirmation, and their shared state.
 #include "common/allocation.h"
 #include "common/fallback_memory.h"
+#include "common/payload_memory.h"
 #include "common/result.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/peer_link.h"
@@ -83,6 +84,16 @@ Expected<void, ErrorCode> check_send(const detail::PendingDelivery& source,
   return {};
 }
 
+// A rejection frees memory, so it does without its reason while memory is short.
+Payload copy_reason(std::string_view reason) {
+  if (reason.empty()) return {};
+  std::optional<PayloadBuffer> buffer =
+      try_allocate_payload_buffer(std::min(reason.size(), kMaxRejectionReasonBytes));
+  if (!buffer) return {};
+  std::memcpy(buffer->get_bytes().data(), reason.data(), buffer->get_bytes().size());
+  return std::move(*buffer).to_payload();
+}
+
 // A call has at most one answer, which is a reply or a rejection.
 Expected<void, ErrorCode> send_answer(detail::PendingDelivery& call, const Message& answer,
                                       Duration max_wait) {
@@ -125,8 +136,7 @@ Expected<void, ErrorCode> DeliveryContext::reject(ErrorCode error, std::string_v
   if (!is_call()) return tl::unexpected(ErrorCode::invalid_argument);
   SEQLINK_RETURN_IF_ERROR(check_send(*state_, state_->handle.get(), kChannelCount - 1));
   const FallbackScope fallback_scope;
-  const Message rejection =
-      session::make_rejection(state_->call_id, error, reason.substr(0, kMaxRejectionReasonBytes));
+  const Message rejection = session::make_rejection(state_->call_id, error, copy_reason(reason));
   const Expected<void, ErrorCode> result = send_answer(*state_, rejection, {});
   if (result || result.error() == ErrorCode::session_reset || result.error() == ErrorCode::shutting_down)
     state_->confirm_message();

@@ -98,11 +98,10 @@ Result<void> AdmissionController::handle_report(const wire::DispatchReport& repo
 // paused or wait for a worker do not show that the dispatch thread is behind.
 flow::AdmissionWindow::Position AdmissionController::get_position(const ChannelAdmission& admission) const {
   const SendChannel& sender = admission.channel->sender;
-  flow::AdmissionWindow::Position position{
-      .accepted_count = sender.get_last_accepted().value,
-      .peer_dispatched_count = admission.get_peer_dispatched().value,
-      .confirmed_count = sender.get_last_accepted().value - sender.get_queued_count(),
-      .has_memory_refusal = sender.has_refusal()};
+  flow::AdmissionWindow::Position position{.accepted_count = sender.get_last_accepted().value,
+                                           .peer_dispatched_count = admission.get_peer_dispatched().value,
+                                           .confirmed_count = sender.get_highest_confirmed().value,
+                                           .has_memory_refusal = sender.has_refusal()};
   for (const ChannelState& channel : std::as_const(context_.session->channels)) {
     if (channel.index < admission.channel->index) continue;
     position.inbox_dispatched_count += channel.receiver.get_dispatched().value;

@@ -27,10 +27,10 @@ inline constexpr std::uint64_t kRejectionTagBit = std::uint64_t{1} << 63U;
 }
 
 // A rejection has the highest channel, where it waits for no other work.
-[[nodiscard]] inline Message make_rejection(CallId id, ErrorCode error, std::string_view reason = {}) {
+[[nodiscard]] inline Message make_rejection(CallId id, ErrorCode error, Payload reason = {}) {
   return {.header = MessageHeader::copy_from(static_cast<std::uint8_t>(error)),
           .channel = kChannelCount - 1,
-          .metadata = reason.empty() ? Payload() : Payload::copy_from(reason),
+          .metadata = std::move(reason),
           .call_tag = {make_reply_tag(id).value | kRejectionTagBit}};
 }
 // Returns protocol_error for a code that this release lacks.

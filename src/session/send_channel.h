@@ -77,6 +77,10 @@ class SendChannel {
   // Returns the time from the first write of the sampled message to `now`, once that message is confirmed.
   [[nodiscard]] std::optional<Duration> take_latency_sample(TimePoint now);
 
+  // Also by a selective ack.
+  [[nodiscard]] SequenceNumber get_highest_confirmed() const {
+    return std::max(get_confirmed(), last_overtaken_);
+  }
   [[nodiscard]] SequenceNumber get_confirmed() const { return confirmed_; }
   [[nodiscard]] SequenceNumber get_last_accepted() const {
     return {last_overtaken_.value + messages_.size()};
