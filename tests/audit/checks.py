@@ -11,6 +11,7 @@ import check_resets
 import check_store
 from check_calls import check_calls
 from check_execution import check_execution, count_observations, get_longest_sampling_gap
+from check_fencing import check_fences, check_locks
 from check_pipe import check_pipe_transfers
 from check_replication import check_replication, list_write_gaps
 from check_watches import check_watches
@@ -57,6 +58,8 @@ HISTORY_CHECKS = (
     check_watches,
     check_pipe_transfers,
     check_replication,
+    check_locks,
+    check_fences,
     check_execution,
 )
 PRINTED_VIOLATIONS_PER_CHECK = 4

@@ -7,6 +7,7 @@ import cluster_scenarios
 import messenger_scenarios
 from bottleneck_scenarios import plan_replay, plan_replay_faults, plan_replay_isolation
 from deployment import Deployment
+from fencing_scenario import plan_fencing
 from replication_scenario import plan_replication
 from scenario_setup import FaultThread
 
@@ -19,6 +20,7 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "resets": messenger_scenarios.plan_resets,
     "overload": messenger_scenarios.plan_overload,
     "replication": plan_replication,
+    "fencing": plan_fencing,
     "membership": cluster_scenarios.plan_membership,
     "paused_peers": messenger_scenarios.plan_paused_peers,
     "storm": cluster_scenarios.plan_storm,

@@ -32,7 +32,8 @@ def dump_store(deployment: Deployment, name: str, directory: Path, is_final: boo
             deployment.history.failures.append(f"dump of {directory} failed: {result.stderr}")
         return
     fields = {row[0]: row[-1] for row in rows}
-    entries = [parse_entry(*row[2:]) for row in rows if row[:2] == ["entry", "kv"]]
+    key_rows = [row[2:] for row in rows if row[:2] == ["entry", "kv"]]
+    entries = [parse_entry(*row) for row in key_rows if not bytes.fromhex(row[0]).startswith(b"lock/")]
     by_key = {entry.key_index: entry for entry in entries}
     label = f"{name}/{directory.name}"
     applied_index, version = int(fields["applied_index"]), int(fields["version"])

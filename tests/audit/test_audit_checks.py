@@ -50,6 +50,7 @@ from history import (
     StoreRecord,
     TrafficRecord,
 )
+from test_fencing_checks import FENCING_ALTERATIONS
 
 SENDER, RECEIVER, RESTARTED_SENDER, CLIENT = 1, 2, 3, 4
 Alteration = Callable[[History], object]
@@ -716,4 +717,5 @@ def test_every_check_has_an_alteration() -> None:
     source = "".join(path.read_text() for path in Path(__file__).parent.glob("check_*.py"))
     check_names = set(re.findall(r'(?:Violation\(\s*|check = )"(\w+)"', source))
     altered_names = {name for name, _ in ALTERATIONS + REPLICATION_ALTERATIONS}
+    altered_names |= {name for name, _ in FENCING_ALTERATIONS}
     assert check_names | {"send_queue_limit", "inbox_limit"} == altered_names

@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "check/lock_load.h"
 #include "check/record_file.h"
 #include "check/store_values.h"
 #include "common/result.h"
@@ -36,6 +37,7 @@ bool is_serving(const MonitorStatus& status) {
 
 struct MonitorLoad::State {
   MonitorLoadConfig config;
+  ProcessConfig client_config;
   std::unique_ptr<RecordFile> file;
   std::uint64_t last_value_id = 0;  // Used by the thread that issues requests.
 
@@ -49,6 +51,7 @@ struct MonitorLoad::State {
   std::unique_ptr<MonitorClient> client;
   std::jthread status_thread;
   std::jthread traffic_thread;
+  std::vector<std::jthread> lock_threads;
 
   RequestRecord& begin_request(const RequestRecord& request) {
     const std::lock_guard lock(mutex);
@@ -163,6 +166,7 @@ Result<std::unique_ptr<MonitorLoad>> MonitorLoad::create(MonitorLoadConfig confi
                     "and at least 1 with preload_mib (got {})",
                     config.key_count, kMaxValueBytes, config.value_bytes));
   }
+  if (config.lock_holder_count > 0) SEQLINK_RETURN_IF_ERROR(check_lock_support());
   ProcessConfig process_config;
   process_config.messenger.name = config.client_name;
   process_config.messenger.credentials = config.credentials;
@@ -174,6 +178,7 @@ Result<std::unique_ptr<MonitorLoad>> MonitorLoad::create(MonitorLoadConfig confi
 
   auto state = std::make_unique<State>();
   state->config = std::move(config);
+  state->client_config = std::move(process_config);
   state->file = *std::move(file);
   state->client = *std::move(client);
   // A restarted client process must not repeat the values of an earlier one.
@@ -204,6 +209,9 @@ Result<void> MonitorLoad::preload_store() {
 }
 
 void MonitorLoad::start_traffic(TimePoint start_time, TimePoint stop_time) {
+  while (state_->lock_threads.size() < state_->config.lock_holder_count)
+    state_->lock_threads.push_back(
+        start_lock_holder(state_->client_config, *state_->file, start_time, stop_time));
   if (state_->config.writes_per_s + state_->config.reads_per_s <= 0) return;
   state_->traffic_thread = std::jthread([=, &state = *state_](const std::stop_token& stop_token) {
     state.generate_traffic(start_time, stop_time, stop_token);
@@ -214,6 +222,7 @@ void MonitorLoad::finish_traffic(Duration timeout) {
   State& state = *state_;
   const TimePoint deadline = Clock::now() + timeout;
   state.traffic_thread = {};
+  state.lock_threads.clear();
   state.status_thread = {};
   std::unique_lock lock(state.mutex);
   state.changed.wait_until(lock, deadline, [&] { return state.outstanding_count == 0; });

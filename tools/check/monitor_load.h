@@ -26,6 +26,7 @@ struct MonitorLoadConfig {
   std::size_t value_bytes = 1024;
   std::uint64_t key_count = 1;
   double key_skew = 0;
+  std::size_t lock_holder_count = 0;  // See lock_load.h.
 };
 
 class MonitorLoad {

@@ -32,6 +32,7 @@ void visit_tables(const auto& visit) {
   visit(&ProcessHistory::requests);
   visit(&ProcessHistory::syncs);
   visit(&ProcessHistory::reply_runs);
+  visit(&ProcessHistory::lock_steps);
 }
 
 tl::unexpected<Error> make_corrupt_error(std::string message) {
@@ -219,6 +220,7 @@ std::string encode_pack(std::vector<ProcessHistory> processes) {
       row_counts.push_back((process.*table).size());
       rows.insert(rows.end(), (process.*table).begin(), (process.*table).end());
     }
+    if (std::is_same_v<T, LockRecord> && rows.empty()) return;  // The last table is optional.
     write_table(output, row_counts);
     write_table(output, rows);
   });
@@ -239,6 +241,7 @@ Result<std::vector<ProcessHistory>> decode_pack(std::string_view bytes) {
   std::vector<ProcessHistory> processes(process_records.size());
   visit_tables([&]<typename T>(std::vector<T> ProcessHistory::* table) {
     if (is_format_2 && std::is_same_v<T, ReplyRunRecord>) return;
+    if (std::is_same_v<T, LockRecord> && input.empty()) return;
     std::vector<std::uint64_t> row_counts;
     std::vector<T> rows;
     is_valid = is_valid && read_table(input, row_counts) &&

@@ -24,6 +24,7 @@ struct ProcessHistory {
   std::vector<RequestRecord> requests;
   std::vector<SyncRecord> syncs;
   std::vector<ReplyRunRecord> reply_runs;
+  std::vector<LockRecord> lock_steps;
 
   // The last time at which the process is known to have taken part in the run.
   [[nodiscard]] std::int64_t get_end_us() const;

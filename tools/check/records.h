@@ -176,6 +176,27 @@ struct ReplyRunRecord {
   std::uint64_t count;
 };
 
+enum class LockStep : std::uint32_t {
+  acquisition,        // It ends when the lock is held. version: the fencing token.
+  last_valid_time,    // The lock counted as held, and was not being released, at invoke_us.
+  fence,              // It has blocklisted `target`. version: that of this holder's next write.
+  conditional_write,  // It has applied under the condition of the token.
+  plain_write,        // It has applied without a condition.
+  refusal,            // A write has failed with `fenced`, or for its condition.
+};
+
+// One successful or refused step of a lock's holder. Each holder has a client ID of its own, and one turn.
+struct LockRecord {
+  static constexpr std::uint32_t kType = 10;
+  std::int64_t invoke_us;
+  std::int64_t completion_us;
+  std::uint64_t version;
+  std::uint64_t holder;
+  std::uint64_t target;
+  LockStep step;
+  std::uint32_t padding;
+};
+
 template <typename T>
 concept Record = std::has_unique_object_representations_v<T> && sizeof(T) % 8 == 0 && T::kType != 0;
 

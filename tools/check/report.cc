@@ -7,6 +7,7 @@
 #include "check/completeness_check.h"
 #include "check/fault_latency.h"
 #include "check/liveness_check.h"
+#include "check/lock_check.h"
 #include "check/statistics.h"
 #include "check/store_check.h"
 #include "check/stream_check.h"
@@ -75,8 +76,10 @@ Report list_faults(const History& history, const LivenessSummary& liveness) {
 
 Result<Report> check_monitors(const History& history, Findings& findings) {
   std::vector<RequestRecord> requests;
+  std::vector<LockRecord> lock_steps;
   for (const ProcessHistory& client : history.clients) {
     requests.insert(requests.end(), client.requests.begin(), client.requests.end());
+    lock_steps.insert(lock_steps.end(), client.lock_steps.begin(), client.lock_steps.end());
   }
   std::vector<MonitorDump> dumps;
   for (const auto& path : history.dump_paths) {
@@ -92,7 +95,9 @@ Result<Report> check_monitors(const History& history, Findings& findings) {
   }
   check_linearizability(requests, findings);
   check_monitor_dumps(requests, dumps, dumps.size() >= history.run.monitor_count, findings);
-  return summarize_monitor_load(history, requests);
+  Report summary = summarize_monitor_load(history, requests);
+  if (!lock_steps.empty()) summary["locks"] = check_locks(lock_steps, findings);
+  return summary;
 }
 
 void add_findings(const Findings& findings, Report& report) {

@@ -167,7 +167,8 @@ class Orchestrator {
                                             .reads_per_s = traffic.reads_per_second,
                                             .value_bytes = traffic.value_bytes,
                                             .key_count = traffic.key_count,
-                                            .key_skew = traffic.key_skew});
+                                            .key_skew = traffic.key_skew,
+                                            .lock_holder_count = traffic.lock_holder_count});
     SEQLINK_RETURN_IF_ERROR(load);
     monitor_load_ = std::move(*load);
     return {};

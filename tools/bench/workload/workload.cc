@@ -254,6 +254,7 @@ MonitorTrafficSpec read_monitor_traffic(const TomlTable& table) {
       .value_bytes = read_count(table, "value_bytes", 0, 16 * kMebibyte, 1024),
       .key_count = read_count(table, "keys", 1, 100000000, 10000),
       .key_skew = table.get_number("key_skew", 0, kMaxSkew).value_or(0),
+      .lock_holder_count = read_count(table, "lock_holders", 0, 64, 0),
       .retained_log_mib = table.get_integer("retained_log_mib", 1, 4096),
       .max_retained_log_mib = table.get_integer("max_retained_log_mib", 1, 4096),
   };

@@ -111,6 +111,7 @@ struct MonitorTrafficSpec {
   std::size_t value_bytes = 1024;
   std::uint32_t key_count = 10000;
   double key_skew = 0;
+  std::uint32_t lock_holder_count = 0;
   std::optional<std::int64_t> retained_log_mib;
   std::optional<std::int64_t> max_retained_log_mib;
 };
