@@ -27,7 +27,7 @@ def inject_node_fault(deployment: Deployment, kind: str, max_duration_s: float) 
 def plan_fencing(deployment: Deployment) -> list[FaultThread]:
     add_monitors(deployment, 3, {"retained_log_mib": 1}, 40)
     daemon_names = [f"daemon.{index}" for index in range(DAEMON_COUNT)]
-    for index, name in enumerate([f"admin.holder{index}" for index in range(HOLDER_COUNT)] + daemon_names):
+    for index, name in enumerate([f"client.holder{index}" for index in range(HOLDER_COUNT)] + daemon_names):
         is_daemon = name in daemon_names
         node = Node(name, "audit_fencing", f"127.4.0.{index + 1}", next(deployment.ports) if is_daemon else 0)
         node.options = {
@@ -41,7 +41,13 @@ def plan_fencing(deployment: Deployment) -> list[FaultThread]:
         f"{role}_{kind}" for role in ("holder", "daemon") for kind in ("kill", "pause", "partition")
     ]
     monitor_kinds = ["kill", "kill_all", "pause", "partition", "wipe", "rollback"]
+
+    def grant_access() -> None:
+        for prefix in ("lock/", "blocklist:client.holder"):
+            deployment.run_seqlink("auth", "grant", "client.holder*", "write", prefix, "--timeout", 60)
+
     return [
+        grant_access,
         *make_random_threads(deployment, inject_node_fault, node_kinds, 2, 6, 45),
         *make_random_threads(deployment, inject_monitor_fault, monitor_kinds, 1, 3, 35),
     ]

@@ -161,17 +161,22 @@ void describe_fault_effects(const Report& report, const std::string& name, std::
 
 ReportSection make_monitor_section(const Report& monitor) {
   const auto field = [&](const char* key) { return format_field(monitor, key); };
-  return {"Monitors",
-          false,
-          {{"commits", field("commits")},
-           {"commit p99", field("commit_p99_ms") + " ms"},
-           {"longest unavailability", field("max_unavailable_ms") + " ms"},
-           {"reads", field("reads")},
-           {"writes with unknown outcome", field("unknown_writes")},
-           {"syncs", field("syncs")},
-           {"longest sync", field("max_sync_ms") + " ms"},
-           {"synced/s", format_mib(monitor, "sync_bytes_per_s")},
-           {"stores compared", field("checked_dumps")}}};
+  ReportSection section{"Monitors",
+                        false,
+                        {{"commits", field("commits")},
+                         {"commit p99", field("commit_p99_ms") + " ms"},
+                         {"longest unavailability", field("max_unavailable_ms") + " ms"},
+                         {"reads", field("reads")},
+                         {"writes with unknown outcome", field("unknown_writes")},
+                         {"syncs", field("syncs")},
+                         {"longest sync", field("max_sync_ms") + " ms"},
+                         {"synced/s", format_mib(monitor, "sync_bytes_per_s")},
+                         {"stores compared", field("checked_dumps")}}};
+  if (monitor.contains("locks")) {
+    section.rows.push_back({"lock holders fenced", format_field(monitor.at("locks"), "fences")});
+    section.rows.push_back({"their writes refused", format_field(monitor.at("locks"), "refusals")});
+  }
+  return section;
 }
 
 // Escapes control characters, so that a name cannot add a line or a terminal command.

@@ -14,8 +14,6 @@ struct LeaseArguments {
   bool is_repeated = false;
 };
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 Json to_json(const LeaseInfo& info) {
   return {{"lease_id", to_string(info.id)},
           {"owner", info.owner_name},

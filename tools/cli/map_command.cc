@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "cli/blocklist_report.h"
 #include "cli/client_command.h"
 #include "cli/daemon_report.h"
 #include "cli/value_source.h"
@@ -78,6 +79,13 @@ Report make_history_report(const std::vector<MapChange>& changes) {
     for (const MapValue& value : change.values)
       rows.push_back({epoch, "value", value.key,
                       value.value ? fmt::format("{} bytes", value.value->size()) : "deleted"});
+    Json blocklist = Json::array();
+    for (const BlocklistEntry& entry : change.blocklist) {
+      rows.push_back(
+          {epoch, "blocklist", entry.client_id,
+           entry.duration == Duration::zero() ? "removed" : fmt::format("{} s", to_seconds(entry.duration))});
+      blocklist.push_back(cli::to_json(entry));
+    }
     if (change.settings) rows.push_back({epoch, "settings", "-", map::describe_settings(*change.settings)});
 
     Json daemons = std::move(make_daemon_report({.daemons = change.daemons}).json["daemons"]);
@@ -87,6 +95,7 @@ Report make_history_report(const std::vector<MapChange>& changes) {
                       {"daemons", std::move(daemons)},
                       {"removed_daemons", change.removed_daemons},
                       {"values", to_json(change.values)},
+                      {"blocklist", std::move(blocklist)},
                       {"settings", change.settings ? Json(rows.back().back()) : Json()}});
   }
   return {.json = {{"changes", std::move(epochs)}}, .text = format_table(std::move(rows))};

@@ -44,6 +44,10 @@ inline constexpr double kMaxRestoreTimeUs = 8e15;
   return {[](const std::string& text) { return text.empty() ? "the value is empty" : ""; }, ""};
 }
 
+[[nodiscard]] inline double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 [[nodiscard]] inline Duration to_duration(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }

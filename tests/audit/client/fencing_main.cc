@@ -82,7 +82,7 @@ class Holder {
   void run_turn() {
     const auto lock = monitors_->acquire_lock(
         kLockKey, "", {.ttl = 1s, .should_continue = [this] { return !stop_token_.stop_requested(); }});
-    if (!lock) return;
+    if (!lock) return std::this_thread::sleep_for(100ms);  // It may have no grant yet.
     token_ = lock->get_fencing_token();
     record_step("lock_acquired");
     if (!fence_previous_holder()) return;
