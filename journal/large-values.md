@@ -17,16 +17,17 @@ the followers elected another leader, so it never committed ([bug 51](bug-051-la
 
 The bytes in flight must take well under an election timeout, on a link of unknown rate.
 
-| Rule | Verdict, on paper |
+| Rule | Verdict |
 | --- | --- |
 | A fixed window | 4 KiB suits 500 kbit/s, and gives 80 KB/s over a round trip of 50 ms |
 | Shrink while the round trip exceeds its minimum | Saturated CPUs lengthen every round trip, so the window would fall to its minimum and stay there |
 | The spacing of a burst's fragments at the receiver | Fragments of one record arrive together, so small bursts look infinitely fast |
-| After a slow burst, send an empty one, and size the next by the difference | Kept |
+| After a slow burst, send an empty one, and size the next by the difference | Built. In the simulator it caused an election after 1.3 s at 1 Mbit/s: the empty burst waited behind the other followers' bytes, so all bursts grew |
+| The same, while no other follower has bytes in flight | Kept |
 
 ## What else filled the link
 
-In the simulator, five monitors on links of 500 kbit/s lost their leader with the value paced. Every second probe is padded to 9 KiB, and the four copies left together: 590 ms of that link.
+Every second probe is padded to 9 KiB, and the four copies left together: 590 ms of a link of 500 kbit/s.
 The peers now take turns. The idle traffic of five monitors is still about 45 KB/s on the leader's link, by calculation.
 
 ## What remains

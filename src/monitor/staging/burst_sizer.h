@@ -2,7 +2,8 @@
 // link for about kTargetDuration. Sans-I/O. See journal/large-values.md.
 //
 // A long round trip alone does not lower the size: the cause may be distance or a shortage of CPU time, and
-// smaller bursts would then only stop the transfer. It is compared with that of an empty burst.
+// smaller bursts would then only stop the transfer. It is compared with that of an empty burst, which the
+// owner sends while no other follower has bytes in flight.
 #pragma once
 
 #include <algorithm>
@@ -15,13 +16,15 @@ namespace seqlink::monitor {
 
 class BurstSizer {
  public:
-  // The bursts of four followers may share one link, and heartbeats wait behind them all.
-  static constexpr Duration kTargetDuration = std::chrono::milliseconds(25);
+  // It includes the wait behind the bursts of other followers that share the link.
+  static constexpr Duration kTargetDuration = std::chrono::milliseconds(50);
   static constexpr std::size_t kMinBytes = std::size_t{1} << 10;
   static constexpr std::size_t kInitialBytes = std::size_t{4} << 10;
   static constexpr std::size_t kMaxBytes = std::size_t{2} << 20;
   // After this long without a burst, the link's rate counts as unknown.
   static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
+
+  [[nodiscard]] bool is_empty_burst_due() const { return slow_round_trip_.has_value(); }
 
   // Returns the limit of the burst that starts now. It is 0 for an empty one.
   [[nodiscard]] std::size_t start_burst(TimePoint now) {

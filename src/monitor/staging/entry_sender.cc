@@ -103,6 +103,7 @@ void EntrySender::handle_reply(MonitorId sender, const proto::StagingRound& repl
   if (!follower.round || follower.round->query.round_id() != reply.round_id()) return;
   follower.burst_sizer.finish_burst(follower.round->sent_bytes, environment_.get_time());
   follower.round.reset();
+  follower.link_use_deadline = {};
   std::map<std::uint64_t, std::uint64_t> received_bytes;
   for (const proto::StagingRound::Progress& progress : reply.entries())
     received_bytes[progress.id()] = progress.received_bytes();
@@ -136,6 +137,18 @@ void EntrySender::advance_transfers(const consensus::Replica& replica) {
   }
 }
 
+// Empty bursts and the others exclude each other, and the empty ones go first. Otherwise one follower's bytes
+// on a shared link would look like a delay that does not depend on the bursts, and all would grow.
+bool EntrySender::acquire_link(Follower& follower) {
+  const TimePoint now = environment_.get_time();
+  const bool is_empty = follower.burst_sizer.is_empty_burst_due();
+  const bool is_free = std::ranges::none_of(followers_, [&](const auto& item) {
+    return now < item.second.link_use_deadline && item.second.burst_sizer.is_empty_burst_due() != is_empty;
+  });
+  if (is_free || is_empty) follower.link_use_deadline = now + kQueryRepeatInterval;
+  return is_free;
+}
+
 void EntrySender::start_round(MonitorId id, Follower& follower, bool takes_unlogged_commands) {
   std::vector<Transfer*> transfers;
   const auto add_transfer = [&](const Payload& data) {
@@ -148,7 +161,8 @@ void EntrySender::start_round(MonitorId id, Follower& follower, bool takes_unlog
     }
   }
   if (transfers.empty() && takes_unlogged_commands) std::ranges::for_each(unlogged_commands_, add_transfer);
-  if (transfers.empty()) return;
+  if (transfers.empty()) follower.link_use_deadline = {};
+  if (transfers.empty() || !acquire_link(follower)) return;
   Round& round = follower.round.emplace();
   round.query.set_round_id(allocate_id());
   send_burst(id, transfers, follower.burst_sizer.start_burst(environment_.get_time()), round);

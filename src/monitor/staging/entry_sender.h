@@ -72,12 +72,15 @@ class EntrySender {
     std::deque<consensus::PeerMessage> held_appends;
     std::optional<Round> round;
     BurstSizer burst_sizer;
+    // Until then, it has bytes in flight, or needs the link free for an empty burst.
+    TimePoint link_use_deadline;
   };
 
   [[nodiscard]] std::uint64_t allocate_id();
   [[nodiscard]] Transfer& get_transfer(Follower& follower, const Payload& data);
   [[nodiscard]] static bool has_entry(const Follower& follower, const Payload& data);
   void release_appends(consensus::MonitorId id, Follower& follower);
+  [[nodiscard]] bool acquire_link(Follower& follower);
   void start_round(consensus::MonitorId id, Follower& follower, bool takes_unlogged_commands);
   void send_burst(consensus::MonitorId id, const std::vector<Transfer*>& transfers, std::size_t limit_bytes,
                   Round& round);

@@ -6,6 +6,8 @@ namespace {
 
 class LargeValueScenarioTest : public ScenarioTest {
  protected:
+  static constexpr Duration kSlowByteTime = 8us;  // 1 Mbit/s, or 30 KiB/s for each follower.
+
   void set_byte_time(Duration time) {
     for (PortConditions& port : cluster->network.ports) port.send_time_per_byte = time;
   }
@@ -27,6 +29,27 @@ class LargeValueScenarioTest : public ScenarioTest {
     }
   }
 };
+
+// The four copies take 34 s on the leader's link.
+TEST_F(LargeValueScenarioTest, SlowLinkCausesNoElectionAndSmallWritesPass) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster(seed);
+    set_byte_time(kSlowByteTime);
+    submit_value("large", 1 << 20);
+    for (int count = 0; count < 12; ++count) {
+      cluster->scheduler.run_for(1500ms);
+      const std::string key = fmt::format("small{}", count);
+      submit_value(key, 10);
+      wait_for_key(ids[0], key, 1s);
+    }
+    EXPECT_FALSE(has_key(ids[0], "large"));
+    for (const MonitorId id : ids) wait_for_key(id, "large", 150s);
+    EXPECT_EQ(cluster->checker.coverage.election_count, 1);
+    set_byte_time({});
+    verify_cluster();
+  }
+}
 
 TEST_F(LargeValueScenarioTest, SmallerStagedValuePassesALargerOne) {
   start_cluster();
