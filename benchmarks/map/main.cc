@@ -1,6 +1,6 @@
 // Measures five real monitors under light daemons and clients: a cold start, an idle interval, changes of the
-// map, and a restart of all monitors. The monitors get half of the CPUs, and the load the other half. Exits
-// with 1 if a live daemon is marked down.
+// map, a restart of all monitors, and the loss of two. The monitors get half of the CPUs, and the load the
+// other half. Exits with 1 if a live daemon is marked down.
 #include <fmt/core.h>
 #include <malloc.h>
 #include <sched.h>
@@ -14,7 +14,6 @@
 #include "cli/deploy/local_processes.h"
 #include "load_processes.h"
 #include "seqlink/cluster_client.h"
-#include "seqlink/daemon_admin.h"
 #include "seqlink/log.h"
 #include "seqlink/monitor_client.h"
 #include "support/cluster/unwrap_result.h"
@@ -120,13 +119,10 @@ class MapBenchmark {
     });
     const double map_bytes = measure_client_heap() - empty_client_bytes;
     measure_phase("Idle", {}, [] { std::this_thread::sleep_for(4s); });
-    measure_phase("A setting reaches every daemon and client", 1s, [&] {
-      const MapEpoch epoch = unwrap_result(client_->list_daemons({get_daemon_name(0)})).epoch;
-      unwrap_result(DaemonAdmin(*client_).start_maintenance());
-      wait_for_epoch(load_->get_peers(), epoch.get_next());
-    });
+    measure_value_change("A value reaches every daemon and client");
     for (std::size_t round = 0; round < 3; ++round) measure_mark_down(round);
     if (!options_.should_skip_restart) measure_restart();
+    measure_two_failures();
 
     long resident_mib = 0;
     for (const deploy::ChildProcess& monitor : monitors_)
@@ -161,6 +157,24 @@ class MapBenchmark {
         unwrap_result(load_process_config(layout_.get_config_path(deploy::kAdminName)))));
     unwrap_result(client->wait_for_map(kPhaseTimeout));
     return read_heap_bytes() - start_bytes;
+  }
+
+  void measure_value_change(std::string_view name) {
+    measure_phase(name, 1s, [&] {
+      wait_for_epoch(load_->get_peers(),
+                     unwrap_result(client_->set_map_value("key", std::string(name))).epoch);
+    });
+  }
+
+  void measure_two_failures() {
+    monitors_.resize(kMonitorCount - 2);
+    // Answers that were already on their way do not count.
+    const TimePoint answer_time = Clock::now() + 500ms;
+    measure_phase("Two monitors are killed, and the others answer every peer", 3s, [&] {
+      wait_for_peers(load_->get_peers(),
+                     [&](const PeerCounters& peer) { return peer.answer_time.load() > answer_time; });
+    });
+    measure_value_change("A value reaches every peer through three monitors");
   }
 
   void measure_mark_down(std::size_t first_index) {
@@ -226,7 +240,7 @@ class MapBenchmark {
 
     const std::valarray<double> cores =
         (read_cpu_seconds() - start_cpu_seconds) / to_seconds(Clock::now() - start_time);
-    const std::valarray<double> monitor_cores = cores[std::slice(0, kMonitorCount, 1)];
+    const std::valarray<double> monitor_cores = cores[std::slice(0, monitors_.size(), 1)];
     std::ranges::sort(latencies_ms);
     fmt::print("| {} | {:.3f} | {:.2f} | {:.2f} | {:.2f} | {:.0f} | {} | {:.1f} | {:.1f} |\n", name,
                to_seconds(duration), monitor_cores.max(), monitor_cores.sum(),

@@ -18,6 +18,7 @@ run_comparison --scenario throughput --keys 200000 --in-flight 256
 run_comparison --scenario throughput --clients 256 --in-flight 256
 run_comparison --scenario fan-out
 run_comparison --scenario watches --system seqlink
+run_comparison --scenario large-values --system seqlink --clients 64 --duration 1
 run_comparison --scenario failover
 run_comparison --scenario sync
 exit "$exit_status"

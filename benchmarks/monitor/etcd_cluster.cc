@@ -130,6 +130,18 @@ class EtcdCluster : public StoreCluster {
                [callback = std::move(callback)](const auto& response) { callback(response.has_value()); });
   }
 
+  void put_two_values(std::array<std::string, 2> keys, std::string value,
+                      std::function<void(bool)> callback) override {
+    etcd::TxnRequest request;
+    for (std::string& key : keys) {
+      etcd::KeyRequest& put = *request.add_success()->mutable_request_put();
+      put.set_key(std::move(key));
+      put.set_value(value);
+    }
+    start_call(selected_index_, "KV/Txn", request.SerializeAsString(), kRequestTimeout,
+               [callback = std::move(callback)](const auto& response) { callback(response.has_value()); });
+  }
+
   void get_value(std::string key, std::function<void(std::optional<std::string>)> callback) override {
     etcd::KeyRequest request;
     request.set_key(std::move(key));

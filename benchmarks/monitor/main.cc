@@ -12,11 +12,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-const std::map<std::string, decltype(&measure_sync)> kScenarios{{"throughput", measure_throughput},
-                                                                {"failover", measure_failover},
-                                                                {"sync", measure_sync},
-                                                                {"fan-out", measure_fan_out},
-                                                                {"watches", measure_watches}};
+const std::map<std::string, decltype(&measure_sync)> kScenarios{
+    {"throughput", measure_throughput},     {"failover", measure_failover}, {"sync", measure_sync},
+    {"large-values", measure_large_values}, {"fan-out", measure_fan_out},   {"watches", measure_watches}};
 const std::map<std::string, decltype(&create_etcd_cluster)> kSystems{{"seqlink", create_seqlink_cluster},
                                                                      {"etcd", create_etcd_cluster}};
 

@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
+#include <csignal>
 #include <cstring>
 #include <ctime>
 #include <fstream>
+#include <future>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -173,7 +175,7 @@ double read_written_mib(pid_t pid) {
   return std::stod(counters.substr(counters.find("write_bytes:") + std::strlen("write_bytes:"))) / (1 << 20);
 }
 
-double measure_one_failover(StoreCluster& cluster, std::mt19937& generator) {
+double measure_one_failover(StoreCluster& cluster, bool is_pause, std::mt19937& generator) {
   const Operation write = make_write_operation(cluster, "key", kKeyCount, kValueBytes);
   const std::size_t leader_index = wait_for_members(cluster);
   cluster.select_member((leader_index + 1) % kMemberCount);
@@ -182,7 +184,8 @@ double measure_one_failover(StoreCluster& cluster, std::mt19937& generator) {
 
   const auto first_commit_ms = std::make_shared<std::atomic<double>>(0);
   const TimePoint kill_time = Clock::now();
-  cluster.get_process(leader_index).kill_process();
+  deploy::ChildProcess& leader = cluster.get_process(leader_index);
+  leader.send_signal(is_pause ? SIGSTOP : SIGKILL);
   // A new write every 5 ms, because etcd drops those that it forwards to the dead leader.
   wait_until("a write commits", milliseconds(5), [&] {
     write(0, [=](bool is_committed) {
@@ -192,6 +195,7 @@ double measure_one_failover(StoreCluster& cluster, std::mt19937& generator) {
     });
     return *first_commit_ms > 0;
   });
+  leader.kill_process();
   cluster.start_member(leader_index);
   return *first_commit_ms;
 }
@@ -209,9 +213,14 @@ Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options
   const std::size_t key_count = std::min(options.key_count, kMaxWorkingSetBytes / options.value_bytes);
   const Operation write = make_write_operation(cluster, "key", key_count, options.value_bytes);
   const Operation read = make_read_operation(cluster, "key", key_count, options.value_bytes);
+  const Operation transaction = [&](std::uint64_t index, std::function<void(bool)> done) {
+    cluster.put_two_values({make_key("first", index % key_count), make_key("second", index % key_count)},
+                           make_value(index % key_count, options.value_bytes / 2), std::move(done));
+  };
   run_operation_count(write, 256, key_count);
   Figures figures;
-  for (const auto& [kind, operation] : {std::pair("writes", &write), std::pair("reads", &read)}) {
+  for (const auto& [kind, operation] :
+       {std::pair("writes", &write), std::pair("reads", &read), std::pair("transactions", &transaction)}) {
     for (const std::size_t concurrency : options.concurrencies) {
       const pid_t leader_pid = cluster.get_process(wait_for_members(cluster)).get_pid();
       const TimePoint start_time = Clock::now();
@@ -306,10 +315,37 @@ Figures measure_fan_out(StoreCluster& cluster, const ScenarioOptions& options) {
 Figures measure_failover(StoreCluster& cluster, const ScenarioOptions& options) {
   start_members(cluster);
   std::mt19937 generator(std::random_device{}());
-  std::vector<double> samples_ms(options.kill_count);
-  for (double& sample_ms : samples_ms) sample_ms = measure_one_failover(cluster, generator);
-  return {{"failover_median_ms", compute_percentile(samples_ms, 0.5)},
-          {"failover_max_ms", compute_percentile(samples_ms, 1)}};
+  Figures figures;
+  for (const bool is_pause : {false, true}) {
+    std::vector<double> samples_ms(options.kill_count);
+    for (double& sample_ms : samples_ms) sample_ms = measure_one_failover(cluster, is_pause, generator);
+    const std::string name = is_pause ? "pause" : "failover";
+    figures[name + "_median_ms"] = compute_percentile(samples_ms, 0.5);
+    figures[name + "_max_ms"] = compute_percentile(samples_ms, 1);
+  }
+  return figures;
+}
+
+Figures measure_large_values(StoreCluster& cluster, const ScenarioOptions& options) {
+  constexpr std::size_t kLargeWriteCount = 10;
+  start_members(cluster);
+  const std::string value = make_value(0, kMaxValueBytes);
+  const Operation small_write = make_write_operation(cluster, "key", kKeyCount, kValueBytes);
+  const Operation large_write = [&](std::uint64_t, std::function<void(bool)> done) {
+    cluster.put_value("large", value, std::move(done));
+  };
+  std::vector<double> large_ms;
+  std::vector<double> slowest_small_ms;
+  while (large_ms.size() < kLargeWriteCount) {
+    auto small_ms = std::async(std::launch::async, [&] {
+      return ClosedLoop().run_operations(small_write, 1, UINT64_MAX, options.duration_s);
+    });
+    large_ms.push_back(ClosedLoop().run_operations(large_write, 1, 1, 3600).at(0));
+    slowest_small_ms.push_back(compute_percentile(small_ms.get(), 1));
+  }
+  return {{"large_write_median_ms", compute_percentile(large_ms, 0.5)},
+          {"slowest_small_write_median_ms", compute_percentile(slowest_small_ms, 0.5)},
+          {"slowest_small_write_max_ms", compute_percentile(slowest_small_ms, 1)}};
 }
 
 Figures measure_sync(StoreCluster& cluster, const ScenarioOptions& options) {

@@ -25,15 +25,17 @@ struct ScenarioOptions {
   double watch_duration_s = 4;
 };
 
-// Closed-loop writes and reads of value_bytes, at each of the concurrencies.
+// Closed-loop writes, reads and two-key transactions of value_bytes, at each of the concurrencies.
 Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options);
 // The write rate at 256 in flight beside watch_count watches on other prefixes, and before and after them.
 Figures measure_watches(StoreCluster& cluster, const ScenarioOptions& options);
 // From the start of a write until the last of watch_count watches has its value, and the rate of deliveries
 // while one write follows another.
 Figures measure_fan_out(StoreCluster& cluster, const ScenarioOptions& options);
-// From SIGKILL of the leader until a write that was issued afterwards commits.
+// From SIGKILL or SIGSTOP of the leader until a write that was issued afterwards commits.
 Figures measure_failover(StoreCluster& cluster, const ScenarioOptions& options);
+// Writes of the largest value, and the slowest of the small writes beside each. Above etcd's limit.
+Figures measure_large_values(StoreCluster& cluster, const ScenarioOptions& options);
 // From the start of an empty member until it has caught up, under 1,000 writes a second.
 Figures measure_sync(StoreCluster& cluster, const ScenarioOptions& options);
 

@@ -31,6 +31,13 @@ class SeqlinkCluster : public StoreCluster {
         [callback = std::move(callback)](const auto& result) { callback(result.has_value()); });
   }
 
+  void put_two_values(std::array<std::string, 2> keys, std::string value,
+                      std::function<void(bool)> callback) override {
+    choose_client().commit_transaction_async(
+        {.operations = {PutValue{std::move(keys[0]), value}, PutValue{std::move(keys[1]), value}}},
+        [callback = std::move(callback)](const auto& result) { callback(result && result->is_applied); });
+  }
+
   void get_value(std::string key, std::function<void(std::optional<std::string>)> callback) override {
     choose_client().get_value_async(
         std::move(key), [callback = std::move(callback)](Result<GetResult> result) {

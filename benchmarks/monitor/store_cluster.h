@@ -29,6 +29,9 @@ class StoreCluster {
 
   virtual void put_value(std::string key, std::string value,
                          std::function<void(bool is_committed)> callback) = 0;
+  // One atomic write of two keys.
+  virtual void put_two_values(std::array<std::string, 2> keys, std::string value,
+                              std::function<void(bool is_committed)> callback) = 0;
   // A linearizable read. The callback gets nothing on an error or a missing key.
   virtual void get_value(std::string key, std::function<void(std::optional<std::string>)> callback) = 0;
   // Replaces the watches, which other clients hold on distinct prefixes that no write touches. Throws if one
