@@ -307,6 +307,12 @@ class MonitorClient {
   // client has kMaxWatchesPerClient, or its certificate name has reached its Quota.
   [[nodiscard]] Result<Watch> watch_prefix(std::string prefix,
                                            std::optional<std::uint64_t> after_version = std::nullopt);
+  // The same for an event loop: it does not wait, so the monitors' errors come from wait_for_change.
+  // `on_ready` runs under the rules for a Callback whenever that has a new change or error. Have another
+  // thread then call it with a timeout of 0, until it returns no change. It can run once more after the
+  // watch's end.
+  [[nodiscard]] Result<Watch> watch_prefix_async(std::string prefix, std::uint64_t after_version,
+                                                 std::function<void()> on_ready);
 
   // A lease ends when it is revoked, or has not been renewed for `ttl`. Only its own certificate name and
   // admin.* can use it; for any other it does not exist. These fail as commit_transaction does during an

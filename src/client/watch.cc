@@ -36,6 +36,16 @@ std::uint32_t draw_max_wait_ms(Duration request_timeout) {
   return std::uniform_int_distribution(limit_ms / 2, limit_ms)(generator);
 }
 
+Request make_first_request(std::string prefix, std::optional<std::uint64_t> after_version) {
+  Request request;
+  request.mutable_watch()->set_prefix(std::move(prefix));
+  if (after_version) request.mutable_watch()->set_after_version(*after_version);
+  // The changes follow in a request of the watch, which can outlast the timeout of watch_prefix.
+  request.mutable_watch()->set_stops_before_change(true);
+  request.mutable_watch()->set_is_new(true);
+  return request;
+}
+
 // A new leader's log can start later than its followers' logs, for example after a sync.
 void send_poll(RequestRouter& router, Request request, RequestRouter::Completion completion,
                const RequestRouter::WatchProgress& progress = {}) {
@@ -53,8 +63,8 @@ void send_poll(RequestRouter& router, Request request, RequestRouter::Completion
 
 class Watch::State final : public std::enable_shared_from_this<State>, WatchStream::Subscriber {
  public:
-  State(std::shared_ptr<WatchStream> stream, std::string prefix)
-      : stream_(std::move(stream)), prefix_(std::move(prefix)) {}
+  State(std::shared_ptr<WatchStream> stream, std::string prefix, std::function<void()> on_ready = {})
+      : stream_(std::move(stream)), prefix_(std::move(prefix)), on_ready_(std::move(on_ready)) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() {
@@ -65,7 +75,20 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
     set_subscribed(false);
   }
 
-  [[nodiscard]] bool is_within_limit() const { return is_within_limit_; }
+  [[nodiscard]] Result<void> check_watch_limit() const {
+    if (is_within_limit_) return {};
+    return make_error(
+        ErrorCode::resource_exhausted,
+        fmt::format("watch_prefix: this client has reached its limit of {} watches", kMaxWatchesPerClient));
+  }
+
+  // Precondition: no other thread knows this object yet.
+  void send_first_request(std::uint64_t after_version) {
+    *received_version_ = after_version;
+    is_polling_ = is_new_ = true;
+    send_poll(router_, make_first_request(prefix_, after_version), make_completion());
+    // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the router owns the completion.
+  }
 
   void handle_response(Result<Response> response) {
     std::unique_lock lock = stream_->acquire_mutex();
@@ -74,13 +97,14 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
       add_changes(*response->mutable_entries(), response->index());
       if (response->has_more()) next_change_version_ = response->index() + 1;
       outage_.reset();
+      is_new_ = false;
     } else if (response.error().code == ErrorCode::unavailable) {
       outage_ = response.error();
       is_outage_reported_ = false;
     } else {
       error_ = response.error();
     }
-    has_result_.notify_all();
+    if (!changes_.empty() || error_ || outage_) notify_reader();
     set_subscribed(needs_changes());
     if (response) stream_->open_if_due();
     poll_if_needed();
@@ -127,6 +151,17 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
   // With a full buffer, the watch still advances to its next change, so that other writes do not cancel it.
   [[nodiscard]] bool needs_changes() const { return !error_ && !(is_full() && is_change_waiting()); }
 
+  void notify_reader() {
+    has_result_.notify_all();
+    if (on_ready_) stream_->defer_action(on_ready_);
+  }
+
+  [[nodiscard]] RequestRouter::Completion make_completion() {
+    return [weak_state = weak_from_this()](Result<Response> response) {
+      if (const auto state = weak_state.lock()) state->handle_response(std::move(response));
+    };
+  }
+
   void set_subscribed(bool is_subscribed) {
     if (std::exchange(is_subscribed_, is_subscribed) == is_subscribed) return;
     if (is_subscribed) return stream_->add_subscriber(prefix_, *this);
@@ -159,7 +194,7 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
       return;
     }
     add_changes(entries, index);
-    if (next != entries.end()) has_result_.notify_all();
+    if (next != entries.end()) notify_reader();
   }
 
   void poll_if_needed() override {
@@ -172,23 +207,22 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
     request.mutable_watch()->set_stops_before_change(is_full());
     request.mutable_watch()->set_prefix(prefix_);
     request.mutable_watch()->set_accepts_progress(true);
+    request.mutable_watch()->set_is_new(is_new_);
     // An answer that ends an outage, or lets the watch reach the stream, must not wait.
     if (coverage == WatchStream::Coverage::none && !outage_)
       request.mutable_watch()->set_max_wait_ms(draw_max_wait_ms(router_.get_options().request_timeout));
-    const auto handle_result = [weak_state = weak_from_this()](Result<Response> response) {
-      if (const auto state = weak_state.lock()) state->handle_response(std::move(response));
-    };
     // A closed router runs the completion in the call.
-    stream_->defer_action(
-        [&router = router_, request = std::move(request), handle_result, progress = received_version_] {
-          send_poll(router, request, handle_result, progress);
-          // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the router owns the completion.
-        });
+    stream_->defer_action([&router = router_, request = std::move(request), handle_result = make_completion(),
+                           progress = received_version_] {
+      send_poll(router, request, handle_result, progress);
+      // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the router owns the completion.
+    });
   }
 
   const std::shared_ptr<WatchStream> stream_;  // Its mutex guards the members that are not constant.
   RequestRouter& router_ = stream_->get_router();
   const std::string prefix_;
+  const std::function<void()> on_ready_;
   const bool is_within_limit_ = ++router_.get_open_watch_count() <= kMaxWatchesPerClient;
   // Every change through it is in changes_ or was returned. The router raises it while a request is pending.
   const RequestRouter::WatchProgress received_version_ = std::make_shared<std::atomic<std::uint64_t>>(0);
@@ -199,6 +233,7 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
   std::uint64_t next_change_version_ = 0;  // Of the last change that was found and not fetched.
   bool is_subscribed_ = false;
   bool is_polling_ = false;
+  bool is_new_ = false;  // No monitor has checked it against the quota yet.
   std::optional<Error> error_;
   std::optional<Error> outage_;  // Why the latest request has timed out.
   bool is_outage_reported_ = false;
@@ -212,17 +247,8 @@ std::uint64_t Watch::get_version() const { return state_->get_version(); }
 
 Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std::uint64_t> after_version) {
   auto state = std::make_shared<Watch::State>(state_->watch_stream, prefix);
-  if (!state->is_within_limit()) {
-    return make_error(
-        ErrorCode::resource_exhausted,
-        fmt::format("watch_prefix: this client has reached its limit of {} watches", kMaxWatchesPerClient));
-  }
-  Request request;
-  request.mutable_watch()->set_prefix(std::move(prefix));
-  if (after_version) request.mutable_watch()->set_after_version(*after_version);
-  // The changes follow in a request of the watch, which can outlast the timeout of this call.
-  request.mutable_watch()->set_stops_before_change(true);
-  request.mutable_watch()->set_is_new(true);
+  SEQLINK_RETURN_IF_ERROR(state->check_watch_limit());
+  Request request = make_first_request(std::move(prefix), after_version);
   const TimePoint deadline = Clock::now() + state_->router->get_options().request_timeout;
   Result<Response> response = client::wait_for_call<Response>(
       // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the router owns the completion.
@@ -231,6 +257,15 @@ Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std:
   const bool has_change = response->has_more();
   state->handle_response(std::move(response));
   if (has_change) SEQLINK_RETURN_IF_ERROR(state->wait_for_first_result(deadline));
+  return Watch(std::move(state));
+}
+
+Result<Watch> MonitorClient::watch_prefix_async(std::string prefix, std::uint64_t after_version,
+                                                std::function<void()> on_ready) {
+  SEQLINK_RETURN_IF_ERROR(state_->router->get_fork_detector().check_process("watch_prefix_async"));
+  auto state = std::make_shared<Watch::State>(state_->watch_stream, std::move(prefix), std::move(on_ready));
+  SEQLINK_RETURN_IF_ERROR(state->check_watch_limit());
+  state->send_first_request(after_version);
   return Watch(std::move(state));
 }
 
