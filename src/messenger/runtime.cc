@@ -126,6 +126,7 @@ void Runtime::run_maintenance() {
     const MutexLock lock(table_mutex_);
     std::erase_if(removed_links_, [](const auto& link) { return link.expired(); });
   }
+  connector_->resume_thread();
   get_first_shard().schedule_task(release_idle_payload_memory(Clock::now()), [this] { run_maintenance(); });
 }
 

@@ -43,6 +43,9 @@ constexpr std::size_t kMaxDelayedTaskCount = 1024;
 
 // The wall clock can jump past the expiry of a certificate.
 constexpr Duration kMaxWait = std::chrono::seconds(60);
+constexpr Duration kThreadIdleTimeout = std::chrono::seconds(2);
+// The thread runs for this long before an association expires, because a handler can delay resume_thread.
+constexpr Duration kExpiryMargin = std::chrono::minutes(10);
 
 // The descriptor limit over `divisor`, from 8 to `max_count`.
 std::size_t get_descriptor_share(rlim_t divisor, rlim_t max_count) {
@@ -78,6 +81,7 @@ Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator
       source_ip_(config.listen_address.ip),
       is_client_(config.is_client),
       is_client_of_daemon_(config.is_client && get_peer_role(config.name) == PeerRole::daemon),
+      may_suspend_thread_(config.is_client && !is_client_of_daemon_),
       peer_prefix_before_join_(config.peer_prefix_before_join),
       handshake_timeout_(config.handshake_timeout),
       yields_to_sessions_(!config.is_client && get_peer_role(config.name) == PeerRole::monitor),
@@ -96,6 +100,32 @@ Result<void> Connector::start_thread() {
   SEQLINK_RETURN_IF_ERROR(thread);
   thread_ = std::move(*thread);
   return {};
+}
+
+bool Connector::is_idle() const {
+  return dials_.empty() && dial_queue_.is_empty() && accepts_.empty() && admitted_accepts_.empty();
+}
+
+bool Connector::try_suspend_thread() {
+  if (authenticator_->expire_associations(get_wall_time()) <= kExpiryMargin) return false;
+  const MutexLock lock(mutex_);
+  if (task_deadline_ != TimePoint::max()) return false;
+  sleep_deadline_ = TimePoint::max();
+  return is_suspended_ = true;
+}
+
+void Connector::restart_thread() {
+  if (thread_.joinable()) thread_.join();
+  dial_throttle_ = {};  // It has the previous thread's counters.
+  is_suspended_ = !start_thread();
+}
+
+void Connector::resume_thread() {
+  if (!may_suspend_thread_) return;
+  const bool is_expiry_near = authenticator_->expire_associations(get_wall_time()) <= kExpiryMargin;
+  const MutexLock lock(mutex_);
+  if (is_suspended_ && !is_stopping_ && (is_expiry_near || task_deadline_ != TimePoint::max()))
+    restart_thread();
 }
 
 void Connector::stop_thread() {
@@ -122,6 +152,7 @@ void Connector::post_task(std::function<void()> task, TimePoint deadline) {
     if (tasks_.size() >= kMaxDelayedTaskCount) deadline = TimePoint::min();
     task_deadline_ = std::min(task_deadline_, deadline);
     if (deadline >= sleep_deadline_) return;
+    if (is_suspended_) return restart_thread();
     sleep_deadline_ = TimePoint::min();
   }
   poller_.wake_waiter();
@@ -197,6 +228,7 @@ void Connector::add_metrics(MessengerMetrics& metrics) const {
 void Connector::run_loop() {
   set_batch_policy();  // The workers inherit it. No handler runs on these threads.
   delay_reader_.emplace();
+  TimePoint suspend_time = Clock::now() + kThreadIdleTimeout;
   while (true) {
     std::vector<std::function<void()>> tasks;
     {
@@ -217,6 +249,12 @@ void Connector::run_loop() {
                   expire_attempts(admitted_accepts_, now), update_accepting(now),
                   now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
     for (const DialClass dial_class : kDialClasses) deadline = std::min(deadline, get_next_start(dial_class));
+    if (may_suspend_thread_) {
+      const bool has_work = !tasks.empty() || !is_idle();
+      if (!has_work && now >= suspend_time && try_suspend_thread()) return;
+      if (has_work || now >= suspend_time) suspend_time = now + kThreadIdleTimeout;
+      deadline = std::min(deadline, suspend_time);
+    }
     // An event removes only its own attempt, so the other pointers in the batch stay valid.
     for (const epoll_event& event : poller_.wait_for_events_until(begin_sleep(deadline))) {
       if (event.data.ptr == &listeners_) {

@@ -53,7 +53,11 @@ class Connector {
   Connector(const Connector&) = delete;
   Connector& operator=(const Connector&) = delete;
 
+  // The thread of a client that is no daemon exits while it has no dials, and the next task starts it again.
   [[nodiscard]] Result<void> start_thread();
+  // Call it periodically. It repeats a start that has failed, and starts the thread before a certificate
+  // expires.
+  void resume_thread();
   // Closes the listeners and every attempt. Must not be called from a callback.
   void stop_thread();
 
@@ -117,6 +121,10 @@ class Connector {
   };
 
   void run_loop();
+  [[nodiscard]] bool is_idle() const;
+  // Returns true if the thread must exit.
+  [[nodiscard]] bool try_suspend_thread();
+  void restart_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns `deadline`, or the earlier one of a task.
   [[nodiscard]] TimePoint begin_sleep(TimePoint deadline);
   // Returns false if no dial to `peer_name` is running afterwards.
@@ -168,6 +176,7 @@ class Connector {
   const std::string source_ip_;
   const bool is_client_;
   const bool is_client_of_daemon_;
+  const bool may_suspend_thread_;
   const std::string peer_prefix_before_join_;
   const Duration handshake_timeout_;
   const bool yields_to_sessions_;
@@ -184,6 +193,7 @@ class Connector {
 
   Mutex mutex_;  // A leaf lock.
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_suspended_ ABSL_GUARDED_BY(mutex_) = false;  // The thread has left run_loop because it was idle.
   std::vector<std::function<void()>> tasks_ ABSL_GUARDED_BY(mutex_);
   TimePoint task_deadline_ ABSL_GUARDED_BY(mutex_) = TimePoint::max();
   TimePoint sleep_deadline_ ABSL_GUARDED_BY(mutex_) =
