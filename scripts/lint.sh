@@ -8,7 +8,7 @@ list_files() {
   find .ci benchmarks cmake examples include packaging python scripts src tests tools -type f \
     -regextype posix-extended -regex "$pattern" 2>/dev/null | sort
 }
-mapfile -t cpp_files < <(list_files '.*\.(cc|h)')
+mapfile -t cpp_files < <(list_files '.*\.(c|cc|h)')
 mapfile -t shell_files < <(list_files '.*\.(sh|bash)|\.ci/run')
 
 exit_status=0

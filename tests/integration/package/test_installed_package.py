@@ -81,6 +81,32 @@ def test_readme_program_runs_with_the_readme_commands(prefix: Path, tmp_path: Pa
     assert sorted(re.findall("hello from .*", output)) == ["hello from daemon.a", "hello from daemon.b"]
 
 
+def test_c_guide_program_runs_with_the_guide_commands(prefix: Path, tmp_path: Path) -> None:
+    section = (prefix / "share/doc/seqlink/docs/guides/c.md").read_text().split("## A complete program")[1]
+    program, commands = re.findall(r"```\w+\n(.*?)```", section, flags=re.DOTALL)[:2]
+    (tmp_path / "echo.c").write_text(program)
+    library_directory = next(prefix.glob("lib/**/libseqlink.so.0")).parent
+    environment = {
+        "PATH": f"{prefix / 'bin'}:{os.environ['PATH']}",
+        "PKG_CONFIG_PATH": str(library_directory / "pkgconfig"),
+        "LD_LIBRARY_PATH": str(library_directory),
+    }
+    script = f"cd {tmp_path}\ntrap 'kill $!; seqlink cluster down' ERR\n{commands}"
+    assert "stored the reply as version" in run_program("bash", "-e", "-c", script, environment=environment)
+
+
+def test_find_package_c_needs_no_cpp_compiler(prefix: Path, tmp_path: Path) -> None:
+    (tmp_path / "CMakeLists.txt").write_text(f"""cmake_minimum_required(VERSION 3.25)
+        project(consumer LANGUAGES C)
+        find_package(seqlink 0.5 REQUIRED COMPONENTS c)
+        add_executable(echo {prefix}/share/doc/seqlink/examples/c_echo.c)
+        target_compile_options(echo PRIVATE -std=c99 -pedantic-errors)
+        target_link_libraries(echo PRIVATE seqlink::c)""")
+    run_program("cmake", "-GNinja", "-S", tmp_path, "-B", tmp_path / "build", f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_program("cmake", "--build", tmp_path / "build")
+    assert f"libseqlink.so.0 => {prefix}" in run_program("ldd", tmp_path / "build/echo")
+
+
 def test_python_module_imports_from_the_package(prefix: Path) -> None:
     directory = prefix / "lib/python3/dist-packages"
     program = "import seqlink; print(seqlink.__file__)"

@@ -1,0 +1,248 @@
+// Keys, transactions, watches, leases, locks and the map. The client's certificate name is client.c.
+#include <stdio.h>
+#include <string.h>
+
+#include "support.h"
+
+#define KEY(name) seqlink_view_string("client.c/" name)
+#define TEXT(text) seqlink_view_string(text)
+
+static seqlink_operation make_operation(uint32_t kind, seqlink_bytes key, const char* value) {
+  return (seqlink_operation){
+      .struct_size = sizeof(seqlink_operation), .kind = kind, .key = key, .value = TEXT(value)};
+}
+
+static Outcome get_value(Process* process, seqlink_bytes key) {
+  Outcome outcome = {0};
+  CHECK_OK(seqlink_get_value(process->context, key, record_store, &outcome));
+  wait_for_outcome(process, &outcome);
+  return outcome;
+}
+
+static Outcome put_value(Process* process, seqlink_bytes key, seqlink_bytes value) {
+  Outcome outcome = {0};
+  CHECK_OK(seqlink_put_value(process->context, key, value, record_store, &outcome));
+  CHECK_OK(wait_for_outcome(process, &outcome));
+  return outcome;
+}
+
+static Outcome commit_transaction(Process* process, const seqlink_condition* conditions,
+                                  size_t condition_count, const seqlink_operation* operations,
+                                  size_t operation_count) {
+  Outcome outcome = {0};
+  CHECK_OK(seqlink_commit_transaction(process->context, conditions, condition_count, operations,
+                                      operation_count, record_store, &outcome));
+  CHECK_OK(wait_for_outcome(process, &outcome));
+  return outcome;
+}
+
+static const char kBinaryValue[] = {'a', 0, -1, 'z'};
+
+static void check_binary_value(void* user_data, seqlink_status status, const seqlink_store_result* result) {
+  record_store(user_data, status, result);
+  CHECK(status == SEQLINK_OK && result->entry_count == 1 && result->entries[0]->version > 0);
+  const seqlink_bytes value = result->entries[0]->value;
+  CHECK(value.size == sizeof kBinaryValue && memcmp(value.data, kBinaryValue, value.size) == 0);
+}
+
+static void test_transactions(Process* process) {
+  const uint64_t version = put_value(process, KEY("txn/a"), TEXT("1")).store.index;
+  seqlink_condition conditions[] = {
+      {sizeof *conditions, SEQLINK_KEY_VERSION_EQUALS, KEY("txn/a"), .version = version},
+      {sizeof *conditions, SEQLINK_KEY_VALUE_EQUALS, KEY("txn/a"), TEXT("2")},
+      {sizeof *conditions, SEQLINK_MAP_EPOCH_EQUALS, .version = UINT32_MAX}};
+  const seqlink_operation operations[] = {make_operation(SEQLINK_PUT_VALUE, KEY("txn/b"), "new"),
+                                          make_operation(SEQLINK_DELETE_KEY, KEY("txn/a"), ""),
+                                          make_operation(SEQLINK_GET_VALUE, KEY("txn/a"), ""),
+                                          make_operation(SEQLINK_GET_VALUE, KEY("txn/b"), "")};
+  Outcome outcome = commit_transaction(process, conditions, 3, operations, 4);
+  CHECK(!outcome.store.is_applied && outcome.store.failed_condition_index == 1);
+  CHECK(strcmp(outcome.text, "client.c/txn/a=1;missing;") == 0);
+  conditions[1].value = TEXT("1");
+  CHECK(commit_transaction(process, conditions, 3, operations, 4).store.failed_condition_index == 2);
+  outcome = commit_transaction(process, conditions, 2, operations, 4);
+  CHECK(outcome.store.is_applied && strcmp(outcome.text, "missing;client.c/txn/b=new;") == 0);
+  const seqlink_operation deletion = make_operation(SEQLINK_DELETE_PREFIX, KEY("txn/"), "");
+  CHECK(commit_transaction(process, NULL, 0, &deletion, 1).store.deleted_key_count == 1);
+}
+
+void test_keys(const char* config_path) {
+  Process process = open_process((seqlink_options){.config_path = config_path});
+  CHECK(strcmp(get_value(&process, KEY("keys/a")).text, "missing;") == 0);
+  const uint64_t version = put_value(&process, KEY("keys/a"), TEXT("1")).store.index;
+  CHECK(put_value(&process, KEY("keys/a"), TEXT("2")).store.previous_version == version);
+  put_value(&process, KEY("keys/b"), (seqlink_bytes){0});
+  put_value(&process, KEY("keys/c"), (seqlink_bytes){kBinaryValue, sizeof kBinaryValue});
+  Outcome outcome = {0};
+  CHECK_OK(seqlink_get_value(process.context, KEY("keys/c"), check_binary_value, &outcome));
+  wait_for_outcome(&process, &outcome);
+
+  seqlink_list_options list = {.struct_size = sizeof list, .prefix = KEY("keys/"), .limit = 2};
+  CHECK_OK(seqlink_list_keys(process.context, &list, record_store, &outcome));
+  CHECK_OK(wait_for_outcome(&process, &outcome));
+  CHECK(outcome.store.has_more && strcmp(outcome.text, "client.c/keys/a=2;client.c/keys/b=;") == 0);
+  list = (seqlink_list_options){sizeof list, KEY("keys/"), .start_after = KEY("keys/b"), .keys_only = true};
+  CHECK_OK(seqlink_list_keys(process.context, &list, record_store, &outcome));
+  CHECK_OK(wait_for_outcome(&process, &outcome));
+  CHECK(!outcome.store.has_more && strcmp(outcome.text, "client.c/keys/c=;") == 0);
+
+  for (int count = 0; count < 2; ++count) {
+    CHECK_OK(seqlink_delete_key(process.context, KEY("keys/a"), record_store, &outcome));
+    CHECK(wait_for_outcome(&process, &outcome) == SEQLINK_OK && outcome.store.is_applied == (count == 0));
+  }
+  outcome = get_value(&process, TEXT("another/key"));
+  CHECK(outcome.status == SEQLINK_PERMISSION_DENIED && strstr(outcome.text, "seqlink_get_value: ") != NULL);
+  // The client refuses it locally, and the callback still runs on the loop.
+  CHECK(get_value(&process, TEXT("")).status == SEQLINK_INVALID_ARGUMENT);
+  test_transactions(&process);
+  close_process(&process);
+}
+
+typedef struct {
+  seqlink_watch* watch;
+  uint64_t version;
+  int write_count;
+  int last_write_count;  // After so many, the callback frees the watch.
+  seqlink_status status;
+} WatchState;
+
+// Write N sets the key `a` to N and, in the same transaction, creates or deletes `b`.
+static void check_changes(void* user_data, seqlink_status status, const seqlink_entry* const* changes,
+                          size_t change_count) {
+  WatchState* state = user_data;
+  CHECK(state->status == SEQLINK_OK && state->write_count != state->last_write_count);
+  if (status == SEQLINK_UNAVAILABLE) return;
+  state->status = status;
+  if (status != SEQLINK_OK) return;
+  const int number = state->write_count++;
+  CHECK(change_count == 2 && is_equal(changes[0]->key, "client.c/watch/a") &&
+        changes[1]->exists == (number % 2 == 0));
+  CHECK(changes[0]->value.size == sizeof number &&
+        memcmp(changes[0]->value.data, &number, sizeof number) == 0);
+  CHECK(changes[0]->version > state->version && changes[1]->version == changes[0]->version);
+  state->version = changes[0]->version;
+  if (state->write_count == state->last_write_count) seqlink_free_watch(state->watch);
+}
+
+static void start_watch(Process* process, seqlink_bytes prefix, WatchState* state) {
+  CHECK_OK(
+      seqlink_watch_prefix(process->context, prefix, state->version, check_changes, state, &state->watch));
+}
+
+void test_watches(const char* config_path) {
+  enum { write_count = 300 };  // More than the loop reports in one round.
+  Process process = open_process((seqlink_options){.config_path = config_path});
+  const uint64_t version = put_value(&process, KEY("watch/a"), TEXT("before")).store.index;
+  WatchState live = {.version = version, .last_write_count = -1}, late = live, denied = live, freed = live;
+  freed.last_write_count = 5;
+  start_watch(&process, KEY("watch/"), &live);
+  start_watch(&process, TEXT("another/"), &denied);
+  for (int number = 0; number < write_count; ++number) {
+    seqlink_operation operations[] = {
+        make_operation(SEQLINK_PUT_VALUE, KEY("watch/a"), ""),
+        make_operation(number % 2 == 0 ? SEQLINK_PUT_VALUE : SEQLINK_DELETE_KEY, KEY("watch/b"), "")};
+    operations[0].value = (seqlink_bytes){&number, sizeof number};
+    commit_transaction(&process, NULL, 0, operations, 2);
+  }
+  start_watch(&process, KEY("watch/"), &freed);
+  start_watch(&process, KEY("watch/"), &late);
+  WAIT_UNTIL(&process, live.write_count == write_count && late.write_count == write_count &&
+                           freed.write_count == 5 && denied.status != SEQLINK_OK);
+  CHECK(denied.status == SEQLINK_PERMISSION_DENIED);
+  seqlink_free_watch(late.watch);
+  close_process(&process);
+  CHECK(live.status == SEQLINK_SHUTTING_DOWN && late.status == SEQLINK_OK);
+  seqlink_free_watch(live.watch);
+  seqlink_free_watch(denied.watch);
+}
+
+static void test_locks(Process* process) {
+  Outcome first = {0}, second = {0}, outcome = {0};
+  CHECK_OK(
+      seqlink_acquire_lock(process->context, KEY("lock"), TEXT("first"), 300000, 0, record_lock, &first));
+  CHECK(wait_for_outcome(process, &first) == SEQLINK_OK && seqlink_is_lock_held(first.lock));
+  CHECK_OK(seqlink_acquire_lock(process->context, KEY("lock"), TEXT(""), 300000, 0, record_lock, &outcome));
+  CHECK(wait_for_outcome(process, &outcome) == SEQLINK_TIMED_OUT && outcome.lock == NULL);
+  CHECK_OK(seqlink_acquire_lock(process->context, KEY("lock"), TEXT("second"), 300000, SEQLINK_NO_TIMEOUT,
+                                record_lock, &second));
+  const seqlink_condition fence = {sizeof fence, SEQLINK_KEY_VERSION_EQUALS, KEY("lock"),
+                                   .version = seqlink_get_fencing_token(first.lock)};
+  const seqlink_operation write = make_operation(SEQLINK_PUT_VALUE, KEY("fenced"), "");
+  CHECK(commit_transaction(process, &fence, 1, &write, 1).store.is_applied && second.call_count == 0);
+
+  CHECK_OK(seqlink_release_lock(process->context, first.lock, record_status, &outcome));
+  CHECK(wait_for_outcome(process, &outcome) == SEQLINK_OK && !seqlink_is_lock_held(first.lock));
+  WAIT_UNTIL(process, second.call_count > 0);
+  CHECK(seqlink_get_fencing_token(second.lock) > fence.version);
+  CHECK(!commit_transaction(process, &fence, 1, &write, 1).store.is_applied);
+  CHECK(strcmp(get_value(process, KEY("lock")).text, "client.c/lock=second;") == 0);
+  seqlink_free_lock(first.lock);
+  seqlink_free_lock(second.lock);
+  while (strcmp(get_value(process, KEY("lock")).text, "missing;") != 0) poll_loop_briefly(process);
+}
+
+void test_leases(const char* config_path) {
+  Process process = open_process((seqlink_options){.config_path = config_path});
+  Outcome outcome = {0};
+  CHECK_OK(seqlink_grant_lease(process.context, 1, record_lease, &outcome));
+  CHECK(wait_for_outcome(&process, &outcome) == SEQLINK_INVALID_ARGUMENT && outcome.lease == NULL);
+  CHECK_OK(seqlink_grant_lease(process.context, 300000, record_lease, &outcome));
+  CHECK(wait_for_outcome(&process, &outcome) == SEQLINK_OK && seqlink_is_lease_valid(outcome.lease));
+  seqlink_operation write = make_operation(SEQLINK_PUT_VALUE, KEY("leased"), "1");
+  write.lease_id = seqlink_get_lease_id(outcome.lease);
+  CHECK(commit_transaction(&process, NULL, 0, &write, 1).store.is_applied);
+  CHECK(strcmp(get_value(&process, KEY("leased")).text, "client.c/leased=1;") == 0);
+  CHECK_OK(seqlink_revoke_lease(process.context, outcome.lease, record_status, &outcome));
+  seqlink_free_lease(outcome.lease);
+  CHECK_OK(wait_for_outcome(&process, &outcome));
+  CHECK(strcmp(get_value(&process, KEY("leased")).text, "missing;") == 0);
+  test_locks(&process);
+  close_process(&process);
+}
+
+static void record_map_values(void* user_data, const seqlink_map* changes) {
+  const seqlink_store_result result = {
+      .index = changes->epoch, .entries = changes->values, .entry_count = changes->value_count};
+  if (changes->value_count > 0) record_store(user_data, SEQLINK_OK, &result);
+}
+
+// The client is an administrator.
+void test_map(const char* config_path) {
+  Outcome changes = {0}, outcome = {0};
+  Process process = open_process((seqlink_options){
+      .config_path = config_path, .user_data = &changes, .on_map_change = record_map_values});
+  CHECK_OK(seqlink_wait_until_ready(process.context, SEQLINK_NO_TIMEOUT));
+  const seqlink_bytes table = TEXT("table");
+  const uint64_t no_epoch = 0;
+  seqlink_map_value_change change = {sizeof change, TEXT("placement"), &table,
+                                     .expected_value_epoch = &no_epoch};
+  for (int count = 0; count < 2; ++count) {
+    CHECK_OK(seqlink_set_map_value(process.context, &change, record_store, &outcome));
+    CHECK(wait_for_outcome(&process, &outcome) == SEQLINK_OK && outcome.store.is_applied == (count == 0));
+  }
+  WAIT_UNTIL(&process, strcmp(changes.text, "placement=table;") == 0);
+  seqlink_entry* value;
+  CHECK_OK(seqlink_find_map_value(process.context, change.key, &value));
+  CHECK(is_equal(value->value, "table") && value->version <= seqlink_get_map_epoch(process.context));
+
+  seqlink_daemon* daemon;
+  CHECK_ERROR(seqlink_find_daemon(process.context, "daemon.99", &daemon), SEQLINK_NOT_FOUND, "daemon.99");
+  CHECK_OK(seqlink_find_daemon(process.context, "daemon.1", &daemon));
+  seqlink_map* map;
+  CHECK_OK(seqlink_copy_map(process.context, &map));
+
+  change = (seqlink_map_value_change){sizeof change, change.key};
+  CHECK_OK(seqlink_set_map_value(process.context, &change, record_store, &outcome));
+  WAIT_UNTIL(&process, strcmp(changes.text, "placementmissing;") == 0);
+  CHECK(seqlink_find_map_value(process.context, change.key, &value) == SEQLINK_NOT_FOUND);
+  close_process(&process);
+
+  CHECK(map->daemon_count >= 2 && map->value_count == 1 && map->epoch >= value->version);
+  CHECK(strcmp(map->daemons[1]->name, "daemon.1") == 0 &&
+        map->daemons[1]->incarnation == daemon->incarnation);
+  CHECK(daemon->label_count == 1 && strcmp(daemon->label_keys[0], "rack") == 0);
+  printf("%s %s\n", daemon->address, daemon->label_values[0]);
+  seqlink_free_map(map);
+  seqlink_free_daemon(daemon);
+  seqlink_free_map_value(value);
+}
