@@ -1,4 +1,5 @@
 if(SEQLINK_BUILD_PYTHON)
+  seqlink_add_pytest(test_python_backlog_memory.py python)
   seqlink_add_pytest(test_python_calls.py python)
   seqlink_add_pytest(test_python_channel_rule.py python)
   seqlink_add_pytest(test_python_fairness.py python)

@@ -1,13 +1,11 @@
-"""Expected failures for memory that nothing limits."""
+"""The resident memory of a Python receiver. A file of its own, because it measures its process."""
 
 import re
 import sys
-import time
 from contextlib import ExitStack
 from pathlib import Path
 
 import seqlink
-from known_issues import check_promise, known_issue
 from processes import ProcessGroup, wait_until
 
 
@@ -15,7 +13,6 @@ def read_resident_mib() -> int:
     return int(re.findall(r"RssAnon:\s+(\d+)", Path("/proc/self/status").read_text())[0]) // 1024
 
 
-@known_issue
 def test_receiver_returns_the_memory_of_a_drained_backlog(tmp_path: Path) -> None:
     max_growth_mib = 64  # See docs/operating/sizing.md.
     authority = seqlink.CertificateAuthority("test")
@@ -44,13 +41,9 @@ sys.stdin.read()
         for name in (f"peer.{index}" for index in range(16)):
             authority.issue_credentials(name).save(tmp_path, name)
             group.start_program(sys.executable, "-c", program, tmp_path, name, server.listen_address)
-        wait_until(lambda: server.get_metrics().inbox_bytes >= 224 << 20)
+        # Each session gets at least 8 MiB, however slowly it sends.
+        wait_until(lambda: server.get_metrics().inbox_bytes >= 128 << 20)
         remaining_count = 16 * 100_000
         while remaining_count > 0:
             remaining_count -= len(server.receive_batch())
-        deadline = time.monotonic() + 15
-        while (
-            growth_mib := read_resident_mib() - start_mib
-        ) > max_growth_mib and time.monotonic() < deadline:
-            time.sleep(0.1)
-        check_promise(growth_mib <= max_growth_mib, f"{growth_mib} MiB stay resident")
+        wait_until(lambda: read_resident_mib() - start_mib <= max_growth_mib)
