@@ -29,3 +29,21 @@ Its heartbeats came over 2 s late, so daemons changed their monitor, which cause
 With a lower priority for handshakes, established sessions go first. Nice 10 was not kept: on a host that other processes saturate, it would leave handshakes a ninth of a thread's share, not a third.
 
 The runs with 12,000 daemons vary by a factor of two, because the generator's three CPUs are saturated too.
+
+## 16,000 daemons and 30,000 clients
+
+On 16 CPUs, the daemons started in 8 s, and the clients had not all started after about 100 s. The logs showed a cycle. Each new client gets the whole map, about 500 kB, and the
+send limit counts that for each session. Once it was full, heartbeats on the same channel waited too, and the messenger evicted the slowest readers. Either way a client
+changed its monitor and needed the map again, while its old session still counted toward the session limit.
+
+Two changes went in together, so their separate gains are unknown. Heartbeats now have their own channel. And `UpdatePacer` keeps at most 256 MiB of large updates unconfirmed for each role.
+
+| Phase, one run | Time | Slowest write, ms |
+| --- | --- | --- |
+| 16,000 daemons start | 5.7 s | 314 |
+| 30,000 clients start, with 31,594 connections | 14.9 s | 118 |
+| A map value reaches all 46,000 | 150 ms | 40 |
+| Two monitors are killed, until the others answer all | 6.3 s | 172 |
+| A map value reaches all through three monitors | 191 ms | 86 |
+
+Idle, the leader used 0.7 cores and the five monitors 3.1. The largest was 346 MiB resident, and no daemon was marked down.

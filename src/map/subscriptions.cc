@@ -37,11 +37,19 @@ void Subscriptions::renew_subscription(const std::string& peer_name, MapEpoch kn
   subscriber.sent_epoch = std::max(subscriber.sent_epoch, known_epoch);
   subscriber.renewal_time = now;
   subscriber.interest = std::move(interest);
+  now_ = now;
+  get_pacer(peer_name).handle_confirmation(peer_name, known_epoch);
+}
+
+void Subscriptions::cancel_subscription(const std::string& peer_name) {
+  subscribers_.erase(peer_name);
+  get_pacer(peer_name).release_updates(peer_name);
 }
 
 void Subscriptions::handle_refused_update(const std::string& peer_name, MapEpoch known_epoch) {
   if (const auto found = subscribers_.find(peer_name); found != subscribers_.end())
     found->second.sent_epoch = std::min(found->second.sent_epoch, known_epoch);
+  get_pacer(peer_name).release_updates(peer_name);
 }
 
 void Subscriptions::cancel_subscriptions() {
@@ -74,7 +82,17 @@ const MapEntry* Subscriptions::find_own_entry(std::string_view peer_name) const 
                                                       : nullptr;
 }
 
+void Subscriptions::send_waiting_updates() {
+  for (UpdatePacer* pacer : {&daemon_pacer_, &client_pacer_}) {
+    while (const std::optional<std::string> peer_name = pacer->take_next_subscriber(now_)) {
+      if (has_subscription(*peer_name)) send_update(*peer_name);
+    }
+  }
+}
+
 void Subscriptions::publish_epoch(TimePoint now) {
+  now_ = now;
+  send_waiting_updates();
   if (published_epoch_ == map_.get_epoch()) return;
   const MapEpoch previous_epoch = std::exchange(published_epoch_, map_.get_epoch());
   std::erase_if(subscribers_, [&](const auto& subscriber) {
@@ -113,6 +131,7 @@ void Subscriptions::send_update(const std::string& peer_name, Subscriber& subscr
   if (subscriber.sent_epoch >= map_.get_epoch()) return;
   const MapEpoch base_epoch = round_base_epoch(subscriber.sent_epoch, map_.get_epoch());
   Message update = get_shared_update(base_epoch, subscriber.interest.format);
+  if (!get_pacer(peer_name).admit_update(peer_name, update.payload.size(), map_.get_epoch(), now_)) return;
   if (const MapEntry* entry = find_own_entry(peer_name);
       subscriber.interest.format == UpdateFormat::compact && entry != nullptr &&
       entry->changed_epoch > base_epoch)

@@ -17,6 +17,7 @@
 
 #include "map/map_host.h"
 #include "map/map_store.h"
+#include "map/update_pacer.h"
 
 namespace seqlink::map {
 
@@ -40,8 +41,8 @@ class Subscriptions {
   void send_update(const std::string& peer_name) { send_update(peer_name, subscribers_.at(peer_name)); }
   // See MapService::handle_refused_update.
   void handle_refused_update(const std::string& peer_name, MapEpoch known_epoch);
-  void cancel_subscription(const std::string& peer_name) { subscribers_.erase(peer_name); }
-  // Takes constant time unless the map's epoch has changed since the last call.
+  void cancel_subscription(const std::string& peer_name);
+  // Takes constant time unless the map's epoch has changed since the last call, or an UpdatePacer has room.
   void publish_epoch(TimePoint now);
   // Call when the map has been replaced. Each subscriber's next message then has its history compared again.
   void cancel_subscriptions();
@@ -68,6 +69,10 @@ class Subscriptions {
   [[nodiscard]] UrgentChanges collect_urgent_changes(MapEpoch previous_epoch);
   [[nodiscard]] const MapEntry* find_own_entry(std::string_view peer_name) const;
   [[nodiscard]] const Message& get_shared_update(MapEpoch base_epoch, UpdateFormat format);
+  [[nodiscard]] UpdatePacer& get_pacer(std::string_view peer_name) {
+    return get_peer_role(peer_name) == PeerRole::daemon ? daemon_pacer_ : client_pacer_;
+  }
+  void send_waiting_updates();
   void send_update(const std::string& peer_name, Subscriber& subscriber);
 
   const MapStore& store_;
@@ -75,6 +80,9 @@ class Subscriptions {
   MapHost& host_;
   std::string cluster_id_;
   std::map<std::string, Subscriber> subscribers_;
+  UpdatePacer daemon_pacer_;
+  UpdatePacer client_pacer_;
+  TimePoint now_;  // Of the last renewal or publication.
   MapEpoch published_epoch_;
   std::set<std::uint64_t> flagged_hashes_;  // Of the names with is_unresponsive at published_epoch_.
   MapEpoch cached_epoch_;

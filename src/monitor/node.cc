@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/result.h"
+#include "map/update_pacer.h"
 #include "monitor/repair/log_repair.h"
 #include "monitor/state/event_log.h"
 #include "monitor/storage/encoding.h"
@@ -492,7 +493,11 @@ bool Node::send_map_message(const std::string& peer_name, const Message& message
     environment_.send_to_monitor(peer_name, message);
     return true;
   }
-  return environment_.try_send_to_client(peer_name, message);
+  // A subscriber whose heartbeats wait behind the whole map would change its monitor, and need the map again.
+  Message routed = message;
+  if (message.payload.size() <= map::UpdatePacer::kMaxSmallUpdateBytes)
+    routed.channel = client::kControlChannel;
+  return environment_.try_send_to_client(peer_name, std::move(routed));
 }
 
 // Neither term decreases along the log, so the sum reaches the leader's only if both do.
