@@ -13,13 +13,13 @@ The restarted daemons could not slow that down: their peers dialed 95% of the se
 ## Decision
 
 1. **The new process dials.** After a peer's restart, an idle session waits about 4 s, and a waiting message still dials at once.
-2. **`StartupPacer`** spaces the new process's certificate dials by 60 times its wait for a CPU. It never plans a dial later than 3.5 s after the join, so a starved machine is not slowed.
+2. **`StartupPacer`** spaces the new process's certificate handshakes by 40 times its wait for a CPU. It plans none later than 7 s after the start, so a starved machine is not slowed.
 3. The parity of the two names decides who dials a first connection. With the order of names, the last daemon had nothing to dial for 1.5 s.
 4. **`WakeupLimiter` reacts within one window** to a mean wait above 0.6 ms. The start of the processes, at 26 ms each, and the map's update saturate the CPUs for 0.2 s, whatever the pace.
 
 ## Measurements
 
-Cells are the worst-second p99 of `peak` in ms, for each of two restarts of 11 of 204 daemons. The machine's other cores were compiling.
+Cells are the worst-second p99 of `peak` in ms, for each of two restarts of 11 of 204 daemons. The machine's other cores were compiling. These runs paced only dials, by 60 times the wait and for 3.5 s.
 
 | Variant | Runs | Recovery, s |
 | --- | --- | --- |
@@ -31,8 +31,27 @@ Cells are the worst-second p99 of `peak` in ms, for each of two restarts of 11 o
 
 The cost: on a busy machine, a restarted daemon takes traffic about 2 s later, and its own first messages wait longer for their connections.
 
+On 32 quiet cores, the whole workload had 51 to 101 ms, and the restarted daemons' own writes waited 0.5 to 2 s.
+
+## The return of a zone
+
+A third of the daemons restart together. On 32 cores, `peak` then waited 4.2 s and was refused. At half size on 11 cores, the 11,900 handshakes need 42 CPU-s, with 4 cores to spare.
+A count of all attempts found almost no waste. The limit of 3.5 s forced a saturation, the peers' idle dials after 4 s were not paced, and the `connecting` flag timed out after 5 s.
+
+So the limit is now 7 s, the answers to servers are paced too, and the flag's timeout counts from the last progress. P3's 10 s allow no more.
+
+| Half size, one run each | Limit of 3.5 s | Now |
+| --- | --- | --- |
+| The zone's return: `peak`, ms | 7,382 | 2,812 with a limit of 8 s. Refused with 7 s, beside other processes |
+| 50 of 1,000 daemons restart on 16 cores: slowest healthy write, ms | Refused; 2,690 on release 0.4.0 | 220 |
+| Their recovery, s | 5.3; 3.6 on release 0.4.0 | 5.4 |
+
+**The return of a zone still needs more CPU time than such a machine has.** Hosts that share no CPUs with the returning daemons spend 0.1 s for each of their own daemons.
+
+**Wrong guess:** that pacing a first start costs nothing. A cold start of those 1,000 daemons took 29 and 35 s with the two limits, against 24 s on release 0.4.0.
+So only a process whose data directory has an earlier incarnation is paced.
+
 | Not built | Why |
 | --- | --- |
 | Handshakes on a `SCHED_IDLE` thread | An unprivileged thread cannot leave that policy. Beside busy threads it would hold OpenSSL's locks for seconds |
-| Pacing the answers to ClientHellos | A ClientHello does not show that a message has started to wait for it |
 | A fixed, wider window | It would also slow a restart on an idle machine |

@@ -53,6 +53,10 @@ void ConnectionWait::check_sessions(const std::vector<SessionStatus>& sessions, 
   const bool has_backlog = std::ranges::any_of(backlogged_peers, [this](const std::string& name) {
     return !backlogged_peers_ || backlogged_peers_->contains(name);
   });
+  if (!backlogged_peers_ || 10 * unconnected_count < 9 * unconnected_count_) {
+    if (backlogged_peers_) progress_time_ = now;
+    unconnected_count_ = unconnected_count;
+  }
   backlogged_peers_ = std::move(backlogged_peers);
   record_backlog(message_count, now);
   const TimePoint end_time = std::min(progress_time_ + kTimeout, start_time_ + kMaxDuration);

@@ -17,7 +17,7 @@ namespace seqlink::cluster {
 class ConnectionWait {
  public:
   // Unreachable peers, which the map may never show down, keep a daemon from its work for no longer. Nor does
-  // a backlog that has stopped shrinking.
+  // a backlog. It counts from the last progress of either.
   static constexpr Duration kTimeout = std::chrono::seconds(5);
   static constexpr Duration kMaxDuration = std::chrono::seconds(30);
 
@@ -41,7 +41,8 @@ class ConnectionWait {
   bool is_waiting_ = true;
   TimePoint start_time_;
   TimePoint progress_time_;
-  std::uint64_t backlog_count_ = 0;                        // The unwritten messages at that time.
+  std::uint64_t backlog_count_ = 0;    // The unwritten messages at that time.
+  std::size_t unconnected_count_ = 0;  // At the first check, or when it last fell by a tenth.
   std::optional<std::set<std::string>> backlogged_peers_;  // At the last check of this wait.
   TimePoint next_check_time_ = TimePoint::max();
 };

@@ -23,6 +23,7 @@ class IncarnationFile {
   // which any thread may change. Such a write continues, and keeps the directory locked. `deadline` must
   // outlive the file.
   void set_write_deadline(const std::atomic<TimePoint>& deadline) { write_deadline_ = &deadline; }
+  [[nodiscard]] bool has_stored_incarnation() const { return stored_.value != 0; }
   void unlock_directory() { lock_.reset(); }
 
  private:

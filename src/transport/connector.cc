@@ -79,7 +79,6 @@ Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator
     : authenticator_(std::move(authenticator)),
       name_(config.name),
       source_ip_(config.listen_address.ip),
-      is_client_(config.is_client),
       is_client_of_daemon_(config.is_client && get_peer_role(config.name) == PeerRole::daemon),
       may_suspend_thread_(config.is_client && !is_client_of_daemon_),
       peer_prefix_before_join_(config.peer_prefix_before_join),
@@ -159,10 +158,7 @@ void Connector::post_task(std::function<void()> task, TimePoint deadline) {
 }
 
 void Connector::set_joined(bool is_joined) {
-  post_task([=, this] {
-    is_joined_ = is_joined;
-    if (is_joined && !is_client_) startup_pacer_.start_pacing(Clock::now());
-  });
+  post_task([=, this] { is_joined_ = is_joined; });
 }
 
 void Connector::start_dial(const std::string& peer_name, const Address& address, Duration delay,
@@ -294,7 +290,7 @@ void Connector::begin_due_dials(TimePoint now) {
       if (dial_class == DialClass::resumption) continue;
       const RunQueueDelay delay = delay_reader_->read_delay();
       dial_throttle_.record_dial(delay, now);
-      startup_pacer_.record_dial(delay, dial_queue_.get_dial_count(), now);
+      record_paced_handshake(delay, now);
     }
   }
 }
@@ -401,10 +397,19 @@ TimePoint Connector::send_queue_notices(TimePoint now) {
   return TimePoint::max();
 }
 
-// Precondition: the queue is not empty.
+// A peer whose ClientHello waits usually has a queued dial too.
+void Connector::record_paced_handshake(const RunQueueDelay& delay, TimePoint now) {
+  startup_pacer_.record_handshake(delay, std::max(dial_queue_.get_dial_count(), tls_queue_.size()), now);
+}
+
 Connector::TlsQueue::iterator Connector::choose_tls_step() {
-  const auto first = tls_queue_.begin();
-  if (first->first.first == TlsStep::continuation || ++hello_count_ % kClientHelloInterval != 0) return first;
+  auto first = tls_queue_.begin();
+  if (first != tls_queue_.end() && first->first.first == TlsStep::server_hello &&
+      Clock::now() < startup_pacer_.get_next_start())
+    first = tls_queue_.lower_bound({TlsStep::daemon_hello, TimePoint::min()});
+  if (first == tls_queue_.end() || first->first.first == TlsStep::continuation ||
+      ++hello_count_ % kClientHelloInterval != 0)
+    return first;
   const auto client = tls_queue_.lower_bound({TlsStep::client_hello, TimePoint::min()});
   return client != tls_queue_.end() ? client : first;
 }
@@ -418,6 +423,9 @@ void Connector::finish_tls_step(Attempt& attempt, const Result<State>& state, Du
 TimePoint Connector::run_tls_steps() {
   while (!tls_queue_.empty()) {
     const auto next = choose_tls_step();
+    if (next == tls_queue_.end()) return startup_pacer_.get_next_start();
+    if (next->first.first == TlsStep::server_hello)
+      record_paced_handshake(delay_reader_->read_delay(), Clock::now());
     const bool is_hello = next->first.first != TlsStep::continuation;
     const std::shared_ptr<Attempt> attempt = *tls_queue_.extract(next).mapped()->position;
     attempt->stage = Stage::running_tls_step;

@@ -81,6 +81,8 @@ class Connector {
   // A process that has not joined refuses most peers, which then back off. So while `is_joined` is false,
   // their connections wait for the join, for at most three quarters of handshake_timeout.
   void set_joined(bool is_joined);
+  // See StartupPacer. Precondition: the thread has not started.
+  void start_pacing() { startup_pacer_.start_pacing(Clock::now()); }
   // Tasks run in call order. The thread need not wake for this one before `deadline`.
   void post_task(std::function<void()> task, TimePoint deadline = TimePoint::min());
   void add_metrics(MessengerMetrics& metrics) const;
@@ -147,7 +149,9 @@ class Connector {
                                 TimePoint started_at);
   void accept_connections();
   void evict_accepted_attempt();
+  // Returns the queue's end if no step may run.
   [[nodiscard]] TlsQueue::iterator choose_tls_step();
+  void record_paced_handshake(const RunQueueDelay& delay, TimePoint now);
   [[nodiscard]] Attempt& add_attempt(Attempts& attempts, FileDescriptor socket,
                                      const std::string& dialed_name);
   // Moves `attempt` to the position of its timeout in `attempts`.
@@ -174,7 +178,6 @@ class Connector {
   const std::shared_ptr<Authenticator> authenticator_;
   const std::string name_;
   const std::string source_ip_;
-  const bool is_client_;
   const bool is_client_of_daemon_;
   const bool may_suspend_thread_;
   const std::string peer_prefix_before_join_;

@@ -1,9 +1,9 @@
-// Spaces the certificate dials of a process that has just started, while its machine is short of CPU time.
-// Sans-I/O. See journal/startup-pacing.md.
+// Spaces the certificate handshakes with servers of a process that has just restarted, while its machine is
+// short of CPU time. Sans-I/O. See journal/startup-pacing.md.
 //
 // Once the CPUs are saturated, the scheduler gives each runnable thread an equal share, so the busiest daemon
 // bears the whole deficit. The handshakes of restarted daemons must therefore fit into the spare CPU time.
-// The pace is never so slow that a dial begins after kDuration, so a machine without any spare time loses
+// The pace is never so slow that one begins after kDuration, so a machine without any spare time loses
 // nothing.
 #pragma once
 
@@ -15,14 +15,15 @@ namespace seqlink::transport {
 
 class StartupPacer {
  public:
-  static constexpr Duration kDuration = std::chrono::milliseconds(3500);
-  // A few dials take little CPU time.
-  static constexpr Duration kMaxInterval = std::chrono::milliseconds(25);
+  // Leaves 3 s of P3's 10 s for the last handshake.
+  static constexpr Duration kDuration = std::chrono::seconds(7);
+  // A few handshakes take little CPU time.
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(40);
 
   void start_pacing(TimePoint now) { end_time_ = now + kDuration; }
 
-  // `delay` is that of the dialing thread. `queued_count` dials remain.
-  void record_dial(const RunQueueDelay& delay, std::size_t queued_count, TimePoint now) {
+  // `delay` is that of the calling thread. `queued_count` handshakes remain.
+  void record_handshake(const RunQueueDelay& delay, std::size_t queued_count, TimePoint now) {
     if (delay.wait_count > last_delay_.wait_count) {
       const Duration wait =
           (delay.wait_time - last_delay_.wait_time) / (delay.wait_count - last_delay_.wait_count);
@@ -37,7 +38,7 @@ class StartupPacer {
 
  private:
   // With spare CPUs, a wake-up waits for under 0.1 ms.
-  static constexpr int kIntervalPerWait = 60;
+  static constexpr int kIntervalPerWait = 40;
   static constexpr int kSmoothingCount = 8;
 
   RunQueueDelay last_delay_;

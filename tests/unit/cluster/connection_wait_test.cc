@@ -47,6 +47,18 @@ TEST_F(ConnectionWaitTest, NewMessagesOfChangingSessionsAreNoBacklog) {
   EXPECT_FALSE(is_waiting_after_check());
 }
 
+TEST_F(ConnectionWaitTest, TimeoutCountsFromTheLastProgressOfTheConnections) {
+  for (SessionStatus& session : sessions) session.connection.state = ConnectionState::disconnected;
+  TimePoint now;
+  for (std::size_t index = 0; now < TimePoint() + 2 * ConnectionWait::kTimeout; index += 2) {
+    now = wait.get_next_deadline();
+    sessions.at(index).connection.state = sessions.at(index + 1).connection.state =
+        ConnectionState::connected;
+    ASSERT_TRUE(is_waiting_after_check());
+  }
+  while (is_waiting_after_check()) ASSERT_LE(wait.get_next_deadline(), now + ConnectionWait::kTimeout);
+}
+
 TEST_F(ConnectionWaitTest, DoesNotWaitForAFewUnreachablePeers) {
   for (std::size_t index = 0; index < 6; ++index) {
     sessions[index].connection.state = ConnectionState::disconnected;

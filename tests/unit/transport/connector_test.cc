@@ -75,21 +75,21 @@ Duration measure_startup(std::size_t dial_count, Duration wait, Duration first_d
   for (RunQueueDelay delay; dial_count-- > 0;) {
     now = std::max(now, pacer.get_next_start());
     delay = {delay.wait_time + wait, delay.wait_count + 1};
-    pacer.record_dial(delay, dial_count, now);
+    pacer.record_handshake(delay, dial_count, now);
   }
   return now - start_time;
 }
 
 TEST(StartupPacerTest, SpreadsDialsOnlyWhileTheyWaitForACpu) {
   EXPECT_LT(measure_startup(200, 20us), 300ms);
-  EXPECT_GT(measure_startup(200, 1ms), 3s);
+  EXPECT_GT(measure_startup(200, 1ms), 6s);
 }
 
 TEST(StartupPacerTest, DelaysNoDialBeyondItsDurationAndFewDialsHardly) {
   for (const std::size_t dial_count : {200, 5000})
     EXPECT_LE(measure_startup(dial_count, 1s), StartupPacer::kDuration);
-  EXPECT_EQ(measure_startup(200, 1s, 4s), 4s);
-  EXPECT_LE(measure_startup(5, 1s), 100ms);
+  EXPECT_EQ(measure_startup(200, 1s, 8s), 8s);
+  EXPECT_LE(measure_startup(5, 1s), 160ms);
 }
 
 TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
@@ -576,6 +576,16 @@ TEST_F(ConnectorTest, AnswersEveryClientHelloOfABurst) {
   create_connector(1h);
   std::vector<int> sockets(60);
   std::ranges::generate(sockets, [&] { return queue_client_hello(); });
+  unwrap_result(connector->start_thread());
+  for (const int socket : sockets) EXPECT_TRUE(is_flight_answered(socket));
+}
+
+TEST_F(ConnectorTest, PacedConnectorAnswersEveryServerAndClient) {
+  create_connector(1h);
+  connector->start_pacing();
+  std::vector<int> sockets(20);
+  std::ranges::generate(sockets, [&] { return queue_client_hello(); });
+  sockets.push_back(queue_first_flight(create_client()));
   unwrap_result(connector->start_thread());
   for (const int socket : sockets) EXPECT_TRUE(is_flight_answered(socket));
 }
