@@ -177,6 +177,7 @@ void bind_messenger(py::module_& module) {
       .def("__aexit__", [](const py::object& self, py::handle, py::handle exception,
                            py::handle) { return create_coroutine("exit_messenger", self, exception); })
       .def("list_sessions", [](Self self) { return self.get_messenger().list_sessions(); })
+      .def("list_slow_calls", [](Self self) { return self.get_messenger().list_slow_calls(); })
       .def("list_tenants", [](Self self) { return self.get_messenger().list_tenants(); })
       .def(
           "set_tenant_limits",

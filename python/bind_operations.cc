@@ -1,8 +1,9 @@
-// MonitorClient's calls for quotas and the event log.
+// Quotas, the event log and slow calls.
 #include <algorithm>
 
 #include "client/quota_table.h"
 #include "closable_client.h"
+#include "seqlink/slow_call.h"
 
 namespace seqlink::python {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 using py::literals::operator""_a;
 using Self = const ClosableClient&;
 
+double to_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 double to_timestamp(EventTime time) { return std::chrono::duration<double>(time.time_since_epoch()).count(); }
 
 void set_quota(Self self, std::string name, const py::kwargs& limits) {
@@ -84,7 +86,25 @@ void bind_types(py::module_& module) {
       .def_property_readonly("discarded_time", [](const EventList& self) {
         return self.discarded_time ? std::optional(to_timestamp(*self.discarded_time)) : std::nullopt;
       });
-  for (const char* name : {"Quota", "QuotaUsage", "QuotaList", "ClusterEvent", "EventList"})
+
+  py::class_<SlowCall>(module, "SlowCall")
+      .def_readonly("peer_name", &SlowCall::peer_name)
+      .def_readonly("is_incoming", &SlowCall::is_incoming)
+      .def_readonly("channel", &SlowCall::channel)
+      .def_readonly("result", &SlowCall::result)
+      .def_property_readonly(
+          "start_time", [](const SlowCall& self) { return to_seconds(self.start_time.time_since_epoch()); })
+      .def_property_readonly("total_time",
+                             [](const SlowCall& self) { return to_seconds(self.get_total_time()); })
+      .def_property_readonly("slowest_stage",
+                             [](const SlowCall& self) { return to_string(self.get_slowest_stage()); })
+      .def_property_readonly("stage_times", [](const SlowCall& self) {
+        std::map<std::string_view, double> times;
+        for (std::size_t index = 0; index < kCallStageCount; ++index)
+          times[to_string(static_cast<CallStage>(index))] = to_seconds(self.stage_times[index]);
+        return times;
+      });
+  for (const char* name : {"SlowCall", "Quota", "QuotaUsage", "QuotaList", "ClusterEvent", "EventList"})
     add_representation(module.attr(name));
 }
 

@@ -133,6 +133,9 @@ struct MessengerConfig {
   // refused. 0 turns that off for both directions of each session, and also the fair sharing of workers among
   // tenants.
   Duration target_queueing_delay = std::chrono::milliseconds(150);
+  // For Messenger::list_slow_calls. The stages of an incoming call are exact to the kernel's tick of 1 to 10
+  // ms.
+  Duration slow_call_threshold = std::chrono::milliseconds(100);
   // Busy channels share a connection and a dispatch thread in these proportions, from 1 to kMaxChannelWeight.
   std::array<std::uint32_t, kChannelCount> channel_weights{1, 1, 1, 1, 1, 1, 1, 1};
   // Each received payload of at least this size starts at a multiple of it: 512 or 4096 for O_DIRECT. A power

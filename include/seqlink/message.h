@@ -136,7 +136,8 @@ namespace detail {
 // Links a reply to its call. Empty in every message that the application sees or sends.
 struct CallTag {
   std::uint64_t value = 0;
-  TimePoint deadline = TimePoint::max();  // Of a request, on this process's clock.
+  TimePoint deadline = TimePoint::max();    // Of a request, on this process's clock.
+  TimePoint start_time = TimePoint::max();  // When this process made the call, or received the message.
 };
 }  // namespace detail
 

@@ -27,6 +27,7 @@
 
 #include "seqlink/config.h"
 #include "seqlink/message.h"
+#include "seqlink/slow_call.h"
 #include "seqlink/status.h"
 #include "seqlink/tenant.h"
 
@@ -412,6 +413,9 @@ class Messenger {
   [[nodiscard]] Result<void> set_tenant_limits(TenantLimitTable table);
   // The tenants that have a session, sorted by name. Takes time linear in the peer count.
   [[nodiscard]] std::vector<TenantStatus> list_tenants() const;
+  // The recent slow calls in both directions, and each session's oldest outgoing call if that is slow and
+  // still waits. Sorted by start_time.
+  [[nodiscard]] std::vector<SlowCall> list_slow_calls() const;
 
   // See JoinPolicy::manual.
   void mark_joined();

@@ -22,6 +22,12 @@ struct Quota {
   std::optional<std::uint64_t> max_bytes{};    // Of its keys and values. Default: kDefaultQuotaBytes.
   std::optional<std::uint64_t> max_leases{};   // Default: kMaxLeasesPerName.
   std::optional<std::uint64_t> max_watches{};  // Of all its clients. Default: kMaxWatchesPerClient.
+  // Each daemon applies these as its TenantLimits, about a second after a change. Each monitor applies the
+  // first two. Defaults: a weight of 1, and no limit.
+  std::optional<std::uint64_t> weight{};
+  std::optional<std::uint64_t> max_sessions{};
+  std::optional<std::uint64_t> max_requests{};
+  std::optional<std::uint64_t> max_request_bytes{};
 
   friend bool operator==(const Quota&, const Quota&) = default;
 };

@@ -156,8 +156,9 @@ struct MessengerMetrics {
   std::uint64_t payload_bytes_delivered = 0;
   std::uint64_t would_block_count = 0;
   std::uint64_t overload_refusal_count = 0;  // Those of would_block_count that target_queueing_delay caused.
-  std::uint64_t tenant_refusal_count = 0;    // Sessions and calls that a limit of TenantLimits has refused.
-  std::uint64_t calls_withdrawn = 0;         // Calls that ended while they were deferred.
+  std::uint64_t slow_call_count = 0;  // Incoming and outgoing calls that ended after slow_call_threshold.
+  std::uint64_t tenant_refusal_count = 0;  // Sessions and calls that a limit of TenantLimits has refused.
+  std::uint64_t calls_withdrawn = 0;       // Calls that ended while they were deferred.
   std::uint64_t session_resets = 0;
   std::uint64_t handshakes = 0;  // Connections that became active. Both ends count each one.
   std::uint64_t handshakes_during_handler_stall = 0;  // Those that did so while a handler was blocked.

@@ -327,6 +327,8 @@ class Messenger:
     def get_metrics(self) -> Metrics: ...
     def get_max_message_bytes(self, channel: int = 0) -> int: ...
     def list_sessions(self) -> list[SessionStatus]: ...
+    def list_slow_calls(self) -> list[SlowCall]:
+        """The recent calls, in both directions, that took 0.1 s or longer."""
     def list_tenants(self) -> list[TenantStatus]: ...
     def set_tenant_limits(self, limits: Mapping[str, TenantLimits]) -> None:
         """Replaces all limits. A key is a certificate name, or the start of one followed by "*"."""
@@ -360,6 +362,16 @@ class WriteResult:
     def __bool__(self) -> bool:
         """Returns is_applied."""
 
+class SlowCall:
+    peer_name: str
+    is_incoming: bool
+    channel: int
+    result: str  # replied, rejected, unanswered, waiting, or an error code.
+    start_time: float  # As time.monotonic().
+    total_time: float
+    slowest_stage: str
+    stage_times: dict[str, float]  # The keys are send_queue, peer, inbox and handler.
+
 class Quota:
     """A limit is None where this quota does not set it."""
 
@@ -367,6 +379,10 @@ class Quota:
     max_bytes: int | None
     max_leases: int | None
     max_watches: int | None
+    weight: int | None
+    max_sessions: int | None
+    max_requests: int | None
+    max_request_bytes: int | None
 
 class QuotaUsage:
     name: str
@@ -621,6 +637,10 @@ class MonitorClient:
         max_bytes: int | None = None,
         max_leases: int | None = None,
         max_watches: int | None = None,
+        weight: int | None = None,
+        max_sessions: int | None = None,
+        max_requests: int | None = None,
+        max_request_bytes: int | None = None,
     ) -> None:
         """`name` is a certificate name, or the start of one followed by "*". None keeps a limit."""
     def remove_quota(self, name: str) -> None: ...

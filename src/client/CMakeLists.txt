@@ -9,6 +9,6 @@ seqlink_add_library(client
           watch_stream.cc
           daemon_admin.cc monitor_admin.cc monitor_admin_recovery.cc
           monitor_client.cc monitor_client_transaction.cc monitor_selector.cc protocol.cc request_router.cc
-          monitor_client_backup.cc monitor_client_events.cc monitor_client_map.cc quota_table.cc revoked_keys_file.cc
+          monitor_client_backup.cc monitor_client_events.cc monitor_client_map.cc quota_table.cc quota_updates.cc revoked_keys_file.cc
   PUBLIC seqlink::messenger seqlink::map seqlink::client_proto seqlink::membership_proto seqlink::config
   PRIVATE OpenSSL::Crypto)

@@ -12,6 +12,13 @@ const QuotaField* find_field(std::uint32_t id) {
   return field == kQuotaFields.end() ? nullptr : field;
 }
 
+TenantLimits convert_to_tenant_limits(const Quota& quota) {
+  return {.weight = static_cast<std::uint32_t>(quota.weight.value_or(1)),
+          .max_sessions = quota.max_sessions.value_or(TenantLimits::kUnlimited),
+          .max_requests = quota.max_requests.value_or(TenantLimits::kUnlimited),
+          .max_request_bytes = quota.max_request_bytes.value_or(TenantLimits::kUnlimited)};
+}
+
 }  // namespace
 
 proto::Quota encode_quota(const Quota& quota) {
@@ -50,6 +57,11 @@ Result<void> validate_quota_limits(const proto::Quota& encoded) {
     }
   }
   return {};
+}
+
+bool has_messenger_limit(const proto::Quota& encoded) {
+  const Quota quota = decode_quota(encoded);
+  return quota.weight || quota.max_sessions || quota.max_requests || quota.max_request_bytes;
 }
 
 void merge_quota(Quota& quota, const Quota& change) {
@@ -92,6 +104,22 @@ QuotaTable::QuotaTable(const google::protobuf::RepeatedPtrField<proto::Quota>& q
 const Quota& QuotaTable::get_limits(std::string_view certificate_name) const {
   const auto exact = quotas_by_name_.find(certificate_name);
   return exact != quotas_by_name_.end() ? exact->second : get_pattern_limits(certificate_name);
+}
+
+TenantLimitTable QuotaTable::make_tenant_limits() const {
+  TenantLimitTable table;
+  const auto add_if_different = [&](const Quota& quota, const Quota& inherited) {
+    const PeerRole role = get_peer_role(quota.name);
+    const TenantLimits limits = convert_to_tenant_limits(quota);
+    if (role != PeerRole::admin && role != PeerRole::monitor && limits != convert_to_tenant_limits(inherited))
+      table.emplace(quota.name, limits);
+  };
+  for (const auto& [name, quota] : quotas_by_name_) add_if_different(quota, get_pattern_limits(name));
+  for (const auto& [prefix, quota] : quotas_by_name_prefix_)
+    add_if_different(quota,
+                     prefix.empty() ? Quota() : get_pattern_limits(prefix.substr(0, prefix.size() - 1)));
+  if (!table.empty()) table.insert({{"admin.*", {}}, {"monitor.*", {}}});
+  return table;
 }
 
 const Quota& QuotaTable::get_pattern_limits(std::string_view certificate_name) const {

@@ -6,6 +6,7 @@
 
 #include "client/protocol.pb.h"
 #include "seqlink/monitor_client.h"
+#include "seqlink/tenant.h"
 
 namespace seqlink::client {
 
@@ -26,6 +27,13 @@ inline constexpr std::array kQuotaFields{
                "Leases and locks"},
     QuotaField{3, "max_watches", &Quota::max_watches, kMaxWatchesPerClient, 0, 1 << 20,
                "Watches of all its clients"},
+    QuotaField{4, "weight", &Quota::weight, 1, 1, kMaxTenantWeight, "Its share among busy tenants"},
+    QuotaField{5, "max_sessions", &Quota::max_sessions, std::nullopt, 0, UINT32_MAX,
+               "Sessions with each daemon, and with each monitor"},
+    QuotaField{6, "max_requests", &Quota::max_requests, std::nullopt, 0, UINT32_MAX,
+               "Unanswered requests on each channel of each daemon"},
+    QuotaField{7, "max_request_bytes", &Quota::max_request_bytes, std::nullopt, 0, std::uint64_t{1} << 50,
+               "The size of those requests"},
 };
 
 [[nodiscard]] proto::Quota encode_quota(const Quota& quota);
@@ -33,6 +41,8 @@ inline constexpr std::array kQuotaFields{
 [[nodiscard]] Quota decode_quota(const proto::Quota& encoded);
 // Errors: invalid_argument (it has no limit, an unknown one, or one outside its range).
 [[nodiscard]] Result<void> validate_quota_limits(const proto::Quota& encoded);
+// Whether it sets a member of TenantLimits.
+[[nodiscard]] bool has_messenger_limit(const proto::Quota& encoded);
 // Copies the limits that `change` sets.
 void merge_quota(Quota& quota, const Quota& change);
 // Such as "max_bytes = 1000, max_leases = 2".
@@ -44,6 +54,8 @@ class QuotaTable {
 
   // Every limit that has a default is set. The result's name is that of the most specific quota.
   [[nodiscard]] const Quota& get_limits(std::string_view certificate_name) const;
+  // For Messenger::set_tenant_limits. Administrators and monitors have no limits in it.
+  [[nodiscard]] TenantLimitTable make_tenant_limits() const;
 
  private:
   [[nodiscard]] const Quota& get_pattern_limits(std::string_view certificate_name) const;

@@ -48,6 +48,7 @@ Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monit
   if (body.has_probe_message()) return Event{.probe_message = std::move(*body.mutable_probe_message())};
   if (body.has_refusal()) return Event{.history_error = body.refusal().reason()};
   if (body.has_history_page()) host_.handle_history_page(body.history_page());
+  if (body.has_quota_update()) host_.handle_quota_update(body.quota_update());
   if (body.has_crash_queries()) return Event{.crash_queries = std::move(*body.mutable_crash_queries())};
   // Another monitor may have been faster, or this one's send queue may have refused the previous update.
   const std::uint64_t epoch = host_.get_map().get_epoch().value;
@@ -152,6 +153,8 @@ void MapSubscriber::send_request(map::proto::MapMessage body) {
 
 void MapSubscriber::send_message(map::proto::MapMessage body, TimePoint now) {
   set_common_fields(body);
+  if (const std::optional<std::uint64_t> version = host_.get_quota_version())
+    body.set_quota_version(*version);
   selector_.handle_request_sent(now);
   // A monitor whose answers are late may still pass statuses on, and under overload the handshakes with the
   // others can take longer than the leader waits.

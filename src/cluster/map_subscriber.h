@@ -38,6 +38,9 @@ class SubscriberHost {
   [[nodiscard]] virtual Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) = 0;
   // The answer to MapSubscriber::send_request.
   virtual void handle_history_page(const map::proto::HistoryPage& /*page*/) {}
+  // A host without a version gets no quotas. See client/quota_updates.h.
+  [[nodiscard]] virtual std::optional<std::uint64_t> get_quota_version() const { return std::nullopt; }
+  virtual void handle_quota_update(const std::string& /*encoded*/) {}
 };
 
 class MapSubscriber {

@@ -217,6 +217,13 @@ void MemberRuntime::pass_peer_events() {
   }
 }
 
+void MemberRuntime::handle_quota_update(const std::string& encoded) {
+  std::optional<TenantLimitTable> table = quotas_.apply_update(encoded);
+  if (!table) return;
+  if (const Result<void> result = messenger_->set_tenant_limits(std::move(*table)); !result)
+    SEQLINK_LOG(error, "keeping the old tenant limits: {}", result.error().message);
+}
+
 void MemberRuntime::answer_session_query(const Delivery& delivery) const {
   if (!is_started_ || !map::is_session_query_message(delivery.message)) {
     SEQLINK_LOG(warning, "closing the session with {}: expected a session query after start-up",
@@ -224,7 +231,10 @@ void MemberRuntime::answer_session_query(const Delivery& delivery) const {
     delivery.session.close();
     return;
   }
-  map::proto::SessionReport report = make_session_report(*messenger_);
+  map::proto::SessionReport report =
+      delivery.message.payload.get_text() == map::kSlowCallQueryPayload
+          ? make_slow_call_report(*messenger_, config_.messenger.slow_call_threshold)
+          : make_session_report(*messenger_);
   {
     const std::lock_guard lock(mutex_);
     report.set_member_state(std::string(to_string(state_)));

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "client/quota_updates.h"
 #include "cluster/address_prober.h"
 #include "cluster/agent.h"
 #include "cluster/map_runtime.h"
@@ -47,6 +48,8 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   [[nodiscard]] Handlers wrap_application_handlers(Handlers handlers);
   void handle_peer_connection(const Session& session, const ConnectionChange& change);
   void record_closed_session(const Session& session, const ResetNotice& notice);
+  std::optional<std::uint64_t> get_quota_version() const override { return quotas_.get_version(); }
+  void handle_quota_update(const std::string& encoded) override;
   void answer_session_query(const Delivery& delivery) const;
   [[nodiscard]] std::vector<metrics::Metric> collect_metrics() const;
   [[nodiscard]] std::string describe_boot_wait() const;
@@ -109,6 +112,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   std::string advertised_ip_;  // Empty until it is known. The protocol's thread alone writes it.
 
   // Owned by the protocol's thread.
+  client::QuotaFollower quotas_;
   std::optional<Agent> agent_;
   std::optional<IncarnationWrite> incarnation_write_;
   std::optional<RunQueueDelayReader> delay_reader_;  // It measures the thread that constructs it.

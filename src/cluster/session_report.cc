@@ -35,14 +35,36 @@ void fill_session_row(const SessionStatus& session, map::proto::SessionRow& row)
   row.set_last_connection_error(session.last_connection_error);
 }
 
-}  // namespace
-
-map::proto::SessionReport make_session_report(const Messenger& messenger) {
+map::proto::SessionReport make_empty_report(const Messenger& messenger) {
   map::proto::SessionReport report;
   report.set_version(map::kFormatVersion);
   report.set_name(messenger.get_name());
   report.set_incarnation(messenger.get_incarnation().value);
+  return report;
+}
 
+}  // namespace
+
+map::proto::SessionReport make_slow_call_report(const Messenger& messenger, Duration threshold) {
+  map::proto::SessionReport report = make_empty_report(messenger);
+  map::proto::SlowCallReport& slow_calls = *report.mutable_slow_calls();
+  slow_calls.set_threshold_us(to_microseconds(threshold));
+  const TimePoint now = Clock::now();
+  for (const SlowCall& call : messenger.list_slow_calls()) {
+    map::proto::SlowCallRow& row = *slow_calls.add_calls();
+    row.set_peer_name(call.peer_name);
+    row.set_is_incoming(call.is_incoming);
+    row.set_channel(call.channel);
+    row.set_age_us(to_microseconds(now - call.start_time));
+    for (const Duration time : call.stage_times) row.add_stage_times_us(to_microseconds(time));
+    row.mutable_result()->assign(call.result);
+  }
+  slow_calls.set_call_count(messenger.get_metrics().slow_call_count);
+  return report;
+}
+
+map::proto::SessionReport make_session_report(const Messenger& messenger) {
+  map::proto::SessionReport report = make_empty_report(messenger);
   std::vector<SessionStatus> sessions = messenger.list_sessions();
   std::ranges::sort(sessions, {}, &SessionStatus::peer_name);
   for (const SessionStatus& session : sessions) {

@@ -113,6 +113,7 @@ void read_messenger_table(const TomlTable& table, MessengerConfig& config) {
                          config.channel_weights.begin(),
                          [](double weight) { return static_cast<std::uint32_t>(std::lround(weight)); });
   read_duration("target_queueing_delay_s", config.target_queueing_delay, 0);
+  read_duration("slow_call_threshold_s", config.slow_call_threshold, 0.001);
   read_duration("handshake_timeout_s", config.handshake_timeout);
   read_duration("connection_timeout_s", config.connection_timeout);
   read_duration("session_timeout_s", config.session_timeout);

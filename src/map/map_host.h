@@ -49,6 +49,11 @@ class MapHost {
     propose_map_command(std::move(command));
   }
 
+  // The encoded QuotaUpdate for a daemon, or null if it needs none. Valid until the next call.
+  [[nodiscard]] virtual const std::string* get_quota_update(std::uint64_t /*known_version*/) {
+    return nullptr;
+  }
+
   // On the leader, true from the moment that the revocation is proposed.
   [[nodiscard]] virtual bool is_key_revoked(const std::string& /*key_fingerprint*/) const { return false; }
   // Whether the committed feature version includes DaemonInfo::is_unresponsive.

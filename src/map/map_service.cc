@@ -183,6 +183,15 @@ class MapService::State {
     host_.send_map_message(peer_name, encode_map_message(std::move(body)));
   }
 
+  void send_quota_update(const std::string& peer_name, std::uint64_t known_version) {
+    const std::string* update = host_.get_quota_update(known_version);
+    if (update == nullptr) return;
+    proto::MapMessage body;
+    body.set_cluster_id(cluster_id_);
+    body.set_quota_update(*update);
+    host_.send_map_message(peer_name, encode_map_message(std::move(body)));
+  }
+
   // The subscribers of a failed leader arrive during the election, and need the next leader's first epoch.
   void subscribe_during_election(const std::string& peer_name, MapEpoch epoch, std::uint64_t digest,
                                  Interest interest, TimePoint now) {
@@ -210,7 +219,10 @@ class MapService::State {
     if (body->has_status()) {
       body->mutable_status()->mutable_key_fingerprints()->Assign(key_fingerprints.begin(),
                                                                  key_fingerprints.end());
-      return handle_status(peer_name, *body->mutable_status(), body->map_digest(), format, now);
+      SEQLINK_RETURN_IF_ERROR(
+          handle_status(peer_name, *body->mutable_status(), body->map_digest(), format, now));
+      if (body->has_quota_version() && is_serving(now)) send_quota_update(peer_name, body->quota_version());
+      return {};
     }
     if (body->has_history_request()) {
       send_history_page(peer_name, {body->history_request().after_epoch()}, now);

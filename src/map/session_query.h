@@ -11,6 +11,7 @@
 namespace seqlink::map {
 
 inline constexpr std::string_view kSessionQueryHeader = "seqlink.sessions.v1";
+inline constexpr std::string_view kSlowCallQueryPayload = "slow_calls";  // Replaces the empty one.
 
 [[nodiscard]] inline Message make_session_query_message(Payload payload = {}) {
   return {.payload = std::move(payload),

@@ -13,6 +13,17 @@ namespace detail {
 
 using session::ReleasedBy;
 
+namespace {
+
+// Clock, as of the kernel's last tick. It costs a fraction of Clock::now().
+TimePoint read_coarse_clock() {
+  timespec time{};
+  ::clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  return TimePoint(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
+}  // namespace
+
 PendingDelivery::PendingDelivery(std::shared_ptr<SessionHandle> session_handle,
                                  SequenceNumber message_sequence, const Message& message)
     : handle(std::move(session_handle)),
@@ -20,15 +31,35 @@ PendingDelivery::PendingDelivery(std::shared_ptr<SessionHandle> session_handle,
       call_id(session::is_request_tag(message.call_tag) ? session::get_call_id(message.call_tag)
                                                         : session::CallId{}),
       deadline(message.call_tag.deadline),
-      channel(message.channel) {}
+      channel(message.channel),
+      arrival_time_(message.call_tag.start_time),
+      dispatch_time_(call_id.value != 0 ? read_coarse_clock() : TimePoint()) {}
 
 PendingDelivery::~PendingDelivery() {
+  if (call_id.value != 0 && !has_answer && !handle->fork_detector.is_in_child())
+    record_call_if_slow("unanswered");
   if (is_released_ || handle->fork_detector.is_in_child()) return;
   const FallbackScope fallback_scope;
   handle->link->update_peer([&](session::Peer& peer) {
     peer.close_session(*handle, ResetReason::delivery_abandoned, Clock::now());
     peer.release_message(*handle, channel, sequence);
   });
+}
+
+void PendingDelivery::record_call_if_slow(std::string_view result) const {
+  const PeerLink& link = *handle->link;
+  session::SlowCallLog& slow_calls = *link.get_shard().get_peer_settings().slow_calls;
+  const TimePoint now = read_coarse_clock();
+  if (!slow_calls.is_slow(arrival_time_, now)) return;
+  const FallbackScope fallback_scope;
+  const TimePoint dispatch_time = std::max(arrival_time_, dispatch_time_);
+  slow_calls.record_call(
+      link.get_name(),
+      {.is_incoming = true,
+       .channel = channel,
+       .start_time = arrival_time_,
+       .stage_times = {Duration(), Duration(), dispatch_time - arrival_time_, now - dispatch_time},
+       .result = result});
 }
 
 void PendingDelivery::confirm_message() {
@@ -101,6 +132,7 @@ Expected<void, ErrorCode> send_answer(detail::PendingDelivery& call, const Messa
   call.tenant_charge.release_request();
   const auto result = call.handle->send_or_defer(answer, call, max_wait);
   if (!result) call.has_answer = false;
+  if (result) call.record_call_if_slow(session::is_rejection_tag(answer.call_tag) ? "rejected" : "replied");
   return result;
 }
 

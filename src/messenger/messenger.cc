@@ -88,6 +88,7 @@ Result<void> validate_config(const MessengerConfig& config) {
     return make_error(ErrorCode::invalid_argument,
                       "separate_handler_thread excludes application_loops and busy_poll_time");
   }
+  SEQLINK_RETURN_IF_ERROR(check_timeout("slow_call_threshold", config.slow_call_threshold));
   if (config.target_queueing_delay != Duration::zero())
     SEQLINK_RETURN_IF_ERROR(check_timeout("target_queueing_delay", config.target_queueing_delay));
   SEQLINK_RETURN_IF_ERROR(check_timeout("handshake_timeout", config.handshake_timeout));
@@ -280,6 +281,11 @@ Result<void> Messenger::set_tenant_limits(TenantLimitTable table) {
 std::vector<TenantStatus> Messenger::list_tenants() const {
   if (is_in_child(*runtime_)) return {};
   return runtime_->list_tenants();
+}
+
+std::vector<SlowCall> Messenger::list_slow_calls() const {
+  if (is_in_child(*runtime_)) return {};
+  return runtime_->list_slow_calls();
 }
 
 MessengerMetrics Messenger::get_metrics() const {

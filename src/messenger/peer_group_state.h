@@ -34,7 +34,8 @@ struct PeerGroupState {
                       config.receive_buffers,
                       config.target_queueing_delay,
                       [] { return get_running_delivery() != nullptr; },
-                      config.is_client ? get_client_number(config.client_index) : 0} {}
+                      config.is_client ? get_client_number(config.client_index) : 0,
+                      std::make_shared<session::SlowCallLog>(config.slow_call_threshold)} {}
 
   [[nodiscard]] std::size_t get_queue_limit(std::size_t config_limit_bytes) const {
     return group.fitted_limits ? group.fitted_limits->queue_limit_bytes : config_limit_bytes;

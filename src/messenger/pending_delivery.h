@@ -21,6 +21,8 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
   ~PendingDelivery();
 
   void confirm_message();
+  // Call once for a call's request. `result` is as in a SlowCall.
+  void record_call_if_slow(std::string_view result) const;
   // Each deferred message of this delivery delays the release, if that is pending. These need the link's
   // mutex.
   void begin_deferral() { ++deferral_count_; }
@@ -41,6 +43,9 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
  private:
   // Returns true if the caller must release the message.
   [[nodiscard]] bool try_mark_released();
+
+  const TimePoint arrival_time_;
+  const TimePoint dispatch_time_;  // Only of a call's request.
 
   // Guarded by the link's mutex.
   bool is_confirmed_ = false;

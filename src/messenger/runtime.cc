@@ -370,6 +370,7 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
                       fmt::format("it may not use the name \"{:.100}\"", identify->name));
   }
   std::string limit_description;
+  bool is_group_full = false;  // A tenant at its own limit is no shortage of the process.
   {
     const MutexLock lock(table_mutex_);
     if (is_shutting_down_ || is_superseded_ || !may_connect_to(identify->name)) return {};
@@ -381,6 +382,7 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
     PeerAdmission admission = admit_peer(identify->name);
     const Result<std::shared_ptr<PeerLink>>& link = admission.link;
     limit_description = std::move(admission.limit_description);
+    is_group_full = admission.refusal != wire::Close::Cause::tenant_limit;
     SEQLINK_RETURN_IF_ERROR(link);
     if (*link) {
       (*link)->add_accepted_connection(std::move(established), *identify, frames);
@@ -391,7 +393,8 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
   }
   if (limit_description.empty()) return {};
   SEQLINK_LOG(warning, "{}: {}", config_.name, limit_description);
-  if (const auto& on_peer_limit = get_group(identify->name).group.on_peer_limit)
+  if (const auto& on_peer_limit = get_group(identify->name).group.on_peer_limit;
+      on_peer_limit && is_group_full)
     on_peer_limit(std::move(limit_description));
   return {};
 }
@@ -401,9 +404,27 @@ void Runtime::report_protocol_error(std::string_view peer_name, const Error& err
   SEQLINK_LOG(warning, "{}: protocol error from {}: {}", config_.name, peer_name, error.message);
 }
 
+std::vector<SlowCall> Runtime::list_slow_calls() const {
+  std::vector<SlowCall> calls;
+  const TimePoint now = Clock::now();
+  visit_links(*get_links(), [&](const PeerLink& link) {
+    if (auto call =
+            link.inspect_peer([&](const session::Peer& peer) { return peer.find_waiting_slow_call(now); }))
+      calls.push_back(std::move(*call));
+  });
+  std::ranges::sort(calls, {}, &SlowCall::start_time);
+  calls.resize(std::min(calls.size(), kMaxSlowCallCount));
+  for (const auto& group : groups_)
+    std::ranges::move(group->peer_settings.slow_calls->list_calls(), std::back_inserter(calls));
+  std::ranges::sort(calls, {}, &SlowCall::start_time);
+  return calls;
+}
+
 MessengerMetrics Runtime::get_metrics() const {
   const MutexLock lock(table_mutex_);
   MessengerMetrics metrics = removed_link_metrics_;
+  for (const auto& group : groups_)
+    metrics.slow_call_count += group->peer_settings.slow_calls->get_call_count();
   visit_links(*get_links_snapshot(), [&](const PeerLink& link) { link.add_metrics(metrics); });
   connector_->add_metrics(metrics);
   metrics.protocol_errors += protocol_error_count_;

@@ -54,6 +54,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   // runtime_tenants.cc
   [[nodiscard]] Result<void> set_tenant_limits(TenantLimitTable table);
   [[nodiscard]] std::vector<TenantStatus> list_tenants() const;
+  [[nodiscard]] std::vector<SlowCall> list_slow_calls() const;
 
   // runtime_fencing.cc
   void update_blocklist(std::span<const BlocklistEntry> changes);

@@ -82,7 +82,8 @@ Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, P
 CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCallback callback,
                                      PendingDelivery* source, Duration max_wait) {
   if (!callback) return tl::unexpected(ErrorCode::invalid_argument);
-  const TimePoint deadline = timeout < kMaxTimeout ? make_deadline(timeout) : TimePoint::max();
+  const TimePoint now = request.call_tag.start_time = Clock::now();
+  const TimePoint deadline = timeout < kMaxTimeout ? now + clamp_timeout(timeout) : TimePoint::max();
   Expected<session::CallId, ErrorCode> call_id;
   Duration stall_time{};
   std::weak_ptr<const flow::MessageSource> message_source;

@@ -31,7 +31,7 @@ session::CallId SubmissionQueue::submit_call(const Message& request, TimePoint d
   std::ignore = submit_message(request);
   last_call_id_ = last_call_id_.get_next();
   Send& send = sends_.back();
-  send.message.call_tag = session::make_request_tag(last_call_id_, deadline);
+  send.message.call_tag = session::make_request_tag(last_call_id_, deadline, request.call_tag.start_time);
   send.callback = std::move(callback);
   send.source = std::move(source);
   return last_call_id_;

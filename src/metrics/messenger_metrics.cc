@@ -41,6 +41,8 @@ std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
                    values.tenant_refusal_count),
       make_counter("calls_withdrawn", "Calls that ended while they were deferred, and were never sent.",
                    values.calls_withdrawn),
+      make_counter("slow_calls", "Incoming and outgoing calls that ended after slow_call_threshold.",
+                   values.slow_call_count),
       make_counter("session_resets", "Sessions that ended.", values.session_resets),
       make_counter("handshakes", "Connections that became active.", values.handshakes),
       make_counter("handshakes_during_handler_stall", "Handshakes completed while a handler was blocked.",

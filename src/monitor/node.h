@@ -168,6 +168,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   bool send_map_update(const std::string& peer_name, const Message& update, MapEpoch known_epoch) override {
     return environment_.send_map_update(peer_name, update, known_epoch);
   }
+  const std::string* get_quota_update(std::uint64_t known_version) override {
+    return client_service_->get_quota_publisher().get_update(known_version);
+  }
   void propose_map_command(std::string command) override;
   void propose_map_change(std::string command, const map::proto::EventBatch& events) override;
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {

@@ -20,4 +20,5 @@ seqlink_add_library(session
     send_channel.cc
     session_lifecycle.cc
     session_stream.cc
+    slow_call_log.cc
   PUBLIC seqlink::flow)

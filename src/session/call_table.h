@@ -20,15 +20,26 @@
 
 namespace seqlink::session {
 
+struct CallRecord {
+  TimePoint deadline = TimePoint::max();
+  TimePoint start_time = TimePoint::max();
+  TimePoint write_time = TimePoint::max();  // When the request last started on a connection.
+  Channel channel = 0;
+};
+
 class CallTable {
  public:
   [[nodiscard]] CallId allocate_id() { return last_id_ = last_id_.get_next(); }
   [[nodiscard]] CallId get_last_id() const { return last_id_; }
 
   // Moves from `callback`. Precondition: `id` is above that of every earlier call.
-  void add_call(CallId id, TimePoint deadline, CallCallback& callback) {
-    calls_.push_back({.id = id, .deadline = deadline, .callback = std::move(callback)});
+  void add_call(CallId id, const CallRecord& record, CallCallback& callback) {
+    calls_.push_back({record, id, std::move(callback)});
     ++call_count_;
+  }
+
+  void record_write(CallId id, TimePoint now) {
+    if (Call* call = find_call(calls_, id)) call->write_time = now;
   }
 
   // The call is on `channel`, and `source` waits for its result. Has no effect if the call has ended.
@@ -37,7 +48,6 @@ class CallTable {
     if (call == nullptr) return;
     source_inboxes_.add_source(source);
     source_channels_.set(channel);
-    call->channel = channel;
     call->source = std::move(source);
   }
 
@@ -67,11 +77,8 @@ class CallTable {
   [[nodiscard]] std::size_t get_call_count() const { return call_count_; }
   [[nodiscard]] bool has_call(CallId id) const { return find_call(calls_, id) != nullptr; }
 
-  // The maximum if the call has ended.
-  [[nodiscard]] TimePoint get_deadline(CallId id) const {
-    const Call* call = find_call(calls_, id);
-    return call != nullptr ? call->deadline : TimePoint::max();
-  }
+  // Returns null if the call has ended.
+  [[nodiscard]] const CallRecord* find_record(CallId id) const { return find_call(calls_, id); }
 
   // Removes the call. Returns an empty function if it has already ended.
   [[nodiscard]] CallCallback take_callback(CallId id) {
@@ -101,12 +108,10 @@ class CallTable {
   }
 
  private:
-  struct Call {
+  struct Call : CallRecord {
     CallId id;
-    TimePoint deadline;
     CallCallback callback;
     std::weak_ptr<const flow::MessageSource> source{};
-    Channel channel = 0;  // Set with the source.
     bool has_ended = false;
   };
 

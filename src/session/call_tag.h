@@ -13,8 +13,9 @@ using CallId = Counter<struct CallIdTag>;
 
 inline constexpr std::uint64_t kRejectionTagBit = std::uint64_t{1} << 63U;
 
-[[nodiscard]] constexpr CallTag make_request_tag(CallId id, TimePoint deadline) {
-  return {id.value << 1U, deadline};
+[[nodiscard]] constexpr CallTag make_request_tag(CallId id, TimePoint deadline,
+                                                 TimePoint start_time = TimePoint::max()) {
+  return {id.value << 1U, deadline, start_time};
 }
 [[nodiscard]] constexpr CallTag make_reply_tag(CallId id) { return {(id.value << 1U) | 1U}; }
 [[nodiscard]] constexpr CallId get_call_id(CallTag tag) { return {(tag.value & ~kRejectionTagBit) >> 1U}; }

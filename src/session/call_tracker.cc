@@ -22,8 +22,24 @@ void return_holds(SessionState& session, DeferralHolds& holds) {
   return_hold(session, holds.confirmation);
 }
 
-void fail_call(SessionState& session, CallId id, ErrorCode error, bool is_never_sent) {
-  if (!session.calls.has_call(id)) return;
+// `reply_time` is the maximum if no reply has arrived.
+SlowCall make_slow_call(const CallRecord& call, TimePoint reply_time, TimePoint now,
+                        std::string_view result) {
+  reply_time = std::clamp(reply_time, call.start_time, now);
+  const TimePoint write_time = std::clamp(call.write_time, call.start_time, reply_time);
+  return {.channel = call.channel,
+          .start_time = call.start_time,
+          .stage_times = {write_time - call.start_time, reply_time - write_time, now - reply_time},
+          .result = result};
+}
+
+void fail_call(const PeerContext& context, SessionState& session, CallId id, ErrorCode error,
+               bool is_never_sent) {
+  const CallRecord* call = session.calls.find_record(id);
+  if (call == nullptr) return;
+  SlowCallLog& slow_calls = *context.settings.slow_calls;
+  if (const TimePoint now = context.host.get_time(); slow_calls.is_slow(call->start_time, now))
+    slow_calls.record_call(context.peer_name, make_slow_call(*call, TimePoint::max(), now, to_string(error)));
   use_completions(session).failed_calls.push_back(
       {id, session.calls.take_callback(id), error, is_never_sent});
 }
@@ -156,8 +172,10 @@ Expected<CallId, ErrorCode> CallTracker::start_call(SessionState& session, Messa
   // The reply needs a higher channel.
   if (request.channel >= kChannelCount - 1) return tl::unexpected(ErrorCode::invalid_argument);
   const CallId id = session.calls.allocate_id();
-  request.call_tag = make_request_tag(id, deadline);
-  session.calls.add_call(id, deadline, callback);
+  request.call_tag = make_request_tag(id, deadline, request.call_tag.start_time);
+  session.calls.add_call(
+      id, {.deadline = deadline, .start_time = request.call_tag.start_time, .channel = request.channel},
+      callback);
   const auto result =
       holds != nullptr
           ? send_or_defer(session, request, *holds, overdraft)
@@ -170,7 +188,7 @@ Expected<CallId, ErrorCode> CallTracker::start_call(SessionState& session, Messa
 bool CallTracker::withdraw_call(SessionState& session, CallId id, ErrorCode error) {
   DeferredMessage* entry = find_deferred_call(session, id);
   if (entry == nullptr || entry->is_withdrawn) return false;
-  fail_call(session, id, error, /*is_never_sent=*/true);
+  fail_call(context_, session, id, error, /*is_never_sent=*/true);
   return_holds(session, entry->holds);
   flow_.release_deferred(session, entry->message);
   entry->message.payload = entry->message.metadata = {};
@@ -193,7 +211,7 @@ void CallTracker::finish_withdrawal(SessionState& session, CallId id, TimePoint 
 
 bool CallTracker::end_call(SessionState& session, CallId id, ErrorCode error) {
   if (!session.calls.has_call(id)) return false;
-  if (!withdraw_call(session, id, error)) fail_call(session, id, error, /*is_never_sent=*/false);
+  if (!withdraw_call(session, id, error)) fail_call(context_, session, id, error, /*is_never_sent=*/false);
   return true;
 }
 
@@ -217,11 +235,28 @@ CallCallback CallTracker::take_reply_callback(SessionState& session, CallTag rep
   const CallId id = get_call_id(reply_tag);
   // A correct peer does not answer a call that it has not received.
   if (find_deferred_call(session, id) != nullptr) return nullptr;
+  const CallRecord* call = session.calls.find_record(id);
+  if (call == nullptr) return nullptr;
+  const TimePoint now = context_.host.get_time();
   // After a pause or a blocked handler, the reply is dispatched before the host's timer has run.
-  if (const TimePoint deadline = session.calls.get_deadline(id);
-      deadline != TimePoint::max() && context_.host.get_time() >= deadline)
+  if (now >= call->deadline) {
     end_call(session, id, ErrorCode::timed_out);
+  } else if (SlowCallLog& slow_calls = *context_.settings.slow_calls;
+             slow_calls.is_slow(call->start_time, now)) {
+    const char* result = is_rejection_tag(reply_tag) ? "rejected" : "replied";
+    slow_calls.record_call(context_.peer_name, make_slow_call(*call, reply_tag.start_time, now, result));
+  }
   return session.calls.take_callback(id);
+}
+
+std::optional<SlowCall> CallTracker::find_waiting_slow_call(TimePoint now) const {
+  const std::optional<CallId> id =
+      context_.session ? context_.session->calls.get_oldest_call() : std::nullopt;
+  const CallRecord* call = id ? context_.session->calls.find_record(*id) : nullptr;
+  if (call == nullptr || !context_.settings.slow_calls->is_slow(call->start_time, now)) return std::nullopt;
+  SlowCall slow_call = make_slow_call(*call, TimePoint::max(), now, "waiting");
+  slow_call.peer_name = context_.peer_name;
+  return slow_call;
 }
 
 void CallTracker::update_deferred_queues(TimePoint now) {
@@ -335,11 +370,11 @@ void CallTracker::end_calls(SessionState& session, const ResetNotice& notice) {
   for (const ResetNotice::ChannelNotice& channel : notice.channels) {
     for (const auto& [sequence, state, message] : channel.unconfirmed) {
       if (state == DeliveryState::never_sent && is_request_tag(message.call_tag))
-        fail_call(session, get_call_id(message.call_tag), error, /*is_never_sent=*/true);
+        fail_call(context_, session, get_call_id(message.call_tag), error, /*is_never_sent=*/true);
     }
   }
   while (const std::optional<CallId> id = session.calls.get_oldest_call())
-    fail_call(session, *id, error, /*is_never_sent=*/false);
+    fail_call(context_, session, *id, error, /*is_never_sent=*/false);
   if (session.completions) std::ranges::sort(session.completions->failed_calls, {}, &FailedCall::id);
 }
 

@@ -32,6 +32,8 @@ class CallTracker {
 
   // Returns null if the call has ended.
   [[nodiscard]] CallCallback take_reply_callback(SessionState& session, CallTag reply_tag);
+  // The current session's oldest call, if that is slow.
+  [[nodiscard]] std::optional<SlowCall> find_waiting_slow_call(TimePoint now) const;
   // Accepts the deferred messages of the current session for which there is room.
   void update_deferrals(TimePoint now) {
     if (has_deferrals()) update_deferred_queues(now);
@@ -44,7 +46,7 @@ class CallTracker {
   // These two complete the reset notice of `session`.
   void return_deferred_messages(SessionState& session, Channel channel, SequenceNumber last_accepted,
                                 std::vector<UnconfirmedMessage>& unconfirmed);
-  static void end_calls(SessionState& session, const ResetNotice& notice);
+  void end_calls(SessionState& session, const ResetNotice& notice);
 
  private:
   [[nodiscard]] bool has_deferrals() const { return context_.session && context_.session->deferrals; }

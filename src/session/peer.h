@@ -106,6 +106,9 @@ class Peer {
                                                        Retry retry = Retry::when_writable) {
     return calls_.start_call(session, request, deadline, callback, holds, overdraft, retry);
   }
+  [[nodiscard]] std::optional<SlowCall> find_waiting_slow_call(TimePoint now) const {
+    return calls_.find_waiting_slow_call(now);
+  }
   // Fails the call, by a withdrawal if it is deferred. Returns false if it has ended.
   bool end_call(SessionState& session, CallId id, ErrorCode error) {
     return calls_.end_call(session, id, error);

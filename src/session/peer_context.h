@@ -8,6 +8,7 @@
 #include "seqlink/messenger.h"
 #include "session/dial_scheduler.h"
 #include "session/session_state.h"
+#include "session/slow_call_log.h"
 
 namespace seqlink::session {
 
@@ -36,6 +37,8 @@ struct PeerSettings {
   // Whether the calling thread runs on_message or the callback for a reply.
   bool (*is_in_message_handler)() = [] { return false; };
   std::uint64_t client_number = 0;  // Of a client. See common/client_id.h.
+  std::shared_ptr<SlowCallLog> slow_calls =
+      std::make_shared<SlowCallLog>(MessengerConfig().slow_call_threshold);
   std::shared_ptr<flow::RequestScheduler> request_scheduler = std::make_shared<flow::RequestScheduler>();
   std::shared_ptr<flow::TenantRegistry> tenants = std::make_shared<flow::TenantRegistry>();
 

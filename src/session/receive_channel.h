@@ -54,6 +54,10 @@ class ReceiveChannel {
   [[nodiscard]] Result<void> handle_data(const wire::Data& data, TimePoint deadline = TimePoint::max(),
                                          const BufferPool& pool = {}, MapEpoch min_map_epoch = {});
   [[nodiscard]] Result<void> handle_continuation(wire::Bytes fragment);
+  // Call after either of these has succeeded.
+  void record_arrival(TimePoint now) {
+    if (!partial_) entries_[entries_.size() - 1].message.call_tag.start_time = now;
+  }
   void handle_ack_request(SequenceNumber sequence) { prompt_ack_end_ = sequence; }
   void handle_credit_request(const wire::CreditRequest& request, const flow::PeerCondition& peer);
   [[nodiscard]] Result<void> handle_credit_return(std::size_t returned_bytes);

@@ -1,5 +1,7 @@
 #include "session/send_channel.h"
 
+#include "session/call_table.h"
+
 #include <algorithm>
 
 #include "common/allocation.h"
@@ -192,7 +194,7 @@ void SendChannel::write_requests(wire::FrameWriter& writer) {
 }
 
 SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writer, TimePoint now,
-                                                         std::size_t max_fragment_bytes) {
+                                                         std::size_t max_fragment_bytes, CallTable* calls) {
   const SequenceNumber sequence = cursor_.written.get_next();
   const Message& message = get_next_message();
   const Payload& metadata = message.metadata;
@@ -222,7 +224,9 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
       sampled_ = sequence;
       sampled_at_ = now;
     }
-    const auto [tag, deadline] = message.call_tag;
+    if (is_request_tag(message.call_tag) && calls != nullptr)
+      calls->record_write(get_call_id(message.call_tag), now);
+    const auto [tag, deadline, start_time] = message.call_tag;
     const wire::Data data{get_channel(),
                           sequence,
                           tag,
@@ -251,12 +255,13 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
 }
 
 std::size_t SendChannel::write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes,
-                                              TimePoint now) {
+                                              TimePoint now, CallTable* calls) {
   // A message's cost covers the frames of its metadata and of its payload.
   static_assert(kMessageOverheadBytes >= 2 * wire::kMaxDataOverheadBytes + sizeof(MapEpoch));
   cursor_ = {.written = last_overtaken_, .credit_bytes = std::min(credit_bytes, writer.get_free_size())};
   std::size_t replay_count = 0;
-  while (has_credited_message()) replay_count += write_fragment(writer, now).is_replay ? 1 : 0;
+  while (has_credited_message())
+    replay_count += write_fragment(writer, now, wire::kMaxRecordFrameBytes, calls).is_replay ? 1 : 0;
   return replay_count;
 }
 

@@ -47,8 +47,8 @@ wire::Resume SessionStream::make_resume(bool is_early, std::uint64_t record_toke
 
 void SessionStream::write_early_messages(wire::FrameWriter& writer, TimePoint now) {
   for (ChannelState& channel : context_.session->channels) {
-    context_.counters.messages_replayed +=
-        channel.sender.write_early_messages(writer, flow_.get_standing_credit(channel.index), now);
+    context_.counters.messages_replayed += channel.sender.write_early_messages(
+        writer, flow_.get_standing_credit(channel.index), now, &context_.session->calls);
   }
 }
 
@@ -106,6 +106,7 @@ Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early
     SEQLINK_RETURN_IF_ERROR(
         receiver.handle_data(*data, get_deadline(frame, now), context_.settings.receive_buffers,
                              epoch_data != nullptr ? epoch_data->min_map_epoch : MapEpoch{}));
+    receiver.record_arrival(now);
     if (epoch_data != nullptr) context_.update_epoch_wait(receiver.get_epoch_wait());
     ++context_.session->received_fragment_count;  // Not after a failure: the count shows progress.
     liveness_.get_peer_probe().record_received_message();
@@ -121,8 +122,8 @@ Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early
   if (const auto* continuation = std::get_if<wire::Continuation>(&frame)) {
     if (is_early && is_skipping_early_message_) return {};
     ++context_.session->received_fragment_count;
-    return context_.use_channel(*context_.session, continuation->channel)
-        .receiver.handle_continuation(continuation->fragment);
+    ReceiveChannel& receiver = context_.use_channel(*context_.session, continuation->channel).receiver;
+    return receiver.handle_continuation(continuation->fragment).map([&] { receiver.record_arrival(now); });
   }
   return handle_control_frame(frame, now);
 }
@@ -202,7 +203,8 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
     context_.session->record_fragment_write(now);
     channel->sender.get_watchdog().record_write(now);
     liveness_.get_peer_probe().record_sent_message(channel->sender.get_next_message(), now);
-    const auto [cost, is_replay] = channel->sender.write_fragment(writer, now, budget_bytes);
+    const auto [cost, is_replay] =
+        channel->sender.write_fragment(writer, now, budget_bytes, &context_.session->calls);
     budget_bytes -= std::min(budget_bytes, cost);
     channels.charge_channel(Resource::connection, *channel, cost,
                             context_.settings.channel_weights[channel->index]);

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "common/result.h"
+#include "config/config_loader.h"
 #include "map/map_message.h"
 #include "map/session_query.h"
 #include "seqlink/messenger.h"
@@ -53,7 +54,7 @@ tl::unexpected<Error> make_timeout_error(const Query& query) {
 }  // namespace
 
 Result<void> query_daemons(const ClientContext& context, const std::vector<DaemonInfo>& daemons,
-                           const SessionReportHandler& handle_report) {
+                           const SessionReportHandler& handle_report, std::string_view payload) {
   std::mutex mutex;
   std::condition_variable reply_added;
   std::map<std::string, Payload> replies;
@@ -74,7 +75,8 @@ Result<void> query_daemons(const ClientContext& context, const std::vector<Daemo
     for (; next != daemons.end() && queries.size() < kMaxConcurrentQueries; ++next) {
       const auto session = (*messenger)->open_session(next->name);
       SEQLINK_RETURN_IF_ERROR(session);
-      std::ignore = session->send(map::make_session_query_message());  // A failure ends as a timeout.
+      std::ignore = session->send(
+          map::make_session_query_message(Payload::copy_from(payload)));  // A failure ends as a timeout.
       queries.push_back({&*next, *session, Clock::now() + context.timeout});
     }
     std::unique_lock lock(mutex);
@@ -91,6 +93,38 @@ Result<void> query_daemons(const ClientContext& context, const std::vector<Daemo
     });
   }
   return {};
+}
+
+Result<void> check_may_query(const ClientContext& context) {
+  const std::string& own_name = context.config.messenger.name;
+  if (config::get_role(own_name) != "admin") {
+    return make_error(ErrorCode::permission_denied,
+                      fmt::format("querying a daemon needs an admin.* certificate, not {}", own_name));
+  }
+  return {};
+}
+
+Result<SessionReport> query_daemon(const ClientContext& context, const std::string& name,
+                                   const std::string& address_text, std::string_view payload) {
+  if (config::get_role(name) != "daemon") {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("{} is not a daemon. `seqlink status` shows the monitors", name));
+  }
+  DaemonInfo daemon{.name = name};
+  if (address_text.empty()) {
+    const auto list = context.client.list_daemons({name});
+    SEQLINK_RETURN_IF_ERROR(list);
+    daemon = list->daemons.at(0);
+  } else {
+    const auto address = parse_address(address_text);
+    SEQLINK_RETURN_IF_ERROR(address);
+    daemon.address = *address;
+  }
+  Result<SessionReport> report;
+  SEQLINK_RETURN_IF_ERROR(query_daemons(
+      context, {daemon}, [&](const DaemonInfo&, Result<SessionReport> answer) { report = std::move(answer); },
+      payload));
+  return report;
 }
 
 }  // namespace seqlink::cli

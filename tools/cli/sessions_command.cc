@@ -8,7 +8,6 @@
 #include "cli/peer_ranking.h"
 #include "cli/session_queries.h"
 #include "common/result.h"
-#include "config/config_loader.h"
 
 namespace seqlink::cli {
 namespace {
@@ -94,32 +93,10 @@ Result<Report> rank_peers(const ClientContext& context, std::size_t row_limit) {
 
 Result<Report> run_sessions(const ClientContext& context, const std::string& name,
                             const std::string& address_text, std::size_t row_limit) {
-  const std::string& own_name = context.config.messenger.name;
-  if (config::get_role(own_name) != "admin") {
-    return make_error(ErrorCode::permission_denied,
-                      fmt::format("listing sessions needs an admin.* certificate, not {}", own_name));
-  }
+  SEQLINK_RETURN_IF_ERROR(check_may_query(context));
   if (name.empty()) return rank_peers(context, row_limit);
-  if (config::get_role(name) != "daemon") {
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("{} is not a daemon. `seqlink status` shows the monitors", name));
-  }
-  DaemonInfo daemon{.name = name};
-  if (address_text.empty()) {
-    const auto list = context.client.list_daemons({name});
-    SEQLINK_RETURN_IF_ERROR(list);
-    daemon = list->daemons.at(0);
-  } else {
-    const auto address = parse_address(address_text);
-    SEQLINK_RETURN_IF_ERROR(address);
-    daemon.address = *address;
-  }
-  Result<SessionReport> report;
-  SEQLINK_RETURN_IF_ERROR(
-      query_daemons(context, {daemon},
-                    [&](const DaemonInfo&, Result<SessionReport> answer) { report = std::move(answer); }));
-  SEQLINK_RETURN_IF_ERROR(report);
-  return make_sessions_report(*report);
+  Result<SessionReport> report = query_daemon(context, name, address_text);
+  return report.map(make_sessions_report);
 }
 
 void add_sessions_command(CLI::App& app, int& exit_status) {

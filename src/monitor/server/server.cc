@@ -306,6 +306,7 @@ class MessengerServer final : public Server, Environment {
     node_->flush();
     update_sender_->flush_updates();
     if (node_->get_revoked_keys().size() != enforced_revocation_count_) enforce_revocations();
+    if (node_->get_client_service().get_access_policy() != enforced_policy_) enforce_session_quotas();
     // Until then, a higher incarnation is that of an earlier process, which the messenger overtakes at once.
     if (!has_joined_ && (has_heard_monitor_ || node_->is_stopped() ||
                          node_->get_replica().get_status().role != consensus::Role::recovering)) {
@@ -400,6 +401,16 @@ class MessengerServer final : public Server, Environment {
     if (!saved_directory_.apply_update(update).value()) return;
     messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
     publish_directory();
+  }
+
+  void enforce_session_quotas() {
+    enforced_policy_ = node_->get_client_service().get_access_policy();
+    TenantLimitTable table = node_->get_client_service().get_quotas().make_tenant_limits();
+    // The other limits are meant for the daemons' requests.
+    for (auto& [name, limits] : table)
+      limits = {.weight = limits.weight, .max_sessions = limits.max_sessions};
+    if (const Result<void> result = messenger_->set_tenant_limits(std::move(table)); !result)
+      SEQLINK_LOG(error, "keeping the old quotas on sessions: {}", result.error().message);
   }
 
   // The configuration file is the member list only until the node has announced the replicated one.
@@ -607,6 +618,7 @@ class MessengerServer final : public Server, Environment {
   // Its revocations apply from the start, although a crash can leave the store behind the log.
   client::ClusterDirectory saved_directory_{config_.process};
   std::size_t enforced_revocation_count_ = 0;
+  std::shared_ptr<const client::proto::AccessPolicy> enforced_policy_;
   MemberAddresses members_;
   Duration reconnect_delay_ = kMinReconnectDelay;
   bool has_heard_monitor_ = false;

@@ -98,6 +98,7 @@ void ClientService::set_access_policy(std::shared_ptr<const AccessPolicy> policy
   grants_ = GrantTable(*policy);
   quotas_ = client::QuotaTable(policy->quotas());
   policy_ = std::move(policy);
+  quota_publisher_.set_policy(policy_, store_state_.first_version);
   reads_.handle_policy_change();
   streams_.handle_policy_change();
 }
@@ -455,6 +456,8 @@ void ClientService::append_write(PendingWrite write, Payload command) {
 void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entries) {
   const bool had_applied_policy = has_applied_policy();
   for (const AppliedEntry& entry : entries) {
+    if (entry.state.first_version != store_state_.first_version)
+      quota_publisher_.set_policy(policy_, entry.state.first_version);
     store_state_ = entry.state;
     if (entry.leadership_id) set_last_write_position({*entry.leadership_id, {store_state_.get_version()}});
     if (entry.access_policy) set_access_policy(entry.access_policy);

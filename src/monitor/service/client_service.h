@@ -14,6 +14,7 @@
 #include <deque>
 #include <list>
 
+#include "client/quota_updates.h"
 #include "map/map_service.h"
 #include "monitor/feature_gate.h"
 #include "monitor/service/lease_table.h"
@@ -113,6 +114,8 @@ class ClientService final : ReadQueueHost {
   [[nodiscard]] const std::shared_ptr<const client::proto::AccessPolicy>& get_access_policy() const {
     return policy_;
   }
+  [[nodiscard]] const client::QuotaTable& get_quotas() const { return quotas_; }
+  [[nodiscard]] client::QuotaPublisher& get_quota_publisher() { return quota_publisher_; }
   // Also true if this leader has proposed the revocation.
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const;
   [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
@@ -210,6 +213,7 @@ class ClientService final : ReadQueueHost {
   std::shared_ptr<const client::proto::AccessPolicy> policy_;
   GrantTable grants_;
   client::QuotaTable quotas_;
+  client::QuotaPublisher quota_publisher_;
   std::deque<WritePosition> earlier_positions_;  // The last write of each recent leadership.
 
   std::optional<std::uint64_t> leadership_id_;  // Drawn at the first write of each term.

@@ -95,8 +95,9 @@ TEST_F(QuotaTest, EachLimitComesFromTheMostSpecificQuotaThatSetsIt) {
   run_json({"quota", "set", "client.aa*", "--max-leases", "9"});
   run_json({"quota", "set", "client.*", "--max-watches", "5", "--max-leases", "6"});
   run_json({"quota", "set", "client.*", "--max-leases", "2"});
-  EXPECT_EQ(get_usage(*create_client("client.ab")).limits, (Quota{"client.ab", kDefaultQuotaBytes, 2, 1}));
-  EXPECT_EQ(get_usage(*create_client("client.aab")).limits, (Quota{"client.aab", kDefaultQuotaBytes, 9, 5}));
+  EXPECT_EQ(get_usage(*create_client("client.ab")).limits, (Quota{"client.ab", kDefaultQuotaBytes, 2, 1, 1}));
+  EXPECT_EQ(get_usage(*create_client("client.aab")).limits,
+            (Quota{"client.aab", kDefaultQuotaBytes, 9, 5, 1}));
   expect_error({"quota", "set", "client.a"}, 2, "invalid_argument", "sets no limit");
   expect_error({"quota", "set", "client.a", "--max-leases", "1.5"}, 2, "invalid_argument", "integer");
   EXPECT_THAT(get_client().set_quota({.name = "a", .max_leases = UINT64_MAX}).error().message,
@@ -137,6 +138,22 @@ TEST_F(QuotaTest, LeasesAndWatchesOfAllClientsOfATenantCountTogether) {
   unwrap_result(get_client().set_quota({.name = "client.a", .max_watches = 0}));
   unwrap_result(first->put_value("client.a/key", "value"));
   EXPECT_EQ(unwrap_result(watches[0].wait_for_change(kTimeout)).value().value, "value");
+}
+
+TEST_F(QuotaTest, MonitorsLimitTheSessionsOfATenantAndStayHealthy) {
+  start_monitor();
+  run_json({"quota", "set", "*", "--max-sessions", "1"});
+  const auto first = create_client("client.a");
+  unwrap_result(first->put_value("client.a/key", "value"));
+  const auto second = create_client("client.a", {std::chrono::seconds(1)});
+  wait_until("the error names the limit", [&] {
+    const Result<GetResult> result = second->get_value("client.a/key");
+    return !result && result.error().message.find("max_sessions") != std::string::npos;
+  });
+  unwrap_result(create_client("client.b")->put_value("client.b/key", "value"));
+  run_json({"status", "--wait", "60"});
+  run_json({"quota", "set", "client.a", "--max-sessions", "2"});
+  wait_until("the client is admitted", [&] { return second->get_value("client.a/key").has_value(); });
 }
 
 TEST_F(QuotaTest, StoredResultsAreLimitedAndEndWithTheClientsNextWrite) {

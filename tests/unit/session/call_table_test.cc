@@ -23,12 +23,12 @@ TEST(CallTableTest, MatchesOrderedContainersUnderRandomOperations) {
       const CallId id = table.allocate_id();
       const TimePoint deadline = now + Duration(random() % 500);
       CallCallback callback = [&completed_id, id](CallResult&) { completed_id = id; };
-      table.add_call(id, deadline, callback);
+      table.add_call(id, {deadline}, callback);
       calls.emplace(id, deadline);
       deadlines.emplace(deadline, id);
     } else if (percent < 95 && !calls.empty()) {
       const auto [id, deadline] = *std::next(calls.begin(), static_cast<int>(random() % calls.size()));
-      ASSERT_EQ(table.get_deadline(id), deadline);
+      ASSERT_EQ(table.find_record(id)->deadline, deadline);
       CallResult result(ErrorCode::cancelled, {}, nullptr);
       table.take_callback(id)(result);
       ASSERT_EQ(completed_id, id);
