@@ -343,7 +343,9 @@ Result<proto::AdminReply> MapLeader::make_admin_reply(const AdminCall& call) con
 
 void MapLeader::schedule_next_proposal(std::size_t daemon_count, TimePoint now) {
   const Duration interval = kEpochIntervalPerDaemon * static_cast<Duration::rep>(daemon_count);
-  epoch_budget_time_ = std::max(epoch_budget_time_, now) + interval;
+  // Urgent epochs exceed the budget, and must leave no debt that delays the others.
+  epoch_budget_time_ =
+      std::min(std::max(epoch_budget_time_, now) + interval, now + kEpochBurstCount * interval);
   next_proposal_time_ =
       std::max(now + kMinEpochInterval, epoch_budget_time_ - (kEpochBurstCount - 1) * interval);
 }
