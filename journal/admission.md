@@ -3,7 +3,7 @@
 **Problem.** Memory limits let small messages queue for 20 s ([bug 70](bug-070-starvation.md), [bug 119](bug-119-many-senders-defeat-admission.md), and bug 202: client writes at
 twice the capacity lost two thirds of their goodput). A tenant with 100 sessions put 6,400 requests before a FIFO worker.
 
-**The memory rules stay.** Replacing them needs a million seeds for each attempt, which is most of a CPU hour. Delay and tenants were added beside them. Reserved replies are not built.
+**The memory rules stay.** Replacing them needs a million seeds for each attempt, which is most of a CPU hour. Delay and tenants were added beside them. [Reserved replies](limits-of-memory.md#reserved-replies) are not built.
 
 ## The window
 
@@ -30,7 +30,40 @@ Wrong guesses, from single runs of 60 to 64 daemons on four shared cores:
   The timeout now follows the last delay.
 - Each dispatch completed at least a quarter of a message, and a client write has six dispatches. Lowering that to 1/32 alone did not shorten the waits.
 
-**Open.** What is admitted before the first late sample cannot be told from a burst, so a sudden overload makes those client writes wait for several seconds.
+## The window on real processes
+
+Traces of single sessions, with 60 daemons on three cores, showed why the waits were several times those of the model:
+
+| Finding | Change |
+| --- | --- |
+| A long round lost its batching, so rounds took 2 s | [Bug 202](bug-202-client-writes-collapse.md) |
+| A sample could start on a message that had already waited. It then looked timely, and opened a capped window | A sample starts only with a new message |
+| The backlog ended at the primary's dispatch, so half of a client write's queues did not count | The limit counts unconfirmed messages. The delay still ends at the dispatch |
+| The limit fell only with the sample after the first refusal | That refusal cuts it by the measured delay |
+| One short sample doubled the limit, and a round's time varies from 5 to 500 ms | It grows by at most a quarter |
+| The load daemon queued the first refused request of each window | `is_overloaded` predicts a refusal |
+
+These were not measured apart. In the model, the later p99 of client writes fell from 840 and 878 ms to 539 and 636 ms. On three cores of a busy machine, in single runs:
+
+| Workload | Load | Admitted p99 from second 1, ms | From second 5 | Goodput from second 5, 1/s |
+| --- | --- | --- | --- | --- |
+| Client writes | 0.8 times | 361, none refused | | |
+| | 2 times | 2,080 (8,456 before) | 856 | 44,700 |
+| | 4 times | 2,349 | 956 | 43,300 |
+| Replicated writes | 0.8 times | 185, none refused | | |
+| | 2 times | 789 | | |
+| | 4 times | 3,557 (4,966 before) | 453 | 83,200 |
+
+The capacity rises with the delay, because batches grow: client writes reach 42,000 a second at a p99 of 0.55 s, and 54,000 at 1.5 s. The table takes 48,000 and 80,000.
+
+What failed:
+
+- A cap of 4 messages above the backlog, instead of 8, refused 70 and 560 writes at 0.8 times.
+- Counting the calls that wait for a stuck replica refused the next burst of their session. Overtaken calls do not count, and an idle window opens.
+- The length of the loop's own round was considered as a signal. Just below the capacity, the rounds of single processes reach 450 ms, so it cannot tell overload from the kernel's scheduling.
+
+**Open: the start of a sudden overload.** Nothing may be refused before a delay of 300 ms, because waits below the capacity reach that too. At four times the capacity, that admits 1.2 s of work,
+and a source on the dispatch thread adds one or two rounds. So the first messages cannot meet 1 s unless loads just below the capacity are refused now and then.
 
 ## Requests in progress
 

@@ -13,3 +13,19 @@ Which of the narrowed promises on memory can be restored. These are arguments, e
 | A source that forwards to a stuck peer is paused | Its next target is unknown, so it is either paused or refused. Refusing only sources with other targets is [open](bug-067-deferred-forward-pauses-source.md) |
 | A replica whose workers hang costs 10 s or more | For the first second, it cannot be told from a group commit. A bound of 1.5 s is [open](bug-065-paused-replica-fills-inbox.md) |
 | The guaranteed share is for small messages | A share for one maximum-size message of each of 200 peers would be 12.5 GiB on one channel |
+| A `send` waits behind the deferred messages of its channel | [The order of a channel requires it](bug-068-send-starves-behind-deferrals.md#why-the-remainder-stays) |
+| A lossy link evicts healthy clients while memory is short | A client that loses two retransmissions is silent for over 0.6 s, as is one that is cut off. The daemon has seen the same in both cases, and the second must free its memory within 1 s |
+| A client with writes for a stuck and a healthy replica can have a second gap | Its next request needs inbox memory before the daemon can see its target. Until then it equals the retries of the other rejected clients, so no order of their turns serves it first in every run |
+
+## Reserved replies
+
+A call that declares `max_reply_bytes` could wait for its reply's memory before its dispatch, so that many readers could not fill the send limit. It is not built.
+
+| Place of the reservation | Problem |
+| --- | --- |
+| The request's credit | It changes a message's cost, which both sides must agree on, also for messages that were accepted before the session connected. It needs the sweep of a million seeds |
+| The inbox, at the dispatch | Undispatched requests can fill the inbox while they wait for it: a deadlock |
+| A third budget, at the dispatch | No deadlock, and the smallest change. But it adds a set of rules and removes none, because calls without a declaration must keep working |
+| A size learned from earlier replies | It misses the first burst, which is the case of `BacklogKnownIssueTest.ManyReadersThatKeepUpStopNoWrite` |
+
+None of them ends a known issue for a program that does not change.

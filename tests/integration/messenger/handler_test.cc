@@ -5,6 +5,7 @@
 #include <future>
 
 #include "integration/messenger/fixture.h"
+#include "support/messenger/shared_list.h"
 
 namespace seqlink::test {
 namespace {
@@ -83,6 +84,65 @@ TEST_P(HandlerTest, ReplyFromAHandlerThatThenBlocksIsStillWritten) {
   send_messages(client.connect_to(server), 0, 1);
   EXPECT_TRUE(client.wait_for_deliveries(1));
   gate.open();
+}
+
+using DispatchRoundTest = MessengerTest;
+
+TEST_F(DispatchRoundTest, LongRoundOfShortHandlersKeepsBatchingItsSends) {
+  constexpr std::uint64_t kSendCount = 30;
+  const TestNode node(make_config(1));
+  const TestNode peer(make_config(2));
+  const Session session = establish_session(node, peer);
+  std::atomic<int> batched_count = 0;
+  // These tasks share a round, and the first one starts the standby thread.
+  node->post_task([&] {
+    node->post_task([] { std::this_thread::sleep_for(300ms); });
+    for (std::uint64_t index = 1; index <= kSendCount; ++index) {
+      node->post_task([&, index] {
+        const std::uint64_t write_count = node->get_metrics().socket_writes;
+        EXPECT_TRUE(session.send(make_message(index)));
+        batched_count += node->get_metrics().socket_writes == write_count ? 1 : 0;
+        std::this_thread::sleep_for(1ms);
+      });
+    }
+  });
+  ASSERT_TRUE(peer.wait_for_deliveries(1 + kSendCount));
+  node->shutdown();
+  EXPECT_GT(batched_count, 0);
+}
+
+// Each flooded message uses up a time slice.
+TEST_F(DispatchRoundTest, MessageOnAnotherChannelDoesNotWaitForEveryFloodedPeer) {
+  constexpr std::size_t kPeerCount = 12;
+  constexpr std::size_t kSampleCount = 15;
+  constexpr std::size_t kFloodCountPerSample = 2 * kPeerCount + 1;
+  Gate gate;
+  std::vector<Session> sessions;
+  std::size_t flood_count = 0;
+  SharedList<std::size_t> overtaking_counts;
+  const TestNode node(make_config(0), {.on_message = [&](Delivery& delivery) {
+    const std::uint64_t index = get_message_index(delivery.message);
+    if (index == 0) return;
+    if (delivery.message.channel == 1) return overtaking_counts.append_value(flood_count - index);
+    gate.wait_for_open();
+    if (++flood_count % kFloodCountPerSample == 0) {
+      EXPECT_TRUE(sessions[0].send(make_message(flood_count, 16, 1)));
+    }
+    std::this_thread::sleep_for(1ms);
+  }});
+  std::deque<TestNode> peers;
+  while (peers.size() < kPeerCount) {
+    sessions.push_back(establish_session(peers.emplace_back(make_config(1 + peers.size())), node));
+    send_messages(sessions.back(), 0, 1, 16, 1);
+    ASSERT_TRUE(sessions.back().flush(kTestTimeout));
+  }
+  for (const Session& session : sessions) send_messages(session, 1, (kSampleCount + 2) * kFloodCountPerSample / kPeerCount);
+  gate.open();
+  std::vector<std::size_t> counts = overtaking_counts.take_values(kSampleCount);
+  for (const Session& session : sessions) ASSERT_TRUE(session.flush(kTestTimeout));
+  node->shutdown();
+  std::ranges::sort(counts);
+  EXPECT_LE(counts.at(counts.size() / 2), 3);
 }
 
 TEST_P(HandlerTest, HandlerClosesItsOwnSessionAndCannotWait) {

@@ -1,0 +1,29 @@
+# Weights and limits of tenants
+
+**Problem.** Tenants had equal turns and nothing else: no weight, no limit, no metric. Their turns for memory came from a search through all waiters for each grant, which was quadratic.
+And a tenant whose requests hung could fill the inbox with one message in each of its sessions.
+
+## What a limit does
+
+| Option | Verdict |
+| --- | --- |
+| A request above the limit waits | Kept only for plain messages, which cannot be refused after their acceptance. For a call, the tenant would see a timeout that names nothing |
+| The daemon tells the client, whose `send` then fails with a new code | Rejected by reasoning: a closed loop just above the limit would toggle that state with every reply |
+| The library rejects the call, with a reason | Kept. Rejections exist, and a client of release 0.4.0 reads one without its reason |
+
+- **Requests count from their arrival.** Counted from their dispatch, the scheduler would keep a tenant below any limit, and its bytes would wait in the inbox instead.
+- **A request stops counting before its reply is sent,** not at its confirmation. Otherwise a client with exactly `max_requests` calls outstanding could be rejected when a worker is preempted between the two.
+- **Each channel counts apart.** One count for all channels would let requests that wait for a higher channel keep that channel's messages out.
+- **A new client replaces a disconnected one.** Otherwise a client that has crashed would lock its successor out for `session_timeout`.
+
+## Turns
+
+Workers and memory both use start-time fair queuing, in which a turn costs one unit plus one for each 64 KiB, divided by the weight. The memory queue of each `Answer` is ordered by that virtual time,
+so a grant needs no search. A daemon's ticket is one unit after the queue's time, which keeps daemons in FIFO order.
+
+One queue for all answers was rejected by reasoning: 900 tenants that retry would each have a turn before a tenant that gets replies.
+
+A tenant borrows inbox memory while it holds less than three times what is free. The factor 1 would stop a single tenant at half of the pool, which is where memory only begins to count as short,
+so its stuck clients would block its healthy ones before they could be evicted.
+
+**Tests.** `TenantTest`, `TenantLimitTest` and `test_python_tenants.py`. Every seventh seed of the session simulator has limits, and changes them during its faults.
