@@ -26,4 +26,16 @@ One queue for all answers was rejected by reasoning: 900 tenants that retry woul
 A tenant borrows inbox memory while it holds less than three times what is free. The factor 1 would stop a single tenant at half of the pool, which is where memory only begins to count as short,
 so its stuck clients would block its healthy ones before they could be evicted.
 
+## The limit before a worker
+
+On real processes, a quiet tenant beside 100 noisy sessions had a p99 of 210 ms in one run, and 8.4 ms in the next. The likely cause, which a simulation reproduces: a worker that slows down during a halving looks
+parallel, so its delay became the base for 200 samples, and further noise raised it again. A new base now lasts 2 samples, and three times as long each time that it is found again.
+
+Frequent probes showed a second fault: after a halving, Little's law understated a parallel worker's delay, so the limit fell to 8, and the simulated throughput to 1% for about two seconds.
+While requests wait, a sample now times one request instead. A probe then costs a fifth of the throughput for 250 ms.
+
+Two halvings in a row were rejected by reasoning: a worker with 8 threads would have to be probed with 2 requests.
+
+Plain messages without replies took no turns, so a tenant could fill a worker's queue with them. They take turns now.
+
 **Tests.** `TenantTest`, `TenantLimitTest` and `test_python_tenants.py`. Every seventh seed of the session simulator has limits, and changes them during its faults.

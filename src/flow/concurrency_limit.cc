@@ -12,8 +12,11 @@ using namespace std::chrono_literals;
 constexpr Duration kTargetDelay = 8ms;
 constexpr Duration kStallTimeout = 100ms;
 constexpr int kMinReleaseCount = 32;
-// To measure the base again halves the throughput for one sample in this many.
-constexpr int kSamplesPerBase = 200;
+// A worker that slows down during a halving looks parallel too. So a new base expires soon, and lasts longer
+// each time that it is found again. To measure it halves the throughput for one sample.
+constexpr int kMinSamplesPerBase = 2;
+constexpr int kMaxSamplesPerBase = 200;
+constexpr int kBaseGrowthFactor = 3;
 
 }  // namespace
 
@@ -27,25 +30,37 @@ void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
     sample_.total_delay += gap * (position.request_count + 1);
     sample_.max_gap = std::max(sample_.max_gap, gap);
     sample_.has_waiter |= position.has_waiter;
-    if (position.released_ticket < sample_.ticket || sample_.release_count < kMinReleaseCount) return;
-    finish_sample(now);
+    if (position.released_ticket < sample_.ticket) return;
+    sample_.ticket_delay = std::min(sample_.ticket_delay, sample_.duration);
+    if (sample_.release_count < kMinReleaseCount) return;
+    finish_sample();
     drained_ticket_ = position.last_ticket;
+    return;  // The next sample starts once the waiters have filled a higher limit.
   }
   // After a halving, the next sample waits until the requests fit in the new limit.
   const bool is_draining = position.request_count > limit_ && position.released_ticket < drained_ticket_;
   if (!is_draining && (position.has_waiter || position.request_count >= kMinLimit))
-    sample_ = {.ticket = position.last_ticket + 1};
+    sample_ = {.ticket = position.last_ticket + 1, .starts_with_ticket = position.has_waiter};
 }
 
-void ConcurrencyLimit::finish_sample(TimePoint now) {
+void ConcurrencyLimit::finish_sample() {
   const Sample sample = std::exchange(sample_, {});
-  const Duration delay =
-      std::max(std::min(sample.total_delay / sample.release_count, sample.duration), Duration(1));
+  // Overtaken requests are released without having counted, so Little's law understates a parallel worker's
+  // delay after a halving.
+  const Duration mean_delay =
+      sample.starts_with_ticket ? Duration::max() : sample.total_delay / sample.release_count;
+  const Duration delay = std::max(std::min(mean_delay, sample.ticket_delay), Duration(1));
   const Duration previous_delay = std::exchange(delay_before_halving_, {});
-  if (now >= base_expires_at_) base_delay_ = {};
+  if (delay <= kTargetDelay) samples_per_base_ = 0;
+  if (remaining_base_sample_count_ == 0 || samples_per_base_ == 0) base_delay_ = {};
+  // While the limit grows and the delay stays, the base is right.
+  if (remaining_base_sample_count_ > 0 && (!sample.has_waiter || delay > base_delay_ * 9 / 8))
+    --remaining_base_sample_count_;
   if (previous_delay > Duration::zero() && delay > previous_delay * 3 / 4 && sample.max_gap < delay * 2 / 3) {
     base_delay_ = std::min(delay, previous_delay * 5 / 4);
-    base_expires_at_ = now + kSamplesPerBase * base_delay_;
+    samples_per_base_ =
+        std::clamp(kBaseGrowthFactor * samples_per_base_, kMinSamplesPerBase, kMaxSamplesPerBase);
+    remaining_base_sample_count_ = samples_per_base_;
     limit_ *= 2;
     return;
   }

@@ -1,10 +1,10 @@
 // Sizes the limit on one channel's requests in progress, so that a worker's queue stays short and never
 // empty. The owner serializes all calls.
 //
-// A sample lasts until a request that follows its start is released, and gives the mean delay by Little's
-// law. Above the target, the limit halves. If that does not shorten the next sample, the requests ran in
-// parallel and were no queue: that delay becomes the base of the target, and the limit returns. A gap without
-// any release, such as a group commit, counts as base too.
+// A sample lasts until a request that follows its start is released, and gives that request's delay, or
+// without waiters the mean delay by Little's law. Above the target, the limit halves. If that does not
+// shorten the next sample, the requests ran in parallel and were no queue: that delay becomes the base of the
+// target, and the limit returns. A gap without any release, such as a group commit, counts as base too.
 #pragma once
 
 #include <cstdint>
@@ -37,6 +37,8 @@ class ConcurrencyLimit {
  private:
   struct Sample {
     std::uint64_t ticket = 0;
+    bool starts_with_ticket = false;          // A waiter gets that ticket at once.
+    Duration ticket_delay = Duration::max();  // Until it, or a later one, is released.
     Duration::rep release_count = 0;
     Duration duration{};
     Duration total_delay{};  // The integral of the request count.
@@ -44,14 +46,15 @@ class ConcurrencyLimit {
     bool has_waiter = false;
   };
 
-  void finish_sample(TimePoint now);
+  void finish_sample();
 
   std::uint64_t limit_ = kInitialLimit;
   Sample sample_;
   std::uint64_t drained_ticket_ = 0;  // The newest one at the end of the previous sample.
   Duration delay_before_halving_{};   // 0 unless the previous sample has halved the limit.
   Duration base_delay_{};
-  TimePoint base_expires_at_;
+  int samples_per_base_ = 0;
+  int remaining_base_sample_count_ = 0;
   TimePoint released_at_;
   TimePoint doubles_at_;
 };

@@ -59,8 +59,8 @@ void RequestScheduler::serve_waiters(Channel channel, const Client* caller) {
     auto node = queue.tenants.extract(queue.tenants.begin());
     Client& client = *tenant_queue.clients.front();
     tenant_queue.clients.pop_front();
-    queue.virtual_time = node.key();
-    node.key() = tenant_queue.virtual_time = queue.virtual_time + client.turn_durations_[channel];
+    queue.virtual_time = std::max(queue.virtual_time, node.key());
+    tenant_queue.virtual_time = node.key() += client.turn_durations_[channel];
     if (!tenant_queue.clients.empty()) tenant_queue.position = queue.tenants.insert(std::move(node));
     client.granted_tickets_[channel] = counters.issue_ticket(tenant_queue);
     client.queued_channels_ &= ~(1U << channel);
@@ -102,12 +102,20 @@ bool RequestScheduler::Client::try_acquire_turn(Channel channel, std::size_t req
   ChannelQueue& queue = scheduler_.queues_[channel];
   TenantQueues::Queue& tenant_queue = tenant_->second.queues[channel];
   if (tenant_queue.clients.empty()) {
-    // A tenant that was idle goes first, but has saved nothing up.
-    const bool was_idle =
-        tenant_queue.virtual_time < queue.virtual_time || scheduler_.counters_[channel].is_idle(tenant_queue);
-    tenant_queue.position =
-        was_idle ? queue.tenants.emplace_hint(queue.tenants.begin(), queue.virtual_time, &tenant_->second)
-                 : queue.tenants.emplace(tenant_queue.virtual_time, &tenant_->second);
+    if (scheduler_.counters_[channel].is_idle(tenant_queue)) {
+      // It goes first, but has saved nothing up.
+      const std::uint64_t first_time =
+          queue.tenants.empty() ? queue.virtual_time : queue.tenants.begin()->first;
+      tenant_queue.position = queue.tenants.emplace_hint(
+          queue.tenants.begin(), std::min(first_time, queue.virtual_time), &tenant_->second);
+    } else {
+      // A session is not queued between a grant and its dispatch. A tenant with few keeps the turns that it
+      // has missed then.
+      constexpr std::uint64_t kMaxLag = 64 * kVirtualTimePerTurn;
+      const std::uint64_t min_time = queue.virtual_time - std::min(queue.virtual_time, kMaxLag);
+      tenant_queue.position =
+          queue.tenants.emplace(std::max(tenant_queue.virtual_time, min_time), &tenant_->second);
+    }
   }
   turn_durations_[channel] = static_cast<std::uint32_t>(tenant_->first->get_turn_duration(request_bytes));
   positions_[channel] = tenant_queue.clients.insert(tenant_queue.clients.end(), this);

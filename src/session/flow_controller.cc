@@ -206,7 +206,7 @@ void FlowController::handle_credit_request(const wire::CreditRequest& request, T
 }
 
 bool FlowController::try_acquire_client_turn(const SessionState& session, const ChannelState& channel) const {
-  if (!channel.receiver.is_request_next()) return true;
+  if (!channel.receiver.is_work_next()) return true;
   if (session.reset_reason) return context_.settings.request_scheduler->has_room(channel.index);
   return !tenant_client_ || tenant_client_->try_acquire_turn(channel.index, channel.receiver.get_next_cost());
 }

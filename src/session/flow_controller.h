@@ -86,7 +86,7 @@ class FlowController {
                               TenantVerdict& verdict) {
     if (gate_ticket_ != 0 && refused_deferral_channel_ == 0)
       context_.settings.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
-    const bool needs_ticket = tenant_client_ && !session.reset_reason && channel.receiver.is_request_next();
+    const bool needs_ticket = tenant_client_ && !session.reset_reason && channel.receiver.is_work_next();
     const SequenceNumber sequence = channel.receiver.take_message(
         message, needs_ticket ? tenant_client_->take_ticket(channel.index) : 0, &verdict);
     admission_.record_dispatch();

@@ -116,11 +116,11 @@ class ReceiveChannel {
   SequenceNumber take_message(Message& message, std::uint64_t ticket = 0, TenantVerdict* verdict = nullptr);
   // Precondition: the message is dispatched and not released.
   [[nodiscard]] std::uint64_t get_ticket(SequenceNumber sequence) { return held_.get_ticket(sequence); }
-  // Whether the limits on requests in progress apply to the next message. After a reset, the plain messages
-  // that have arrived are all dispatched. Precondition: get_undispatched_count() > 0.
-  [[nodiscard]] bool is_request_next() const {
+  // Whether the next message may add to a worker's queue, and so may have to wait. After a reset, the plain
+  // messages that have arrived are all dispatched. Precondition: get_undispatched_count() > 0.
+  [[nodiscard]] bool is_work_next() const {
     const CallTag tag = entries_[0].message.call_tag;
-    return held_.is_request(tag) && !(account_.is_closed() && is_plain_tag(tag)) &&
+    return !is_reply_tag(tag) && !(account_.is_closed() && is_plain_tag(tag)) &&
            entries_[0].verdict.reached_limit == flow::TenantQuota::Limit::none;
   }
   // Precondition: get_undispatched_count() > 0.
@@ -191,7 +191,9 @@ class ReceiveChannel {
   [[nodiscard]] bool has_epoch_wait_expired() const {
     return epoch_wait_.has_expired(entries_[0].arrival_time);
   }
-  [[nodiscard]] bool is_request_limited() const { return held_.is_limit_reached() && is_request_next(); }
+  [[nodiscard]] bool is_request_limited() const {
+    return held_.is_limit_reached() && is_work_next() && held_.is_request(entries_[0].message.call_tag);
+  }
   [[nodiscard]] std::size_t get_credit_factor() const { return account_.get_budget().get_credit_factor(); }
   // At most the cost of a maximum-size message, which is the room that the watermarks keep.
   [[nodiscard]] std::size_t get_padded_cost(std::size_t cost, std::size_t padding_bytes) const;

@@ -121,22 +121,24 @@ TEST_F(DispatchRoundTest, MessageOnAnotherChannelDoesNotWaitForEveryFloodedPeer)
   std::size_t flood_count = 0;
   SharedList<std::size_t> overtaking_counts;
   const TestNode node(make_config(0), {.on_message = [&](Delivery& delivery) {
-    const std::uint64_t index = get_message_index(delivery.message);
-    if (index == 0) return;
-    if (delivery.message.channel == 1) return overtaking_counts.append_value(flood_count - index);
-    gate.wait_for_open();
-    if (++flood_count % kFloodCountPerSample == 0) {
-      EXPECT_TRUE(sessions[0].send(make_message(flood_count, 16, 1)));
-    }
-    std::this_thread::sleep_for(1ms);
-  }});
+                        const std::uint64_t index = get_message_index(delivery.message);
+                        if (index == 0) return;
+                        if (delivery.message.channel == 1)
+                          return overtaking_counts.append_value(flood_count - index);
+                        gate.wait_for_open();
+                        if (++flood_count % kFloodCountPerSample == 0) {
+                          EXPECT_TRUE(sessions[0].send(make_message(flood_count, 16, 1)));
+                        }
+                        std::this_thread::sleep_for(1ms);
+                      }});
   std::deque<TestNode> peers;
   while (peers.size() < kPeerCount) {
     sessions.push_back(establish_session(peers.emplace_back(make_config(1 + peers.size())), node));
     send_messages(sessions.back(), 0, 1, 16, 1);
     ASSERT_TRUE(sessions.back().flush(kTestTimeout));
   }
-  for (const Session& session : sessions) send_messages(session, 1, (kSampleCount + 2) * kFloodCountPerSample / kPeerCount);
+  for (const Session& session : sessions)
+    send_messages(session, 1, (kSampleCount + 2) * kFloodCountPerSample / kPeerCount);
   gate.open();
   std::vector<std::size_t> counts = overtaking_counts.take_values(kSampleCount);
   for (const Session& session : sessions) ASSERT_TRUE(session.flush(kTestTimeout));

@@ -282,7 +282,7 @@ class LoadProcess final : public SocketOwner {
       check_that(
           request.link->peer.send_message(*request.link->peer.get_current_session(), answer).has_value(),
           "P4: a handler's answer is refused");
-    } else if (header.pattern == LoadPattern::worker_call) {
+    } else if (header.pattern == LoadPattern::worker_call || header.pattern == LoadPattern::worker_message) {
       submit_to_worker(request);
       return false;
     } else if (is_plain_tag(request.tag)) {
@@ -340,7 +340,8 @@ class LoadProcess final : public SocketOwner {
   }
 
   static void finish_request(const HeldRequest& request, int channel_offset) {
-    send_reply(request, make_answer_header(request.header), request.channel + channel_offset);
+    if (request.header.pattern != LoadPattern::worker_message)
+      send_reply(request, make_answer_header(request.header), request.channel + channel_offset);
     Peer& peer = request.link->peer;
     peer.release_message(*peer.get_current_session(), request.channel, request.sequence, ReleasedBy::worker);
   }

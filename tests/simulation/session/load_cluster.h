@@ -11,9 +11,10 @@
 namespace seqlink::session::simulation {
 
 enum class LoadPattern : std::uint8_t {
-  echo,          // The handler answers a plain message on the same channel.
-  client_write,  // The primary calls two replicas, and replies once both have. Uses four channels.
-  worker_call,   // A worker replies to the call.
+  echo,            // The handler answers a plain message on the same channel.
+  client_write,    // The primary calls two replicas, and replies once both have. Uses four channels.
+  worker_call,     // A worker replies to the call.
+  worker_message,  // A worker confirms a plain message, and nothing answers it.
 };
 
 enum class WorkerKind { fifo, tenant_round_robin, parallel, group_commit };
@@ -68,6 +69,7 @@ class LoadCluster {
   // The process still reads and ticks, as the messenger's standby thread does.
   void block_handlers(std::size_t process_index, Duration duration);
   void set_handler_cost(std::size_t process_index, Duration cost);
+  void set_worker_time(Duration time) { options_.worker_time = time; }
   void set_tenant_limits(std::size_t process_index, TenantLimitTable table);
   // No worker finishes a request of that tenant.
   void hang_requests(std::string tenant_name) { hung_tenant_name_ = std::move(tenant_name); }
@@ -87,7 +89,7 @@ class LoadCluster {
   friend class LoadLink;
   friend class LoadProcess;
 
-  const LoadOptions options_;
+  LoadOptions options_;
   const Options network_options_{.latency = 100us, .socket_buffer_bytes = SIZE_MAX};
   Scheduler scheduler_;
   Network network_{scheduler_, network_options_};

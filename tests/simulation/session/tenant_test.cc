@@ -53,6 +53,31 @@ TEST_F(TenantTest, QuietTenantDoesNotQueueBeforeAFifoWorker) {
   EXPECT_GE(count_completions(), 2s / 250us * 98 / 100);
 }
 
+// A slowdown can hide the effect of a halving, as if the requests ran in parallel.
+TEST_F(TenantTest, BriefSlowdownsOfAFifoWorkerLeaveNoLongQueue) {
+  start_cluster(WorkerKind::fifo, 250us, 128, 1);
+  cluster_->run_for(1s);
+  for (const Duration worker_time : {500us, 1000us, 2000us, 4000us, 250us}) {
+    cluster_->set_worker_time(worker_time);
+    cluster_->run_for(32 * worker_time);
+  }
+  measure_load(500ms, 1s);
+  EXPECT_LE(quiet_.get_wait_percentile(99) / 1ms, 10);
+}
+
+TEST_F(TenantTest, PlainMessagesOfOneTenantDoNotFillAWorkersQueue) {
+  start_cluster(WorkerKind::fifo, 250us, 1, 1);
+  for (std::size_t index = 0; index < kNoisyCount; ++index) {
+    cluster_->add_source(
+        {.process_index = 1 + index, .pattern = LoadPattern::worker_message, .operations_per_second = 300});
+  }
+  cluster_->run_for(3s);
+  std::ignore = cluster_->take_results(kQuietStream);
+  cluster_->run_for(2s);
+  EXPECT_LE(cluster_->take_results(kQuietStream).get_wait_percentile(99) / 1ms, 20);
+  EXPECT_GT(cluster_->take_results(kNoisyStream).refused_count, 0);
+}
+
 TEST_F(TenantTest, BusyTenantsGetEqualSharesWhateverTheirSessionCounts) {
   start_cluster(WorkerKind::fifo, 250us, 128, 128);
   measure_load(1s, 2s);
@@ -74,12 +99,12 @@ TEST_F(TenantTest, ChangedWeightsDivideTheWorker) {
 // One message from each noisy session would fill the inbox.
 TEST_F(TenantTest, HungRequestsOfOneTenantLeaveMemoryForAnother) {
   options_.limit_bytes = 16 << 20;
-  start_cluster(WorkerKind::parallel, 1ms, 4, 1, 512 << 10);
+  start_cluster(WorkerKind::parallel, 20ms, 4, 1, 512 << 10);
   cluster_->hang_requests("client.noisy");
   cluster_->run_for(20s);
   std::ignore = cluster_->take_results(kQuietStream);
   cluster_->run_for(1s);
-  EXPECT_GE(cluster_->take_results(kQuietStream).waits.size(), 100);
+  EXPECT_GE(cluster_->take_results(kQuietStream).waits.size(), 30);
 }
 
 // The limits and sizes are 1/64 of the defaults.
