@@ -298,6 +298,14 @@ TEST_P(ZoneLinkTest, NoZoneYieldsIfEveryLinkFails) {
   EXPECT_EQ(world->get_flag_count(), 0);
 }
 
+TEST_P(ZoneLinkTest, NoZoneYieldsIfTwoSeparateLinksFail) {
+  start_zones(4);
+  world->cut_zones_apart(0, 1, 5s);
+  world->cut_zones_apart(2, 3, 5s);
+  world->run_for(5s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ZoneLinkTest, testing::Range<std::uint64_t>(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnresponsiveTest, testing::Range<std::uint64_t>(1, 9));
 
