@@ -108,7 +108,8 @@ class ClusterAllocationTest : public ClusterMemberTest {
     EXPECT_THAT(scrape_metrics(metrics_address), testing::HasSubstr("\nseqlink_failed_allocations_total "));
 
     auto client = *call_until_accepted(&ClusterClient::create, load_client_config("client.0"), Handlers(),
-                                       MapChangeHandler(make_handler([](const DaemonList&) {})));
+                                       MapChangeHandler(make_handler([](const DaemonList&) {})),
+                                       MonitorClientOptions());
     expect_delivery(client->get_messenger(), second->get_messenger(), *client);
     call_library([&] {
       client.reset();
