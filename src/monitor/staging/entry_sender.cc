@@ -163,7 +163,7 @@ void EntrySender::start_round(MonitorId id, Follower& follower, bool takes_unlog
   if (transfers.empty() && takes_unlogged_commands) std::ranges::for_each(unlogged_commands_, add_transfer);
   if (transfers.empty()) follower.link_use_deadline = {};
   if (transfers.empty() || !acquire_link(follower)) return;
-  Round& round = follower.round.emplace();
+  Round& round = follower.round.emplace(Round{});
   round.query.set_round_id(allocate_id());
   send_burst(id, transfers, follower.burst_sizer.start_burst(environment_.get_time()), round);
   send_query(id, round);
