@@ -30,6 +30,17 @@ The bytes in flight must take well under an election timeout, on a link of unkno
 Every second probe is padded to 9 KiB, and the four copies left together: 590 ms of a link of 500 kbit/s.
 The peers now take turns. The idle traffic of five monitors is still about 45 KB/s on the leader's link, by calculation.
 
+## Measurements
+
+One run each, on a 32-core virtual machine that was compiling.
+
+| Case | Before | Staged |
+| --- | --- | --- |
+| 1 MiB on three real monitors with links of 500 kbit/s | Elections, and no commit | No election. It commits in 73 s, twice the link's 35 s. The slowest `seqlink kv put` beside it takes 0.73 s |
+| 16 MiB on five monitors over loopback: the write; the slowest small write beside it | Not measured | 135 ms; 85 ms |
+
+In the second case, `std::ranges::copy` of the fragments was a byte loop with 7% of all CPU time. It is now `memcpy`.
+
 ## What remains
 
 The log's write and the store's apply take the entry whole, so a small write still waits for the CPU and disk time of one large value.

@@ -270,3 +270,16 @@ The final code of 0.3.0, on an idle machine. Medians of three alternating runs, 
 
 `make benchmark` ran from start to end in 17 minutes. Its messenger rows had compilers and simulators beside them, and `storm-overlap` failed there
 with one `stalled`: the `peak` daemons were 25 s behind. New compilations were held back during the monitors' part, which gave the documented figures.
+
+## Release 0.5.0: writes of 256 clients
+
+With separate clients, the apply thread is the busiest, at about 30 us a write: three insertions into RocksDB's skip list take 29% of it, and two hash tables 17%.
+No idle machine was available, and runs of one binary differed by half.
+
+| Change | Result, three alternating runs | Kept |
+| --- | --- | --- |
+| Insert hints for the two retry records of each client | The apply thread's share of all CPU time was 26.6 to 28.5%, against 26.8 to 29.4% | No |
+| No lookup in `SummaryCache` for the families that it never holds | Not measured. That lookup was 8% of the apply thread | Yes |
+| The consensus loop polls for 500 us before it sleeps | Lone writes/s on shared cores: 167 to 201, against 296 to 408 | No |
+
+A lone write still takes one `fdatasync`, three round trips and eight wake-ups in sequence. The confirmation round and the apply thread's hand-off were not removed.

@@ -16,4 +16,7 @@ The timeout cannot simply be halved. A leader on saturated CPUs is often silent 
 Overload shows as short delays first, of the leader's messages or of the follower's own ticks. A majority must have seen none. The price: the first stall
 of an otherwise punctual leader causes an election after 230 to 330 ms, and a leader that fails under overload is still replaced only after 650 ms.
 
-In the simulator, 100 of 100 seeds commit again within 400 ms of the pause.
+A client would have asked the other monitors only 400 ms after its request, so it now does after 350 ms.
+
+In the simulator, 100 of 100 seeds commit again within 400 ms of the pause. Three pauses of real monitors took 389 to 391 ms until a client's next write.
+A run of 5,928 daemons on 500 virtual machines ended in term 2: its only elections were the first one and that after a restart of all monitors.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "client/protocol.h"
 #include "common/result.h"
@@ -39,7 +40,8 @@ Result<void> EntryReceiver::handle_fragment(const Message& message, TimePoint no
   }
   StagedEntry& entry = found->second;
   if (offset > entry.received_bytes) return {};  // The next reply makes the leader repeat the gap.
-  std::ranges::copy(message.payload.get_bytes(), entry.buffer.get_bytes().subspan(offset).begin());
+  if (!message.payload.empty())
+    std::memcpy(entry.buffer.get_bytes().data() + offset, message.payload.data(), message.payload.size());
   entry.received_bytes = std::max(entry.received_bytes, offset + message.payload.size());
   entry.use_time = now;
   return {};

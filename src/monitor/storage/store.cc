@@ -117,8 +117,10 @@ Result<StoreTransaction::Cache::iterator> StoreTransaction::load_record(Family f
   const auto position = cache_.lower_bound(store_key_);
   if (position != cache_.end() && position->first == store_key_) return position;
   cached_bytes_ += sizeof(Cache::value_type) + store_key_.size();
-  if (const RecordSummary* summary = database_->get_summary_cache().find_summary(store_key_))
-    return cache_.emplace_hint(position, store_key_, CachedValue{*summary});
+  if (family == Family::key_value) {
+    if (const RecordSummary* summary = database_->get_summary_cache().find_summary(store_key_))
+      return cache_.emplace_hint(position, store_key_, CachedValue{*summary});
+  }
   auto value = snapshot_->read_value(store_key_);
   SEQLINK_RETURN_IF_ERROR(value);
   const RecordSummary summary = RecordSummary::compute(store_key_, *value);

@@ -152,6 +152,24 @@ TEST_F(AccessOrderTest, WriteBehindTheUnappliedRemovalOfItsGrantIsDenied) {
   EXPECT_EQ(call_leader(make_get(++request_count, "pool/a")).entries_size(), 0);
 }
 
+// The large write starts first, and is still being staged when its client loses its access.
+TEST_F(AccessOrderTest, StagedWriteDoesNotFollowTheEndOfItsAccess) {
+  const auto expect_refusal_after = [&](const Request& change, const ClientKeys& keys) {
+    cluster.filter_packet = [](NodeCluster::Packet& packet) {
+      return !packet.has_kind(PeerMessageKind::entry_fragment) &&
+             !packet.has_kind(PeerMessageKind::staging_query);
+    };
+    cluster.submit_request(leader, make_write(1, "pool/a", std::string(100'000, 'v'), 't'), kTenant, keys);
+    ASSERT_EQ(call_leader(change).code(), client::proto::OK);
+    cluster.filter_packet = {};
+    EXPECT_EQ(cluster.wait_for_response().code(), client::proto::OVERLOADED);
+    EXPECT_EQ(call_leader(make_get(++request_count, "pool/a")).entries_size(), 0);
+  };
+  ASSERT_TRUE(call_leader(make_grant(true)).is_applied());
+  expect_refusal_after(make_revocation(), leaked_keys);
+  expect_refusal_after(make_grant(false), {});
+}
+
 TEST_F(AccessOrderTest, ChangesBehindTheUnappliedRevocationOfTheirKeyAreRefused) {
   client::proto::MembershipRequest removal;
   removal.set_operation(client::proto::MembershipRequest::REMOVE);
