@@ -37,16 +37,27 @@ void bind_types(py::module_& module) {
       .def_readonly("is_applied", &MapValueResult::is_applied)
       .def("__bool__", [](const MapValueResult& self) { return self.is_applied; });
 
+  const auto get_seconds = [](Duration BlocklistEntry::* member) {
+    return
+        [member](const BlocklistEntry& self) { return std::chrono::duration<double>(self.*member).count(); };
+  };
+  bind_class_with_epoch<BlocklistEntry>(module, "BlocklistEntry")
+      .def_readonly("client_id", &BlocklistEntry::client_id)
+      .def_property_readonly("duration", get_seconds(&BlocklistEntry::duration))
+      .def_property_readonly("remaining_time", get_seconds(&BlocklistEntry::remaining_time));
+
   auto map_class = bind_class_with_epoch<DaemonList>(module, "ClusterMap");
   add_cached_property(map_class, "daemons", &DaemonList::daemons);
   add_cached_property(map_class, "values", &DaemonList::values);
+  add_cached_property(map_class, "blocklist", &DaemonList::blocklist);
 
   auto change_class = bind_class_with_epoch<MapChange>(module, "MapChange");
   add_cached_property(change_class, "daemons", &MapChange::daemons);
   add_cached_property(change_class, "removed_daemons", &MapChange::removed_daemons);
   add_cached_property(change_class, "values", &MapChange::values);
+  add_cached_property(change_class, "blocklist", &MapChange::blocklist);
 
-  for (const char* name : {"ClusterMap", "MapChange", "MapValue", "MapValueResult"})
+  for (const char* name : {"BlocklistEntry", "ClusterMap", "MapChange", "MapValue", "MapValueResult"})
     add_representation(module.attr(name));
 }
 
@@ -92,6 +103,37 @@ void bind_monitor_calls(py::class_<ClosableClient>& python_class) {
           "names"_a);
 }
 
+void bind_blocklist_calls(py::class_<ClosableClient>& python_class) {
+  using Self = const ClosableClient&;
+  python_class
+      .def(
+          "blocklist_client",
+          [](Self self, const ClientId& client_id, double duration_seconds) {
+            const Duration duration = convert_seconds("duration", duration_seconds);
+            return self
+                .call_client(
+                    [&](MonitorClient& client) { return client.blocklist_client(client_id, duration); })
+                .value;
+          },
+          "client_id"_a, "duration"_a = std::chrono::duration<double>(kDefaultBlocklistDuration).count())
+      .def(
+          "unblocklist_client",
+          [](Self self, const ClientId& client_id) {
+            return self
+                .call_client([&](MonitorClient& client) { return client.unblocklist_client(client_id); })
+                .value;
+          },
+          "client_id"_a)
+      .def("list_blocklist",
+           [](Self self) {
+             return self.call_client([](MonitorClient& client) { return client.list_blocklist(); });
+           })
+      .def_property_readonly("client_id", [](Self self) {
+        return self.call_client(
+            [](MonitorClient& client) { return Result<ClientId>(client.get_client_id()); });
+      });
+}
+
 void wait_for_map(const QueueClusterClient& self, std::optional<double> timeout_seconds,
                   std::uint64_t min_epoch) {
   Result<void> result;
@@ -105,14 +147,15 @@ void wait_for_map(const QueueClusterClient& self, std::optional<double> timeout_
 void bind_cluster_client(py::module_& module) {
   using Self = const QueueClusterClient&;
   const auto create_client = [](const std::filesystem::path& config_path, bool confirm_on_receive,
-                                std::optional<double> flush_timeout) {
-    return std::make_unique<QueueClusterClient>(
-        get_value_or_raise(call_without_gil([&] { return load_process_config(config_path); })),
-        confirm_on_receive, flush_timeout);
+                                std::optional<double> flush_timeout, std::uint64_t client_index) {
+    ProcessConfig config =
+        get_value_or_raise(call_without_gil([&] { return load_process_config(config_path); }));
+    config.messenger.client_index = client_index;
+    return std::make_unique<QueueClusterClient>(config, confirm_on_receive, flush_timeout);
   };
   py::class_<QueueClusterClient, QueueMessenger>(module, "ClusterClient")
       .def(py::init(create_client), "config_path"_a, py::kw_only(), "confirm_on_receive"_a = true,
-           "flush_timeout"_a = kDefaultFlushTimeoutSeconds)
+           "flush_timeout"_a = kDefaultFlushTimeoutSeconds, "client_index"_a = 0)
       .def("wait_for_map", &wait_for_map, "timeout"_a = py::none(), py::kw_only(), "min_epoch"_a = 0)
       .def(
           "get_monitor_client", [](Self self) { return ClosableClient(self.share_monitor_client()); },
@@ -126,6 +169,12 @@ void bind_cluster_client(py::module_& module) {
           "find_daemon",
           [](Self self, std::string_view name) { return self.get_cluster_client().find_daemon(name); },
           "name"_a)
+      .def(
+          "is_blocklisted",
+          [](Self self, std::string_view client_id) {
+            return self.get_cluster_client().is_blocklisted(client_id);
+          },
+          "client_id"_a)
       .def(
           "find_map_value",
           [](Self self, std::string_view key) { return self.get_cluster_client().find_map_value(key); },
@@ -145,6 +194,7 @@ void bind_cluster_client(py::module_& module) {
 void bind_map(py::module_& module, py::class_<ClosableClient>& monitor_client) {
   bind_types(module);
   bind_monitor_calls(monitor_client);
+  bind_blocklist_calls(monitor_client);
   bind_cluster_client(module);
 }
 

@@ -192,6 +192,7 @@ void bind_messenger(py::module_& module) {
           },
           "credentials"_a)
       .def("close", &QueueMessenger::close)
+      .def_property_readonly("client_id", [](Self self) { return self.get_messenger().get_client_id(); })
       .def_property_readonly("name", [](Self self) { return self.get_messenger().get_name(); })
       .def_property_readonly("incarnation",
                              [](Self self) { return self.get_messenger().get_incarnation().value; })

@@ -307,8 +307,9 @@ void bind_monitor_client(py::module_& module) {
   py::class_<ClosableClient> client(module, "MonitorClient");
   client
       .def(
-          py::init<const std::filesystem::path&, double>(), "config_path"_a, py::kw_only(),
-          "request_timeout"_a = std::chrono::duration<double>(MonitorClientOptions{}.request_timeout).count())
+          py::init<const std::filesystem::path&, double, std::uint64_t>(), "config_path"_a, py::kw_only(),
+          "request_timeout"_a = std::chrono::duration<double>(MonitorClientOptions{}.request_timeout).count(),
+          "client_index"_a = 0)
       .def("close", &ClosableClient::close)
       .def("__enter__", [](py::object self) { return self; })
       .def("__exit__", [](ClosableClient& self, const py::args&) { self.close(); });

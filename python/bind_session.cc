@@ -8,21 +8,24 @@ namespace {
 
 using py::literals::operator""_a;
 
-// Gives `function`, which takes a Message, the Python parameters payload, header, metadata and channel.
+// Gives `function`, which takes a Message, the Python parameters payload, header, metadata, channel and
+// min_map_epoch.
 template <typename Value, typename Timeout>
 auto expand_message(Value (*function)(const QueueSession&, const Message&, Timeout)) {
   return [function](const QueueSession& self, py::handle payload, py::handle header, py::handle metadata,
-                    int channel, Timeout timeout) {
-    return function(self, make_message(payload, header, metadata, channel), timeout);
+                    int channel, std::uint64_t min_map_epoch, Timeout timeout) {
+    return function(self, make_message(payload, header, metadata, channel, {min_map_epoch}), timeout);
   };
 }
 
 template <typename Value, typename Timeout>
 auto expand_message(Value (*function)(const QueuedDelivery&, const QueueSession&, const Message&, Timeout)) {
   return [function](const QueuedDelivery& self, const QueueSession& target, py::handle payload,
-                    py::handle header, py::handle metadata, std::optional<int> channel, Timeout timeout) {
-    return function(self, target, make_message(payload, header, metadata, get_higher_channel(self, channel)),
-                    timeout);
+                    py::handle header, py::handle metadata, std::optional<int> channel,
+                    std::uint64_t min_map_epoch, Timeout timeout) {
+    return function(
+        self, target,
+        make_message(payload, header, metadata, get_higher_channel(self, channel), {min_map_epoch}), timeout);
   };
 }
 
@@ -47,6 +50,8 @@ py::class_<T, Options...> add_message_properties(py::class_<T, Options...> pytho
       .def_property_readonly("channel", [](const T& self) { return self.message.channel; });
   add_bytes_property(python_class, "metadata",
                      [](const T& self) { return self.message.metadata.get_text(); });
+  python_class.def_property_readonly("min_map_epoch",
+                                     [](const T& self) { return self.message.min_map_epoch.value; });
   return python_class;
 }
 
@@ -55,6 +60,7 @@ void bind_events(py::module_& module) {
   const py::arg_v header = "header"_a = py::bytes();
   const py::arg_v metadata = "metadata"_a = py::bytes();
   const py::arg_v channel = "channel"_a = py::none();
+  const py::arg_v min_map_epoch = "min_map_epoch"_a = 0;
   add_message_properties(EventClass<QueuedDelivery>(module, "Delivery", py::buffer_protocol(),
                                                     py::dynamic_attr(), detect_discarded_results()))
       .def_buffer([](Self self) {
@@ -68,10 +74,10 @@ void bind_events(py::module_& module) {
       .def_property_readonly("deadline", &get_deadline_seconds)
       .def("confirm", [](Self self) { self.confirmation.confirm(); })
       .def("send_or_defer", expand_message(send_or_defer), "target"_a, "payload"_a, py::kw_only(), header,
-           metadata, channel, "timeout"_a = py::none())
+           metadata, channel, min_map_epoch, "timeout"_a = py::none())
       .def("call_or_defer", expand_message(call_or_defer), "target"_a, "payload"_a, py::kw_only(), header,
-           metadata, channel, "timeout"_a)
-      .def("reply", &send_reply, "payload"_a, py::kw_only(), header, metadata, channel,
+           metadata, channel, min_map_epoch, "timeout"_a)
+      .def("reply", &send_reply, "payload"_a, py::kw_only(), header, metadata, channel, min_map_epoch,
            "timeout"_a = py::none())
       .def("reject", &reject_call, "error"_a = "unavailable");
 
@@ -145,13 +151,14 @@ void bind_session(py::module_& module) {
 
   const py::arg_v header = "header"_a = py::bytes();
   const py::arg_v metadata = "metadata"_a = py::bytes();
+  const py::arg_v min_map_epoch = "min_map_epoch"_a = 0;
   py::class_<QueueSession>(module, "Session")
       .def("send", expand_message(send_message), "payload"_a, py::kw_only(), header, metadata,
-           "channel"_a = 0, "timeout"_a = py::none())
+           "channel"_a = 0, min_map_epoch, "timeout"_a = py::none())
       .def("call", expand_message(run_call), "payload"_a, py::kw_only(), header, metadata, "channel"_a = 0,
-           "timeout"_a)
+           min_map_epoch, "timeout"_a)
       .def("start_call", expand_message(start_call), "payload"_a, py::kw_only(), header, metadata,
-           "channel"_a = 0, "timeout"_a)
+           "channel"_a = 0, min_map_epoch, "timeout"_a)
       .def("flush", &flush_session, "timeout"_a = py::none())
       .def("close", &Session::close)
       .def("abort_connection", &Session::abort_connection)
@@ -169,6 +176,8 @@ void bind_session(py::module_& module) {
       .def_property_readonly("peer_name", &Session::get_peer_name)
       .def_property_readonly("peer_role",
                              [](const QueueSession& self) { return to_string(self.get_peer_role()); })
+      .def_property_readonly("peer_client_id", &Session::get_peer_client_id)
+      .def_property_readonly("is_fenced", &Session::is_fenced)
       .def_property_readonly("is_reset", &Session::is_reset)
       .def("__hash__", &Session::get_id)
       .def(

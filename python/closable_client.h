@@ -9,11 +9,13 @@ namespace seqlink::python {
 // A MonitorClient that one thread may close while others wait in its calls. Guarded by the GIL.
 class ClosableClient {
  public:
-  ClosableClient(const std::filesystem::path& config_path, double request_timeout) {
+  ClosableClient(const std::filesystem::path& config_path, double request_timeout,
+                 std::uint64_t client_index) {
     const MonitorClientOptions options{.request_timeout =
                                            convert_seconds("request_timeout", request_timeout)};
     client_ = get_value_or_raise(call_without_gil([&] {
-      return load_process_config(config_path).and_then([&](const ProcessConfig& config) {
+      return load_process_config(config_path).and_then([&](ProcessConfig config) {
+        config.messenger.client_index = client_index;
         return MonitorClient::create(config, options);
       });
     }));

@@ -108,7 +108,8 @@ CallCallback make_call_callback(std::shared_ptr<QueuedCallResult> result,
       result->is_never_sent = reply.is_never_sent();
       result->is_rejected = reply.is_rejected();
       result->rejection_reason = reply.get_rejection_reason();
-      result->is_withdrawn = reply.is_never_sent() && reply.error() != ErrorCode::session_reset;
+      result->is_withdrawn = reply.is_never_sent() && reply.error() != ErrorCode::session_reset &&
+                             reply.error() != ErrorCode::fenced && reply.error() != ErrorCode::protocol_error;
     }
     const auto queue = result_queue.lock();
     if (!queue) return;

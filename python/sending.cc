@@ -54,7 +54,7 @@ void record_reported_failure(const QueueSession& session, const auto& record_rep
 
 // Returns the error that the caller is about to raise. `code` is of `session` itself, not a peer's rejection.
 Error report_error(const char* operation, const QueueSession& session, ErrorCode code) {
-  if (code == ErrorCode::session_reset)
+  if (code == ErrorCode::session_reset || code == ErrorCode::fenced)
     record_reported_failure(session, [&](UnreportedSends& sends) { sends.record_reset_error(session); });
   return describe_error(operation, session, code);
 }
@@ -217,13 +217,14 @@ Channel convert_channel(int channel) {
   return static_cast<Channel>(channel);
 }
 
-Message make_message(py::handle payload, py::handle header, py::handle metadata, int channel) {
+Message make_message(py::handle payload, py::handle header, py::handle metadata, int channel,
+                     MapEpoch min_map_epoch) {
   const BufferView header_view(header);
   const BufferView metadata_view(metadata);
   check_size("header", header_view, MessageHeader::kMaxBytes);
   check_size("metadata", metadata_view, kMaxMetadataBytes);
   return {make_payload(payload), MessageHeader(header_view.get_bytes()), convert_channel(channel),
-          Payload::copy_from(metadata_view.get_bytes())};
+          Payload::copy_from(metadata_view.get_bytes()), min_map_epoch};
 }
 
 int get_higher_channel(const QueuedDelivery& delivery, std::optional<int> channel) {
@@ -316,11 +317,12 @@ std::uint64_t call_or_defer(const QueuedDelivery& delivery, const QueueSession& 
 
 // A failure that the requester learns of by itself raises nothing, so that it cannot end a server's loop.
 bool send_reply(const QueuedDelivery& delivery, py::handle payload, py::handle header, py::handle metadata,
-                std::optional<int> channel, std::optional<double> timeout) {
+                std::optional<int> channel, std::uint64_t min_map_epoch, std::optional<double> timeout) {
   const DeferredConfirmation& request = delivery.confirmation;
   const bool had_ended =
       delivery.session.is_reset() && delivery.session.get_status().last_reset_reason != ResetReason::evicted;
-  const Message message = make_message(payload, header, metadata, get_higher_channel(delivery, channel));
+  const Message message =
+      make_message(payload, header, metadata, get_higher_channel(delivery, channel), {min_map_epoch});
   const auto result = wait_for_memory(delivery, delivery.session, message.channel, timeout,
                                       [&](Duration max_wait) { return request.reply(message, max_wait); });
   if (has_error(result, ErrorCode::unavailable) && request.is_call()) {

@@ -60,6 +60,7 @@ void bind_errors(py::module_& module) {
       {ErrorCode::shutting_down, add_error_type(module, "ClosedError", base)},
       {ErrorCode::unavailable, add_error_type(module, "UnavailableError", base)},
       {ErrorCode::outcome_unknown, add_error_type(module, "OutcomeUnknownError", base)},
+      {ErrorCode::fenced, add_error_type(module, "FencedError", base)},
       {ErrorCode::timed_out, add_error_type(module, "TimedOutError", add_builtin_base(PyExc_TimeoutError))},
       {ErrorCode::invalid_argument,
        add_error_type(module, "InvalidArgumentError", add_builtin_base(PyExc_ValueError))},

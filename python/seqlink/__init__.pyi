@@ -50,6 +50,9 @@ class RejectedError(Error):
 class OutcomeUnknownError(Error):
     """A write may or may not have been applied."""
 
+class FencedError(Error):
+    """This client is on the blocklist. A call that was already sent may have taken effect."""
+
 class TimedOutError(Error, TimeoutError):
     """The timeout expired. Only the request of Session.call may still take effect."""
 
@@ -132,6 +135,8 @@ class Session:
 
     peer_name: str
     peer_role: Literal["daemon", "monitor", "admin", "client"]  # From the peer's certificate.
+    peer_client_id: str  # Empty unless the peer is a client.
+    is_fenced: bool  # The peer is blocklisted or its key is revoked, so its work must be dropped.
     is_reset: bool
     def send(
         self,
@@ -140,11 +145,13 @@ class Session:
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
         channel: int = 0,
+        min_map_epoch: int = 0,
         timeout: float | None = None,
     ) -> int:
         """Queues the message and returns its sequence number on `channel` (0 to 7).
 
         Waits up to `timeout` for queue space. `header` has at most 64 bytes, and `metadata` 64 KiB.
+        A daemon dispatches the message only once its map has `min_map_epoch`.
         """
     def call(
         self,
@@ -153,6 +160,7 @@ class Session:
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
         channel: int = 0,
+        min_map_epoch: int = 0,
         timeout: float,
     ) -> Delivery:
         """Sends a request and returns its confirmed reply.
@@ -166,6 +174,7 @@ class Session:
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
         channel: int = 0,
+        min_map_epoch: int = 0,
         timeout: float,
     ) -> int:
         """Like call, but waits only for queue space. Returns the call_id of exactly one later CallResult."""
@@ -183,6 +192,7 @@ class Session:
 class _Message:
     sequence: int
     channel: int
+    min_map_epoch: int
     header: bytes
     metadata: bytes
     payload: bytes  # A copy, which is kept from the second access. memoryview(delivery) makes none.
@@ -202,6 +212,7 @@ class Delivery(_Message):
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
         channel: int | None = None,
+        min_map_epoch: int = 0,
         timeout: float | None = None,
     ) -> None:
         """Sends now, or pauses this delivery's channel until `target` has space.
@@ -217,6 +228,7 @@ class Delivery(_Message):
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
         channel: int | None = None,
+        min_map_epoch: int = 0,
         timeout: float,
     ) -> int:
         """Session.start_call, sent as by send_or_defer.
@@ -231,6 +243,7 @@ class Delivery(_Message):
         header: ReadableBuffer = b"",
         metadata: ReadableBuffer = b"",
         channel: int | None = None,
+        min_map_epoch: int = 0,
         timeout: float | None = None,
     ) -> bool:
         """send_or_defer to `session`. If is_call, it completes the peer's call.
@@ -275,6 +288,7 @@ class ResetNotice:
 
 class Messenger:
     name: str
+    client_id: str  # Empty unless it is a client. Equal for the clients of one process and name.
     incarnation: int
     listen_address: str
     def __init__(
@@ -557,10 +571,19 @@ class MapValueResult:
     is_applied: bool
     def __bool__(self) -> bool: ...
 
+class BlocklistEntry:
+    client_id: str
+    duration: float
+    """0 in a change that removes the entry."""
+    epoch: int
+    remaining_time: float
+    """Set only by list_blocklist."""
+
 class ClusterMap:
     epoch: int
     daemons: list[DaemonInfo]
     values: list[MapValue]
+    blocklist: list[BlocklistEntry]
 
 class MapChange:
     """All that one epoch has changed."""
@@ -569,27 +592,40 @@ class MapChange:
     daemons: list[DaemonInfo]
     removed_daemons: list[str]
     values: list[MapValue]
+    blocklist: list[BlocklistEntry]
 
 class ClusterClient(Messenger):
     """A Messenger that follows the cluster map, and so reaches each daemon by its name."""
 
     def __init__(
-        self, config_path: StrPath, *, confirm_on_receive: bool = True, flush_timeout: float | None = 30.0
-    ) -> None: ...
+        self,
+        config_path: StrPath,
+        *,
+        confirm_on_receive: bool = True,
+        flush_timeout: float | None = 30.0,
+        client_index: int = 0,
+    ) -> None:
+        """With another `client_index`, it gets another client_id."""
     def wait_for_map(self, timeout: float | None = None, *, min_epoch: int = 0) -> None:
         """Waits until the client has a map with at least `min_epoch`. Raises TimeoutError."""
+    def get_monitor_client(self) -> MonitorClient:
+        """The store, on the session that carries the map. It works until this client is closed."""
     def get_map_epoch(self) -> int: ...
     def get_map(self) -> ClusterMap:
         """Copies the daemons and the values of one epoch."""
     def find_daemon(self, name: str) -> DaemonInfo | None: ...
     def find_map_value(self, key: str) -> MapValue | None: ...
+    def is_blocklisted(self, client_id: str) -> bool: ...
     def list_map_changes(self, after_epoch: int, timeout: float = 10.0) -> list[MapChange]:
         """Asks a monitor for every epoch after `after_epoch`, which must be among the last 500."""
 
 class MonitorClient:
     """Finds the leader and retries across failovers. A retried write is applied once."""
 
-    def __init__(self, config_path: StrPath, *, request_timeout: float = 10.0) -> None: ...
+    client_id: str  # Equal to that of a ClusterClient of this process with the same name and client_index.
+    def __init__(
+        self, config_path: StrPath, *, request_timeout: float = 10.0, client_index: int = 0
+    ) -> None: ...
     def get_value(self, key: _Text) -> KeyValue | None: ...
     def put_value(self, key: _Text, value: _Text) -> WriteResult: ...
     def delete_key(self, key: _Text) -> WriteResult: ...
@@ -673,6 +709,10 @@ class MonitorClient:
         """None deletes the value. expected_value_epoch=0 requires that it does not exist."""
     def list_map_changes(self, after_epoch: int | None = None) -> list[MapChange]:
         """Returns every epoch after `after_epoch`. By default, the last 500, which the monitors keep."""
+    def blocklist_client(self, client_id: str, duration: float = 3600.0) -> int:
+        """Fences that client process, and returns the map epoch from which daemons refuse it."""
+    def unblocklist_client(self, client_id: str) -> int: ...
+    def list_blocklist(self) -> list[BlocklistEntry]: ...
     def remove_daemons(self, names: Sequence[str]) -> int:
         """Removes retired daemons, and returns the map epoch that holds the change."""
     def mark_daemons_down(self, names: Sequence[str]) -> int:

@@ -9,6 +9,8 @@ import pytest
 import seqlink
 from processes import BINARY_DIRECTORY, SEQLINK, TIMEOUT_SECONDS, ProcessGroup, run_program, wait_until
 
+READ_HEADER = (1).to_bytes(24, "little")  # Of examples/object_store.
+
 
 def create_monitor_client(directory: Path) -> seqlink.MonitorClient:
     return seqlink.MonitorClient(directory / "admin.0/seqlink.toml", request_timeout=TIMEOUT_SECONDS)
@@ -37,6 +39,10 @@ def test_cluster_client_follows_the_map_and_reaches_a_daemon_by_name(
     with monitors, seqlink.ClusterClient(directory / "admin.0/seqlink.toml") as client:
         client.wait_for_map(TIMEOUT_SECONDS)
         assert client.find_daemon("daemon.0") is None
+        client.get_monitor_client().put_value("key", "shared")
+        entry = monitors.get_value("key")
+        assert entry is not None
+        assert entry.value == b"shared"
         with pytest.raises(TimeoutError, match="map epoch 1"):
             client.wait_for_map(0, min_epoch=1)
         client.open_session("daemon.0").send(b"", header=b"seqlink.sessions.v1")
@@ -109,3 +115,61 @@ def test_values_of_the_command_survive_a_backup_and_a_restore(
         assert not monitors.set_map_value("placement", "text", expected_value_epoch=1)
         with pytest.raises(seqlink.Error, match="after_epoch is 1"):
             monitors.list_map_changes(1)
+
+
+def test_python_client_is_fenced_by_the_command_and_the_entry_survives_a_restore(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    directory = tmp_path / "cluster"
+    process_group.start_monitors(directory, daemon_count=1)
+    run_program(SEQLINK, "cluster", "issue", "-d", directory, "client.0")
+    config_path = directory / "client.0/seqlink.toml"
+    daemon_config_path = directory / "daemon.0/seqlink.toml"
+    process_group.start_program(BINARY_DIRECTORY / "object_store", "serve", daemon_config_path, "daemon.0")
+    monitors = seqlink.MonitorClient(config_path, request_timeout=TIMEOUT_SECONDS)
+    successor = seqlink.ClusterClient(config_path, client_index=1)
+    with monitors, successor, seqlink.ClusterClient(config_path) as client:
+        client_id = client.client_id
+        assert monitors.client_id == client_id != successor.client_id
+        with pytest.raises(seqlink.Error, match="blocklist:client.0@"):
+            monitors.blocklist_client(successor.client_id)
+        assert run_json(directory, "blocklist", "add", "client.0", expected_status=2)["error"]
+
+        epoch = run_json(directory, "blocklist", "add", client_id, "--duration=600")["epoch"]
+        session = successor.open_session("daemon.0")
+        session.call(
+            b"", header=READ_HEADER, metadata=b"object", min_map_epoch=epoch, timeout=TIMEOUT_SECONDS
+        )
+        with pytest.raises(seqlink.FencedError):
+            client.open_session("daemon.0").call(b"", timeout=TIMEOUT_SECONDS)
+        with pytest.raises(seqlink.FencedError):
+            monitors.put_value("client.0/key", "stale")
+        client.wait_for_map(TIMEOUT_SECONDS, min_epoch=epoch)
+        assert client.is_blocklisted(client_id)
+        assert [(entry.client_id, entry.duration) for entry in monitors.list_blocklist()] == [
+            (client_id, 600)
+        ]
+
+    run_json(directory, "backup", "--output", tmp_path / "backup")
+    restored = tmp_path / "restored"
+    run_program(
+        SEQLINK,
+        "cluster",
+        "init",
+        "-d",
+        restored,
+        "--monitors=1",
+        "--daemons=0",
+        "--restore",
+        tmp_path / "backup",
+    )
+    process_group.start_program(
+        BINARY_DIRECTORY / "seqlink-monitor", "run", "--config", restored / "monitor.0/seqlink.toml"
+    )
+    assert [entry["client_id"] for entry in run_json(restored, "blocklist", "list")["blocklist"]] == [
+        client_id
+    ]
+    epoch = run_json(restored, "blocklist", "remove", client_id)["epoch"]
+    assert run_json(restored, "map", "history")["changes"][-1]["blocklist"] == [
+        {"client_id": client_id, "epoch": epoch, "duration_s": 0}
+    ]
