@@ -32,7 +32,8 @@ bool ClientService::is_staged_write_allowed(StagedWrite& staged) {
   const std::string proposal = staged.summary.proposal().SerializeAsString();
   staged.summary.clear_proposal();
   fill_proposal(name, staged.summary);
-  return check_keys(staged.client_keys) && grants_.check_access(name, staged.summary) &&
+  return check_keys(staged.client_keys) && map_service_.check_not_fenced(staged.write.client_name) &&
+         grants_.check_access(name, staged.summary) &&
          staged.summary.proposal().SerializeAsString() == proposal;
 }
 

@@ -2,7 +2,7 @@ seqlink_add_library(monitor_simulation
   SOURCES checker.cc cluster.cc core_workload.cc damage_run.cc disk_damage.cc
           fault_injector.cc history.cc network.cc node_process.cc
           node_workload.cc operator_faults.cc random_run.cc recovery_faults.cc second_init_faults.cc slow_disk_faults.cc
-          lease_workload.cc stream_workload.cc version_model.cc
+          fence_workload.cc lease_workload.cc stream_workload.cc version_model.cc
           rolling_upgrade.cc
   PUBLIC seqlink::memory_disk)
 target_include_directories(seqlink_monitor_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)

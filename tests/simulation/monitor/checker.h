@@ -16,6 +16,7 @@ namespace seqlink::monitor_simulation {
 enum class Damage { none, empty, stale };
 
 struct Coverage {
+  std::uint64_t blocklisted_write_count = 0;
   std::uint64_t commit_count = 0;
   std::uint64_t election_count = 0;
   std::uint64_t damaged_recovery_count = 0;
@@ -39,6 +40,7 @@ struct Coverage {
   std::uint64_t reverted_only_voter_count = 0;
 
   Coverage& operator+=(const Coverage& other) {
+    blocklisted_write_count += other.blocklisted_write_count;
     commit_count += other.commit_count;
     election_count += other.election_count;
     damaged_recovery_count += other.damaged_recovery_count;

@@ -12,9 +12,10 @@ int main(int argc, char** argv) {
   seqlink::test::SweepOptions options;
   std::string subject = "core";
   CLI::App app("Runs the monitors on virtual time, network and disk, with one fault schedule for each seed.");
-  app.add_option("--subject", subject,
-                 "core: the consensus core; node: the whole monitor; damage: its repairs")
-      ->check(CLI::IsMember({"core", "node", "damage"}))
+  app.add_option(
+         "--subject", subject,
+         "core: the consensus core; node: the whole monitor; fence: with a blocklist; damage: its repairs")
+      ->check(CLI::IsMember({"core", "node", "fence", "damage"}))
       ->capture_default_str();
   seqlink::test::add_sweep_options(app, options);
   CLI11_PARSE(app, argc, argv);

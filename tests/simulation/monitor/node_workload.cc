@@ -59,6 +59,12 @@ std::unique_ptr<Process> NodeWorkload::create_process(Cluster& cluster, MonitorI
         if ((client_name.starts_with(kClientPrefix) || client_name.starts_with(kTenantPrefix)) &&
             !cluster.has_old_disk(id))
           handle_response(cluster, message);
+        if (client_name.starts_with(FenceWorkload::kClientPrefix) && !cluster.has_old_disk(id)) {
+          // The checker learns of a commit only after the step that makes it.
+          cluster.scheduler.schedule_after({}, [this, &cluster, message] {
+            fences->handle_response(cluster, get_commit_version(cluster), message);
+          });
+        }
         if (client_name == kStreamClientName && !cluster.has_old_disk(id))
           handle_watch_events(cluster, id, message);
         if (client_name == "admin.backup" && !cluster.has_old_disk(id))
@@ -305,6 +311,7 @@ void NodeWorkload::submit_boot(Cluster& cluster) {
   status.set_boot_nonce(boot_count_);
   status.set_request(map::proto::DaemonStatus::BOOT);
   status.set_host("host");
+  status.set_supports_flags(fences.has_value());
   // A daemon gets the map before its boot. With an epoch that a leader lacks, it would be retired instead.
   std::optional<MapEpoch> map_epoch;
   for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {
@@ -353,6 +360,11 @@ void NodeWorkload::submit_operation(Cluster& cluster) {
   }
   if (random.draw_chance(200))
     toggle_subscription(cluster, id, random.draw_choice({"key", "key0", "key1/1"}));
+  if (fences) {
+    fences->submit_requests(
+        cluster, get_commit_version(cluster),
+        [&](const std::string& name, const Message& request) { send_to_any_leader(cluster, name, request); });
+  }
   // A real client fails a disabled transaction at once, so that delays none of its other requests.
   if (send_times_.size() >= kMaxUnansweredCount + disabled_indexes_.size()) return;
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <set>
 
+#include "simulation/monitor/fence_workload.h"
 #include "simulation/monitor/node_process.h"
 
 namespace seqlink::monitor_simulation {
@@ -31,6 +32,7 @@ class NodeWorkload final : public Workload {
   // Whether the last client reaches only followers, unless the leader has none.
   bool is_client_cut_from_leader = true;
   RollingUpgrade rolling_upgrade;
+  std::optional<FenceWorkload> fences;
   int response_loss_per_mille = 100;
   // If set, receives each response instead of the history.
   std::function<void(const client::proto::Response&)> intercept_response;

@@ -91,6 +91,7 @@ std::unique_ptr<Workload> create_workload(std::string_view subject) {
   if (subject == "core") return create_core_workload();
   auto workload = std::make_unique<NodeWorkload>();
   workload->rolling_upgrade.is_random = true;
+  if (subject == "fence") workload->fences.emplace();
   return workload;
 }
 

@@ -14,7 +14,7 @@ struct RunResult {
   std::uint64_t fingerprint = 0;
 };
 
-// `subject` is "core" or "node".
+// `subject` is "core", "node", or "fence", which adds a FenceWorkload to the nodes.
 [[nodiscard]] std::unique_ptr<Workload> create_workload(std::string_view subject);
 
 // Prints every event to standard output if `is_traced`.

@@ -65,6 +65,18 @@ TEST_P(MonitorSeedTest, DamageCostsOnlyWhatIsDamaged) {
 }
 INSTANTIATE_TEST_SUITE_P(Shards, MonitorSeedTest, testing::Range<std::uint64_t>(0, 8));
 
+TEST(MonitorFenceTest, NoWriteFollowsTheFenceOfItsClient) {
+  constexpr std::uint64_t kSeedCount = 50;
+  Coverage total;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    const RunResult result = run_seed("fence", seed);
+    ASSERT_EQ(result.violation, "") << "replay: monitor_simulator --subject fence --first-seed " << seed
+                                    << " --seed-count 1 --trace";
+    total += result.coverage;
+  }
+  EXPECT_GT(total.blocklisted_write_count, kSeedCount);
+}
+
 TEST(MonitorReplayTest, OneSeedReproducesEveryPacket) {
   for (const std::string subject : {"core", "node"}) {
     for (std::uint64_t seed = 1; seed <= 20; ++seed) {
