@@ -1,1 +1,2 @@
 seqlink_add_pytest(test_examples.py integration)
+seqlink_add_pytest(test_object_store.py integration)

@@ -1,0 +1,147 @@
+#include "client.h"
+
+#include <algorithm>
+#include <future>
+
+namespace object_store {
+namespace {
+
+constexpr std::size_t kGroupCount = 8;
+constexpr auto kLockTtl = 2s;
+
+tl::unexpected<seqlink::Error> make_retry_error(std::string message) {
+  return seqlink::make_error(seqlink::ErrorCode::unavailable, std::move(message));
+}
+
+}  // namespace
+
+Client::Client(const seqlink::ProcessConfig& config, std::vector<std::string> daemon_names)
+    : daemon_names_(std::move(daemon_names)),
+      monitors_(get_value_or_exit(seqlink::MonitorClient::create(config))),
+      cluster_(get_value_or_exit(seqlink::ClusterClient::create(
+          config, {}, [this](const seqlink::DaemonList& changes) { handle_map_change(changes); }))) {
+  for (seqlink::Result<void> result; !(result = take_over(config.messenger.name + '/'));) {
+    const auto& [code, message] = result.error();
+    if (code == seqlink::ErrorCode::fenced) exit_as_fenced();
+    exit_unless(code == seqlink::ErrorCode::unavailable || code == seqlink::ErrorCode::outcome_unknown ||
+                    code == seqlink::ErrorCode::timed_out,
+                message);
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  placement_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const seqlink::MapEpoch epoch = cluster_->get_map_epoch();
+      std::ignore = write_placement(/*is_forced=*/false);  // After a failure, the next round tries again.
+      std::ignore = cluster_->wait_for_map_epoch(epoch.get_next(), kRetryDelay);
+    }
+  });
+}
+
+// This process can pause between any two steps, for longer than the lock lasts. The conditions keep it from
+// fencing a later holder, and it writes nothing before a later holder can find its ID.
+seqlink::Result<void> Client::take_over(const std::string& key_prefix) {
+  lock_.reset();
+  auto lock = monitors_->acquire_lock(key_prefix + "lock", cluster_->get_client_id(), {.ttl = kLockTtl});
+  if (!lock) return tl::unexpected(lock.error());
+  lock_ = std::move(*lock);
+  const seqlink::KeyVersionEquals is_held{lock_->get_key(), lock_->get_fencing_token()};
+  const std::string writer_key = key_prefix + "writer";  // Unlike the lock, it outlives its holder.
+
+  const auto previous = monitors_->commit_transaction({{is_held}, {seqlink::GetValue{writer_key}}});
+  if (!previous) return tl::unexpected(previous.error());
+  if (!previous->is_applied) return make_retry_error("the lock is lost");
+  seqlink::ClientId previous_id;
+  if (const auto& entry = previous->entries[0])
+    std::istringstream(entry->value) >> generation_ >> previous_id;
+  if (!previous_id.empty() && previous_id != cluster_->get_client_id()) {
+    if (const auto fence = monitors_->blocklist_client(previous_id); !fence)
+      return tl::unexpected(fence.error());
+  }
+
+  const std::string writer = std::to_string(++generation_) + ' ' + cluster_->get_client_id();
+  const auto registration =
+      monitors_->commit_transaction({{is_held}, {seqlink::PutValue{writer_key, writer}}});
+  if (!registration) return tl::unexpected(registration.error());
+  if (!registration->is_applied) return make_retry_error("the lock is lost");
+
+  // The new table follows the fence. A daemon that has it also rejects what a primary forwards for the old
+  // one.
+  const auto placement = write_placement(/*is_forced=*/true);
+  if (!placement) return tl::unexpected(placement.error());
+  while (get_placement_epoch() < placement->epoch) std::this_thread::sleep_for(1ms);
+  return {};
+}
+
+seqlink::Result<seqlink::MapValueResult> Client::write_placement(bool is_forced) {
+  const seqlink::DaemonList map = cluster_->list_daemons();
+  const auto is_available_in_map = [&](const std::string& name) {
+    const auto daemon = std::ranges::find(map.daemons, name, &seqlink::DaemonInfo::name);
+    return daemon != map.daemons.end() && seqlink::is_available(*daemon);
+  };
+  std::string table;
+  for (std::size_t group = 0; group < kGroupCount; ++group) {
+    std::size_t index = group;
+    while (index < group + daemon_names_.size() &&
+           !is_available_in_map(daemon_names_[index % daemon_names_.size()]))
+      ++index;
+    table += daemon_names_[index % daemon_names_.size()] + '\n';
+  }
+  if (is_forced) return monitors_->set_map_value(kPlacementKey, table);
+  const auto current = std::ranges::find(map.values, kPlacementKey, &seqlink::MapValue::key);
+  if (current != map.values.end() && current->value == table) return seqlink::MapValueResult{};
+  return monitors_->set_map_value(kPlacementKey, table, {.map_epoch = map.epoch});
+}
+
+seqlink::MapEpoch Client::get_placement_epoch() {
+  const std::lock_guard lock(mutex_);
+  return placement_.epoch;
+}
+
+Client::Reply Client::write_object(const std::string& name, const Object& object) {
+  std::unique_lock lock(mutex_);
+  return call_daemon(lock, {placement_.get_primary(name), name},
+                     make_message(kClientRequest, Kind::write, name, object, placement_.epoch));
+}
+
+Client::Reply Client::read_object(const std::string& daemon_name, Kind kind, const std::string& name) {
+  std::unique_lock lock(mutex_);
+  if (!is_available(daemon_name)) return tl::unexpected(seqlink::ErrorCode::unavailable);
+  return call_daemon(lock, {daemon_name}, make_message(kClientRequest, kind, name, {}, placement_.epoch));
+}
+
+// The call starts under the lock, so that handle_map_change sees each one that has chosen its daemon.
+Client::Reply Client::call_daemon(std::unique_lock<std::mutex>& lock, PendingCall call,
+                                  const seqlink::Message& request) {
+  const auto promise = std::make_shared<std::promise<Reply>>();
+  std::future<Reply> future = promise->get_future();
+  const auto session = cluster_->get_messenger().open_session(call.daemon_name);
+  if (!session) return tl::unexpected(session.error().code);
+  call.handle = session->call(request, kCallTimeout, [promise](seqlink::CallResult& reply) {
+    if (const std::optional<Object> object = parse_reply(reply)) return promise->set_value(*object);
+    promise->set_value(tl::unexpected(reply ? seqlink::ErrorCode::protocol_error : reply.error()));
+  });
+  if (!call.handle) return tl::unexpected(call.handle.error());
+  const auto position = calls_.insert(calls_.end(), std::move(call));
+  lock.unlock();
+  future.wait();
+  lock.lock();
+  calls_.erase(position);
+  return future.get();
+}
+
+bool Client::is_available(const std::string& daemon_name) const {
+  const std::optional<seqlink::DaemonInfo> daemon = cluster_->find_daemon(daemon_name);
+  return daemon && seqlink::is_available(*daemon);
+}
+
+void Client::handle_map_change(const seqlink::DaemonList& changes) {
+  const std::lock_guard lock(mutex_);
+  update_placement(placement_, changes);
+  for (const PendingCall& call : calls_) {
+    if (call.written_name.empty() ? !is_available(call.daemon_name)
+                                  : placement_.get_primary(call.written_name) != call.daemon_name)
+      call.handle.cancel();
+  }
+}
+
+}  // namespace object_store
