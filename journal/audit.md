@@ -65,6 +65,7 @@ third seed shrinks the socket buffers. It does not reproduce the timing, so a fa
 | A mark-down keeps the port | Requirements | `port_changed` |
 | `status` exits with 0, 5 or 3 as documented; a replaced monitor exits | cli, replacing-a-monitor | `orchestration_failure` |
 | The output of `pipe` is a prefix of its input, with the stated exit statuses and byte counts | pipe guide | `pipe_output`, `pipe_exit_status`, `pipe_progress` |
+| A lock has one holder for each token. No write follows its client's fence, and no dispatch precedes its `min_map_epoch`. These checks are by the author of the blocklist, so they are not independent | leases, fencing | `token_reused`, `write_without_lock`, `lease_ended_early`, `fenced_without_cause`, `write_after_fence`, `request_after_fence`, `dispatch_before_epoch` |
 | No process fails by itself, and the run did what it claims | | `unexpected_exit`, `fault_without_effect`, `missing_observation` |
 
 `test_audit_checks.py` (in CTest) alters one valid history in about 130 ways, and fails if a check has no alteration. As an
@@ -95,6 +96,7 @@ majority. The audit reported the lost writes: 6,172 `stale_index`, 1,606 `reused
 | `budget` | The limits of the availability table, then a wiped majority and `monitor recover`, then a wiped monitor with a clock set back |
 | `membership` | 5 monitors. Lists edited to 1 and to 3 members, a replacement beside its old process across a partition, and additions and removals during faults |
 | `revocation` | 8 busy clients and 2 daemons lose grants or certificates, while monitors fail and lose disks |
+| `fencing` | Clients take one lock in turn and fence its previous holder, while clients, daemons and monitors are paused and killed |
 | `short` | 3 monitors and 4 daemons, with one fault of each main kind. CTest runs it, with every check, while no other test runs |
 
 ## Replay over a limited link

@@ -211,3 +211,38 @@ def test_daemons_of_both_releases_follow_the_map_and_values_wait_for_the_last_mo
     assert cluster.run_json(BINARY_DIRECTORY, *arguments)["is_applied"]
     mark_down_and_wait_for_recovery()
     assert cluster.run_json(BINARY_DIRECTORY, "map", "history")["changes"][0]["epoch"] == 1
+
+
+def test_blocklist_waits_for_the_last_daemon_and_keeps_an_old_one_from_booting(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", 3, daemon_count=1)
+    arguments = ["blocklist", "add", "client.0@0123456789abcdef"]
+
+    def start_daemon(directory):
+        config_path = cluster.directory / "daemon.0/seqlink.toml"
+        return process_group.start_program(directory / "seqlink-load", "--config", config_path)
+
+    def try_fence():
+        command = [BINARY_DIRECTORY / "seqlink", *arguments, "-d", cluster.directory]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    daemon = start_daemon(PREVIOUS_DIRECTORY)
+    cluster.run_json(PREVIOUS_DIRECTORY, "status", "--wait=100", "--daemons=1")
+    for index in range(3):
+        assert "are disabled until" in try_fence().stderr
+        cluster.start_monitor(index, BINARY_DIRECTORY)
+        cluster.wait_for_health()
+    wait_until(lambda: "upgrade or retire daemon.0" in try_fence().stderr)
+    daemon.kill_process()
+    daemon = start_daemon(BINARY_DIRECTORY)
+    wait_until(lambda: try_fence().returncode == 0)
+
+    daemon.kill_process()
+    start_daemon(PREVIOUS_DIRECTORY)
+    wait_until(
+        lambda: any("daemon.0 cannot boot" in monitor.read_errors() for monitor in cluster.monitors.values())
+    )
+    assert cluster.run_json(BINARY_DIRECTORY, "daemon", "list")["daemons"][0]["version"] != "0.4.0"
+    cluster.run_json(BINARY_DIRECTORY, "blocklist", "remove", arguments[-1])
+    wait_until(
+        lambda: cluster.run_json(BINARY_DIRECTORY, "daemon", "list")["daemons"][0]["version"] == "0.4.0"
+    )
