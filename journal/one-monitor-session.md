@@ -14,7 +14,8 @@ A process that also followed the map had a sixth session, on a third messenger w
 | One session with any monitor, which forwards; a busy client also connects to the leader | Kept. It reuses the forwarding for an unreachable leader, which release 0.4.0 also serves |
 | Reads of a light client from its own monitor's store (not built) | They would need a timeout for a stalled store, and a large value on a slow link would then be sent twice |
 
-A large response therefore crosses a link between monitors once, and makes its client busy.
+A forwarded get is limited to 64 KiB, so that no large value delays consensus. The refusal makes the client busy, and it asks the leader.
+A list or a watch has no such limit, because it would shorten a page. Its large response crosses a link between monitors once, and makes the client busy too.
 
 Administrators keep all their sessions. They are few, they report revocations to each monitor, and they should see each monitor's member list.
 

@@ -499,6 +499,14 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
         describe_disabled_transactions({leader_name.empty() ? name : name + " or " + leader_name}));
     return fail_with(ErrorCode::unavailable);
   }
+  if (code == proto::INVALID_ARGUMENT && is_leader_request &&
+      response.attempt() <= entry->second.last_limited_attempt && entry->second.last_limited_attempt > 0) {
+    policy_->record_message(SessionPolicy::kBurstBytes + 1, now);
+    response.set_code(proto::NOT_LEADER);
+    response.set_leader_name(monitors_.at(name).leader_name);
+    response.clear_error_message();
+    return handle_failed_attempt(name, entry->second, response);
+  }
   if (code == proto::FEATURE_DISABLED) return fail_with(ErrorCode::unavailable);
   if (code == proto::INVALID_ARGUMENT) return fail_with(ErrorCode::invalid_argument);
   if (response.exceeds_quota()) return fail_with(ErrorCode::resource_exhausted);
@@ -669,6 +677,15 @@ bool RequestRouter::send_to_target(PendingRequest& pending, TimePoint now) {
     // The wait of a repeated or delayed attempt must also end before the deadline, which reports an outage.
     const auto limit = std::chrono::floor<milliseconds>(std::max(pending.deadline, now) - now) / 2;
     if (limit.count() < watch.max_wait_ms()) watch.set_max_wait_ms(static_cast<std::uint32_t>(limit.count()));
+  }
+  // A large value would delay consensus on the link between the leader and the follower.
+  const bool limits_response =
+      pending.request.has_get() && !unreachable_leader.empty() && prefers_forwarding(now);
+  if (limits_response || pending.last_limited_attempt > 0) {
+    if (limits_response) pending.last_limited_attempt = pending.request.attempt() + 1;
+    const std::size_t max_bytes = messenger_->get_max_message_bytes(kReadChannel);
+    pending.request.set_max_response_bytes(limits_response ? std::min(SessionPolicy::kBurstBytes, max_bytes)
+                                                           : max_bytes);
   }
   if (pending.request.unreachable_leader() != unreachable_leader)
     pending.request.set_unreachable_leader(std::string(unreachable_leader));

@@ -121,6 +121,7 @@ class RequestRouter {
     std::vector<std::pair<std::uint64_t, Session>> unanswered_attempts;  // At most one on each session.
     std::uint64_t unrefused_attempt_count = 0;
     std::string last_refusal;  // "MONITOR: CAUSE", of the latest refused attempt that had a cause.
+    std::uint64_t last_limited_attempt = 0;  // It was forwarded with a lowered max_response_bytes.
     bool is_in_window = false;
     bool is_accepted =
         false;  // Its last attempt was sent, and was refused at most for a change of the leader.

@@ -92,6 +92,17 @@ TEST_F(OneSessionTest, EachWriteAppliesOnceWhileEachMonitorIsKilledAndPaused) {
   }
 }
 
+// Most of the clients start at a follower.
+TEST_F(OneSessionTest, GetsAValueThatIsTooLargeToBeForwarded) {
+  start_cluster();
+  const std::string value(1 << 20, 'v');
+  unwrap_result(get_client().put_value("client.0/large", value));
+  for (int count = 0; count < 10; ++count) {
+    const GetResult result = unwrap_result(create_client("client.0")->get_value("client.0/large"));
+    EXPECT_TRUE(result.entry && result.entry->value == value);
+  }
+}
+
 TEST_F(OneSessionTest, ThreeMonitorsServeMoreClientsThanOneAdmits) {
   constexpr std::size_t kSessionLimit = 20;
   create_cluster();
