@@ -128,7 +128,8 @@ std::optional<Verdict> FailureDetector::check_crash(DaemonIndex index, const Eva
   const Duration duration =
       track_condition(observation.timers.crash_time, blame.witnesses.size() >= required_count, clock_);
   if (is_immediate) return make_mark_down(observation, blame);
-  if (duration < kCrashConfirmationTime) return std::nullopt;
+  if (!observation.timers.crash_time || !await_crash_step(clock_ - duration + kCrashConfirmationTime))
+    return std::nullopt;
   if (list_witnesses(is_refusal_repeated).size() >= required_count) return make_mark_down(observation, blame);
   is_awaiting_refusal_ = true;
   return std::nullopt;

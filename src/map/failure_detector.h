@@ -3,7 +3,7 @@
 //
 // It holds only what this leader has observed in this term: each daemon repeats its reports every second, so
 // a new leader needs nothing from the old one, and every timeout restarts with it. Its clock does not advance
-// while the monitor is paused. Sans-I/O, and owned by the map service's thread.
+// while the monitor is paused. Sans-I/O, and owned by the tasks of a BackgroundDetector.
 #pragma once
 
 #include <array>
@@ -11,6 +11,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -54,17 +55,18 @@ class FailureDetector {
   [[nodiscard]] const Queries& get_queries() const { return queries_; }
   // Likewise: whether a crash verdict lacks only a repeated report of a refusal.
   [[nodiscard]] bool is_awaiting_refusal() const { return is_awaiting_refusal_; }
-  // Whether a step toward a crash verdict is due, which must not wait for the next periodic evaluation.
-  [[nodiscard]] bool is_crash_step_due(TimePoint now) const {
-    return clock_ + (now - last_call_time_) >= crash_step_time_;
+  // Likewise: when a step toward a crash verdict is due, which must not wait for the next periodic
+  // evaluation.
+  [[nodiscard]] TimePoint get_crash_step_time() const {
+    return crash_step_time_ == Duration::max() ? TimePoint::max()
+                                               : last_call_time_ + (crash_step_time_ - clock_);
   }
   // Those of the evaluations since the last call. The owner passes each to its witnesses, once.
   [[nodiscard]] proto::CrashQueries take_crash_queries() { return std::exchange(crash_queries_, {}); }
   // See DaemonList::unverified_daemons. Takes time linear in the number of daemons.
   [[nodiscard]] std::vector<std::string> list_unverified_daemons() const;
-  // These two take an entry of the map. The first returns some daemons that have sessions with it.
-  [[nodiscard]] std::vector<const MapEntry*> list_known_peers(const MapEntry& entry) const;
-  [[nodiscard]] bool is_heard_by_peer(const MapEntry& entry) const;
+  // Those that are flagged for unanswered probes, and that a peer has just heard. Likewise.
+  [[nodiscard]] std::set<std::string> list_heard_flagged_daemons() const;
 
  private:
   static constexpr Duration kNever = -std::chrono::days(365);

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <set>
 
+#include "map/daemon_requests.h"
 #include "map/failure_detector.h"
 #include "map/timing.h"
 
@@ -117,20 +118,15 @@ bool FailureDetector::has_current_status(const Observation& observation) const {
          observation.status->map_epoch >= observation.entry->state_epoch;
 }
 
-std::vector<const MapEntry*> FailureDetector::list_known_peers(const MapEntry& entry) const {
-  const auto index = indexes_.find(&entry);
-  if (index == indexes_.end() || !observations_[index->second].status) return {};
-  std::vector<const MapEntry*> peers;
-  for (const Report& report : observations_[index->second].status->good_reports)
-    peers.push_back(observations_[report.peer].entry);
-  return peers;
-}
-
-bool FailureDetector::is_heard_by_peer(const MapEntry& entry) const {
-  const auto index = indexes_.find(&entry);
-  if (index == indexes_.end()) return false;
-  const StateTimers& timers = observations_[index->second].timers;
-  return clock_ - std::max(timers.peer_heard_time, timers.answer_time) < kStatusInterval;
+std::set<std::string> FailureDetector::list_heard_flagged_daemons() const {
+  std::set<std::string> names;
+  for (const Observation& observation : observations_) {
+    const StateTimers& timers = observation.timers;
+    if (has_probe_flag(*observation.entry) &&
+        clock_ - std::max(timers.peer_heard_time, timers.answer_time) < kStatusInterval)
+      names.insert(observation.entry->name);
+  }
+  return names;
 }
 
 void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint now) {

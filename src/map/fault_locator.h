@@ -13,7 +13,7 @@
 // measurement can distinguish from a fault of its own.
 //
 // A provably wrong address is blamed first. The steps then run for single daemons, and then for hosts.
-// Sans-I/O, and owned by the map service's thread.
+// Sans-I/O, and owned by a FailureDetector.
 #pragma once
 
 #include <algorithm>

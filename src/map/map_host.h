@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "seqlink/cluster_map.h"
 #include "seqlink/error.h"
@@ -52,6 +53,13 @@ class MapHost {
   // The encoded QuotaUpdate for a daemon, or null if it needs none. Valid until the next call.
   [[nodiscard]] virtual const std::string* get_quota_update(std::uint64_t /*known_version*/) {
     return nullptr;
+  }
+
+  // Runs `work` on a thread that need not be the service's, in the order of these calls. `done` follows on
+  // the service's thread, and then MapService::handle_tick. Neither refers to the service.
+  virtual void run_detector_task(std::function<void()> work, std::function<void()> done) {
+    std::exchange(work, nullptr)();
+    std::exchange(done, nullptr)();
   }
 
   // On the leader, true from the moment that the revocation is proposed.

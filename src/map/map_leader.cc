@@ -19,9 +19,10 @@ constexpr Duration kProposalRetryInterval = std::chrono::seconds(1);
 constexpr Duration kMinEpochInterval = std::chrono::milliseconds(10);
 constexpr Duration kEpochIntervalPerDaemon = std::chrono::microseconds(100);
 constexpr int kEpochBurstCount = 6;
-// An evaluation takes time linear in the cluster's size, and urgent statuses must not fill the leader's
-// thread.
+// An evaluation takes time linear in the cluster's size, and urgent statuses must not fill its thread.
 constexpr Duration kUrgentEvaluationIntervalPerDaemon = std::chrono::microseconds(10);
+// A daemon may have returned while this monitor, or only its evaluation, was paused.
+constexpr Duration kMaxVerdictAge = kStatusInterval;
 
 void log_change(const MapEntry& entry, std::string_view evidence) {
   const std::string flag =
@@ -55,8 +56,8 @@ MapLeader::MapLeader(const MapStore& store, MapHost& host, std::uint64_t term, T
     : store_(store),
       map_(store.get_map()),
       host_(host),
-      detector_(map_, now),
-      unresponsive_detector_(map_, detector_, term, now),
+      detector_(map_, host, now),
+      unresponsive_detector_(map_, term, now),
       boot_order_(now),
       last_evaluation_time_(now - kEvaluationInterval),
       next_proposal_time_(now),
@@ -67,13 +68,14 @@ bool MapLeader::has_revoked_key(const proto::DaemonStatus& status) const {
                              [this](const std::string& key) { return host_.is_key_revoked(key); });
 }
 
-void MapLeader::handle_status(const proto::DaemonStatus& status, TimePoint now) {
-  if (has_revoked_key(status)) return;
-  detector_.record_status(status, now);
-  unresponsive_detector_.record_status(status);
-  slow_detector_.record_status(status, now);
-  has_urgent_status_ |=
-      is_urgent_status(status) || (detector_.is_awaiting_refusal() && !status.refusing_peers().empty());
+void MapLeader::handle_status(proto::DaemonStatus message, TimePoint now) {
+  if (has_revoked_key(message)) return;
+  const auto shared_status = std::make_shared<const proto::DaemonStatus>(std::move(message));
+  const proto::DaemonStatus& status = *shared_status;
+  detector_.record_status(shared_status, now);
+  unresponsive_detector_.record_status(shared_status);
+  has_urgent_status_ |= is_urgent_status(status);
+  has_refusal_ |= !status.refusing_peers().empty();
   const BootOrder::Rank rank = boot_order_.record_status(map_, status, now);
   if (rank == BootOrder::Rank::undecided || !make_requested_entry(map_, status)) return;
   proto::DaemonStatus request = status;
@@ -101,20 +103,30 @@ void MapLeader::enqueue_admin_request(std::string_view peer_name, proto::AdminRe
   admin_calls_.push_back({std::string(peer_name), std::move(request), std::move(callback)});
 }
 
-bool MapLeader::handle_tick(TimePoint now) {
+void MapLeader::start_evaluation_if_due(TimePoint now) {
   const Duration urgent_interval = kUrgentEvaluationIntervalPerDaemon * std::ssize(map_.get_entries());
   const Duration elapsed = now - last_evaluation_time_;
-  const bool is_evaluation_due =
-      elapsed >= kEvaluationInterval ||
-      ((has_urgent_status_ || detector_.is_crash_step_due(now)) && elapsed >= urgent_interval);
-  if (is_evaluation_due) {
-    last_evaluation_time_ = now;
-    has_urgent_status_ = false;
-    verdicts_ = detector_.evaluate_daemons(now);
-    slow_detector_.evaluate_daemons(now);
+  const bool is_urgent =
+      has_urgent_status_ || (has_refusal_ && result_.is_awaiting_refusal) || now >= result_.crash_step_time;
+  const bool is_due = elapsed >= kEvaluationInterval || (is_urgent && elapsed >= urgent_interval);
+  if (!is_due || detector_.is_evaluating()) return;
+  last_evaluation_time_ = now;
+  has_urgent_status_ = has_refusal_ = false;
+  detector_.start_evaluation(now);
+}
+
+bool MapLeader::handle_tick(TimePoint now) {
+  start_evaluation_if_due(now);
+  std::optional<DetectorResult> result = detector_.poll_result();
+  if (result) {
+    result_ = std::move(*result);
+    unresponsive_detector_.set_heard_flagged_daemons(std::exchange(result_.heard_flagged_names, {}));
   }
+  const bool is_outdated = now - result_.start_time > kMaxVerdictAge;
+  if (is_outdated) result_.verdicts.clear();
+  if (is_outdated || result_.map_epoch != map_.get_epoch()) result_.slow_verdicts.clear();
   advance_proposal(now);
-  return is_evaluation_due;
+  return result.has_value();
 }
 
 // A lost proposal must not flag a daemon, or mark it down, after the evidence against it has ended.
@@ -126,7 +138,7 @@ bool MapLeader::are_proposed_verdicts_current() const {
       std::ssize(proposal_->flagged_entries))
     return false;
   std::set<std::pair<std::string_view, DaemonState>> current;
-  for (const Verdict& verdict : verdicts_) current.emplace(verdict.name, verdict.state);
+  for (const Verdict& verdict : result_.verdicts) current.emplace(verdict.name, verdict.state);
   return std::ranges::all_of(proposal_->adverse_verdicts, [&](const auto& verdict) {
     return current.contains({verdict.first, verdict.second});
   });
@@ -144,11 +156,10 @@ void MapLeader::advance_proposal(TimePoint now) {
     withdrawn_proposal_ = std::exchange(proposal_, std::nullopt);
   }
   const std::span<const FlagVerdict> flag_verdicts = unresponsive_detector_.get_verdicts();
-  const bool has_work = !requests_.empty() || !flag_verdicts.empty() ||
-                        !slow_detector_.get_verdicts().empty() || !verdicts_.empty() ||
-                        !admin_calls_.empty() || !expired_entries_.empty();
+  const bool has_work = !requests_.empty() || !flag_verdicts.empty() || !result_.slow_verdicts.empty() ||
+                        !result_.verdicts.empty() || !admin_calls_.empty() || !expired_entries_.empty();
   // Writes wait for these. The interval of the evaluations paces them, and each needs an earlier boot.
-  const bool has_crash = std::ranges::count(verdicts_, StateCause::crash, &Verdict::cause) > 0;
+  const bool has_crash = std::ranges::count(result_.verdicts, StateCause::crash, &Verdict::cause) > 0;
   const bool has_new_flag =
       std::ranges::any_of(flag_verdicts, &FlagVerdict::is_adverse) && now >= next_flag_time_;
   if (has_new_flag)
@@ -170,12 +181,12 @@ void MapLeader::add_flag_verdicts(const std::set<std::string_view>& admin_names,
     proposal.changes.daemons[name] = {std::move(entry), verdict.evidence};
     if (verdict.is_adverse()) proposal.flagged_entries.insert(verdict.entry);
   }
-  for (const SlowVerdict& verdict : slow_detector_.get_verdicts()) {
-    if (admin_names.contains(verdict.entry->name)) continue;
-    MapEntry entry = *verdict.entry;
+  for (const SlowVerdict& verdict : result_.slow_verdicts) {
+    if (admin_names.contains(verdict.name)) continue;
+    MapEntry entry = *map_.find_entry(verdict.name);
     entry.changed_epoch = map_.get_epoch().get_next();
     entry.is_slow = verdict.is_slow;
-    proposal.changes.daemons.insert({verdict.entry->name, {std::move(entry), verdict.evidence}});
+    proposal.changes.daemons.insert({verdict.name, {std::move(entry), verdict.evidence}});
   }
 }
 
@@ -202,7 +213,7 @@ void MapLeader::start_proposal(TimePoint now) {
     }
     return true;
   });
-  for (Verdict& verdict : std::exchange(verdicts_, {})) {
+  for (Verdict& verdict : std::exchange(result_.verdicts, {})) {
     const MapEntry& current = *map_.find_entry(verdict.name);
     const MapEpoch changed_epoch = std::max(current.changed_epoch, map_.get_cluster_record().changed_epoch);
     if (changed_epoch > verdict.map_epoch || proposal.changes.cluster_record) continue;

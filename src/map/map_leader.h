@@ -15,12 +15,11 @@
 #include <vector>
 
 #include "map/admin_operations.h"
+#include "map/background_detector.h"
 #include "map/boot_order.h"
-#include "map/failure_detector.h"
 #include "map/map_events.h"
 #include "map/map_service.h"
 #include "map/map_store.h"
-#include "map/slow_detector.h"
 #include "map/unresponsive_detector.h"
 
 namespace seqlink::map {
@@ -38,8 +37,8 @@ class MapLeader {
   // `store` and `host` must outlive the leader.
   MapLeader(const MapStore& store, MapHost& host, std::uint64_t term, TimePoint now);
 
-  // Precondition: `status` has been validated.
-  void handle_status(const proto::DaemonStatus& status, TimePoint now);
+  // Precondition: `message` has been validated.
+  void handle_status(proto::DaemonStatus message, TimePoint now);
   // Precondition: validate_admin_change has accepted `request`.
   void enqueue_admin_request(std::string_view peer_name, proto::AdminRequest request, AdminCallback callback);
   // Call after each committed command has been applied or found stale.
@@ -53,11 +52,11 @@ class MapLeader {
   // Answers every waiting administrator. Call it when the leadership ends.
   void fail_admin_requests();
 
-  [[nodiscard]] std::vector<std::string> list_unverified_daemons() const {
-    return detector_.list_unverified_daemons();
+  [[nodiscard]] const std::vector<std::string>& get_unverified_names() const {
+    return result_.unverified_names;
   }
-  [[nodiscard]] const Queries& get_queries() const { return detector_.get_queries(); }
-  [[nodiscard]] proto::CrashQueries take_crash_queries() { return detector_.take_crash_queries(); }
+  [[nodiscard]] const Queries& get_queries() const { return result_.queries; }
+  [[nodiscard]] proto::CrashQueries take_crash_queries() { return std::exchange(result_.crash_queries, {}); }
   [[nodiscard]] UnresponsiveDetector& get_unresponsive_detector() { return unresponsive_detector_; }
 
  private:
@@ -84,6 +83,7 @@ class MapLeader {
   [[nodiscard]] bool are_proposed_verdicts_current() const;
   void fail_proposed_calls(const std::string& cause);
   void log_changes(const EpochChanges& changes) const;
+  void start_evaluation_if_due(TimePoint now);
   void advance_proposal(TimePoint now);
   void start_proposal(TimePoint now);
   void add_flag_verdicts(const std::set<std::string_view>& admin_names, Proposal& proposal) const;
@@ -95,17 +95,18 @@ class MapLeader {
   const MapStore& store_;
   const DaemonMap& map_;
   MapHost& host_;
-  FailureDetector detector_;
+  BackgroundDetector detector_;
+  DetectorResult result_;  // The latest, without the verdicts that are proposed or void.
   UnresponsiveDetector unresponsive_detector_;
-  SlowDetector slow_detector_{map_};
   BootOrder boot_order_;
   TimePoint last_evaluation_time_;
-  bool has_urgent_status_ = false;  // Since the last evaluation.
+  // Since the start of the last evaluation.
+  bool has_urgent_status_ = false;
+  bool has_refusal_ = false;
   TimePoint next_proposal_time_;
   TimePoint next_flag_time_;     // The same for an epoch that sets is_unresponsive.
   TimePoint epoch_budget_time_;  // When the epochs so far would have ended at the sustained rate.
   std::map<std::string, proto::DaemonStatus> requests_;
-  std::vector<Verdict> verdicts_;
   std::vector<AdminCall> admin_calls_;
   std::vector<BlocklistEntry> expired_entries_;
   std::uint64_t last_proposal_number_ = 0;

@@ -109,6 +109,16 @@ class MapService::State {
     return is_serving(now) || now - leader_contact_time_ < kLeaderContactTimeout / 2;
   }
 
+  // The map can have changed since the evaluation that has listed `names`.
+  [[nodiscard]] std::vector<std::string> select_up_daemons(std::span<const std::string> names) const {
+    std::vector<std::string> up_names;
+    for (const std::string& name : names) {
+      const MapEntry* entry = store_.get_map().find_entry(name);
+      if (entry != nullptr && entry->state == DaemonState::up) up_names.push_back(name);
+    }
+    return up_names;
+  }
+
   void set_queries(const Queries& queries) {
     if (queries == queries_) return;
     queries_ = queries;
@@ -268,7 +278,7 @@ class MapService::State {
   }
 
   void pass_status_to_leader(const std::string& peer_name, proto::DaemonStatus status, TimePoint now) {
-    if (leader_) return leader_->handle_status(status, now);
+    if (leader_) return leader_->handle_status(std::move(status), now);
     if (is_urgent_status(status)) next_forward_time_ = now;
     unforwarded_statuses_[peer_name] = std::move(status);
   }
@@ -282,7 +292,7 @@ class MapService::State {
       for (proto::DaemonStatus& status : *body->mutable_batch()->mutable_statuses()) {
         SEQLINK_RETURN_IF_ERROR(validate_status(status));
         drop_late_reports(status, body->batch().echoed_time_ms(), now);
-        leader_->handle_status(status, now);
+        leader_->handle_status(std::move(status), now);
       }
       follower_names_.insert(peer_name);
       host_.send_map_message(peer_name, get_heartbeat({}, now));
@@ -514,16 +524,12 @@ bool MapService::contains_epoch(MapEpoch epoch, std::uint64_t digest) const {
 }
 
 std::vector<std::string> MapService::list_unheard_daemons() const {
-  std::vector<std::string> names;
-  for (const std::string& name : std::span(state_->queries_.names).first(state_->queries_.unheard_count)) {
-    const MapEntry* entry = state_->store_.get_map().find_entry(name);
-    if (entry != nullptr && entry->state == DaemonState::up) names.push_back(name);
-  }
-  return names;
+  return state_->select_up_daemons(std::span(state_->queries_.names).first(state_->queries_.unheard_count));
 }
 
 std::vector<std::string> MapService::list_unverified_daemons() const {
-  return state_->leader_ ? state_->leader_->list_unverified_daemons() : std::vector<std::string>();
+  return state_->leader_ ? state_->select_up_daemons(state_->leader_->get_unverified_names())
+                         : std::vector<std::string>();
 }
 
 MapSummary MapService::get_summary() const {

@@ -81,9 +81,8 @@ bool SlowDetector::is_slow(const Daemon& daemon, const Evidence& evidence, const
          daemon.report.message_count() <= kBusyMultiple * evaluation.median_message_count;
 }
 
-void SlowDetector::evaluate_daemons(TimePoint now) {
-  evaluated_epoch_ = map_.get_epoch();
-  verdicts_.clear();
+std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {
+  std::vector<SlowVerdict> verdicts;
   const Evaluation evaluation = collect_evidence(now);
   const Duration min_evidence_duration =
       kEvidenceDurationMultiple * (evaluation.median_probe_timeout - session::ProbeTimeout::kMinTimeout);
@@ -99,18 +98,19 @@ void SlowDetector::evaluate_daemons(TimePoint now) {
     slow_count += has_evidence || daemon.entry->is_slow ? 1 : 0;
     daemon.evidence_start_time = has_evidence ? std::min(daemon.evidence_start_time, now) : TimePoint::max();
     if (has_evidence && !daemon.entry->is_slow && now - daemon.evidence_start_time >= min_evidence_duration) {
-      verdicts_.push_back({daemon.entry, true,
-                           fmt::format("it answers {} peers several times as slowly as their other peers do",
-                                       evidence->second.witness_count)});
+      verdicts.push_back({daemon.entry->name, true,
+                          fmt::format("it answers {} peers several times as slowly as their other peers do",
+                                      evidence->second.witness_count)});
     } else if (!has_evidence && daemon.entry->is_slow && now >= daemon.flag_end_time) {
-      verdicts_.push_back({daemon.entry, false});
+      verdicts.push_back({daemon.entry->name, false});
     }
   }
-  if (verdicts_.empty()) return;
+  if (verdicts.empty()) return verdicts;
   const auto up_count = static_cast<std::size_t>(
       std::ranges::count(map_.get_table().get_rows(), DaemonState::up, &DaemonRow::get_state));
   if (slow_count > std::max<std::size_t>(up_count / kMaxShareDivisor, 1))
-    std::erase_if(verdicts_, [](const SlowVerdict& verdict) { return verdict.is_slow; });
+    std::erase_if(verdicts, [](const SlowVerdict& verdict) { return verdict.is_slow; });
+  return verdicts;
 }
 
 }  // namespace seqlink::map

@@ -6,11 +6,10 @@
 // cause is a wider one, and none is flagged.
 //
 // Applications avoid a slow daemon, which ends the evidence. So the flag ends after a time, which doubles for
-// a daemon that is flagged again. Sans-I/O, and owned by the map service's thread.
+// a daemon that is flagged again. Sans-I/O, and owned by the tasks of a BackgroundDetector.
 #pragma once
 
 #include <map>
-#include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -20,7 +19,7 @@
 namespace seqlink::map {
 
 struct SlowVerdict {
-  const MapEntry* entry = nullptr;
+  std::string name;
   bool is_slow = false;
   std::string evidence;  // For the log.
 };
@@ -33,11 +32,7 @@ class SlowDetector {
   // Ignores the status of any process but the one in the map.
   void record_status(const proto::DaemonStatus& status, TimePoint now);
   // Takes time linear in the number of daemons and reports.
-  void evaluate_daemons(TimePoint now);
-  // Those of the last evaluation, unless the map has changed since.
-  [[nodiscard]] std::span<const SlowVerdict> get_verdicts() const {
-    return evaluated_epoch_ == map_.get_epoch() ? verdicts_ : std::span<const SlowVerdict>();
-  }
+  [[nodiscard]] std::vector<SlowVerdict> evaluate_daemons(TimePoint now);
 
  private:
   struct Daemon {
@@ -71,8 +66,6 @@ class SlowDetector {
 
   const DaemonMap& map_;
   std::map<std::uint64_t, Daemon> daemons_;  // By get_peer_key. Only those that have had traffic or the flag.
-  MapEpoch evaluated_epoch_;
-  std::vector<SlowVerdict> verdicts_;
 };
 
 }  // namespace seqlink::map

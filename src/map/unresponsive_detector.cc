@@ -72,6 +72,7 @@ void UnresponsiveDetector::follow_entry(DaemonIndex index) {
   if (std::exchange(daemon.incarnation, entry.incarnation) != entry.incarnation) {
     set_unanswered_peers(index, {});
     daemon.report = {};
+    daemon.status.reset();
   }
   const auto set_domain = [&](Domain*& domain, Domains& domains, std::string_view name) {
     if (domain != nullptr) domain->daemons.erase(index);
@@ -110,10 +111,12 @@ std::optional<DaemonIndex> UnresponsiveDetector::find_process(std::string_view n
   return is_match ? index : std::nullopt;
 }
 
-void UnresponsiveDetector::record_status(const proto::DaemonStatus& status) {
-  if (status.probe_timeout_ms() == 0) return;
-  if (const auto index = find_process(status.name(), status.incarnation(), status.boot_nonce()))
-    daemons_[*index].probe_timeout = milliseconds(status.probe_timeout_ms());
+void UnresponsiveDetector::record_status(std::shared_ptr<const proto::DaemonStatus> status) {
+  if (status->probe_timeout_ms() == 0) return;
+  const auto index = find_process(status->name(), status->incarnation(), status->boot_nonce());
+  if (!index) return;
+  daemons_[*index].probe_timeout = milliseconds(status->probe_timeout_ms());
+  daemons_[*index].status = std::move(status);
 }
 
 void UnresponsiveDetector::record_report(const proto::ProbeReport& message, TimePoint now) {
@@ -261,12 +264,14 @@ void UnresponsiveDetector::ask_witnesses(DaemonIndex index, Inquiry& inquiry) {
   }
   if (clock_ - inquiry.start_time < kMinAnswerTimeout || std::exchange(inquiry.has_requested_probes, true))
     return;
+  if (daemons_[index].status == nullptr) return;
   std::vector<DaemonIndex> witnesses = inquiry.asked_witnesses;
-  for (const MapEntry* entry : detector_.list_known_peers(*daemons_[index].entry)) {
-    const DaemonIndex peer = *peer_keys_.find_index(get_peer_key(entry->name));
-    if (witnesses.size() < kMaxAskedWitnessCount && add_witness(witnesses, peer, index))
-      queries_[peer].push_back(index);
-  }
+  visit_path_reports(*daemons_[index].status, [&](std::uint64_t peer_key, PathFlags flags) {
+    const std::optional<DaemonIndex> peer = peer_keys_.find_index(peer_key);
+    if (peer && (flags & ~kGoodFlags) == 0 && witnesses.size() < kMaxAskedWitnessCount &&
+        add_witness(witnesses, *peer, index))
+      queries_[*peer].push_back(index);
+  });
 }
 
 void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquiry, Findings& findings) const {
@@ -375,7 +380,7 @@ bool UnresponsiveDetector::has_recovered(const Daemon& daemon) const {
   // A daemon that reaches no monitor still serves its peers.
   if (daemon.return_time == kNever || clock_ - report.arrival_time > kReportLifetime) {
     return clock_ - daemon.flag_time >= kMaxReconnectTime && !has_witness(daemon) &&
-           detector_.is_heard_by_peer(*daemon.entry);
+           heard_flagged_names_.contains(daemon.entry->name);
   }
   if (report.is_connecting) return false;  // ConnectionWait limits that time.
   const bool has_all_connections =

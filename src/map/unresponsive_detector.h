@@ -16,9 +16,11 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
-#include "map/failure_detector.h"
+#include "map/path_graph.h"
+#include "map/peer_key_table.h"
 #include "map/probes.pb.h"
 #include "map/zone_link_detector.h"
 
@@ -36,15 +38,16 @@ struct FlagVerdict {
 
 class UnresponsiveDetector {
  public:
-  // `map` and `detector` must outlive it.
-  UnresponsiveDetector(const DaemonMap& map, const FailureDetector& detector, std::uint64_t term,
-                       TimePoint now)
-      : map_(map), detector_(detector), term_(term), last_evaluation_time_(now) {}
+  // `map` must outlive it.
+  UnresponsiveDetector(const DaemonMap& map, std::uint64_t term, TimePoint now)
+      : map_(map), term_(term), last_evaluation_time_(now) {}
 
   // Both ignore any process but the one in the map.
-  void record_status(const proto::DaemonStatus& status);
+  void record_status(std::shared_ptr<const proto::DaemonStatus> status);
   void record_report(const proto::ProbeReport& message, TimePoint now);
   void record_client_suspect(std::uint64_t peer_key);
+  // Takes FailureDetector::list_heard_flagged_daemons.
+  void set_heard_flagged_daemons(std::set<std::string> names) { heard_flagged_names_ = std::move(names); }
 
   // Call it at each tick. It takes time linear in the number of daemons that are reported or flagged.
   void evaluate_daemons(TimePoint now);
@@ -92,7 +95,8 @@ class UnresponsiveDetector {
     Domain* host = nullptr;  // Null unless it is up.
     Domain* rack = nullptr;  // These two are also null without their label.
     Domain* zone = nullptr;
-    Duration probe_timeout{};  // 0 if unknown.
+    std::shared_ptr<const proto::DaemonStatus> status;  // The latest. It names the peers that can probe it.
+    Duration probe_timeout{};                           // 0 if unknown.
     Report report;
     std::set<DaemonIndex> reporters;  // Those whose reports list it.
     MapEpoch flag_epoch;
@@ -140,7 +144,6 @@ class UnresponsiveDetector {
   [[nodiscard]] bool has_recovered(const Daemon& daemon) const;
 
   const DaemonMap& map_;
-  const FailureDetector& detector_;
   const std::uint64_t term_;
   TimePoint last_evaluation_time_;
   Duration clock_{};  // Does not advance while this monitor is paused.
@@ -156,6 +159,7 @@ class UnresponsiveDetector {
   std::size_t up_host_count_ = 0;
   std::size_t max_flag_count_ = 0;
   std::set<DaemonIndex> flagged_;
+  std::set<std::string> heard_flagged_names_;
 
   std::set<DaemonIndex> reporters_;  // Those with unanswered peers, also if they are isolated.
   std::set<DaemonIndex> suspects_;   // Reported since the last evaluation.

@@ -15,6 +15,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "consensus/history.h"
@@ -122,6 +123,13 @@ class Environment {
   // The same for a `done` of CompletionCost::low.
   virtual void run_with_cheap_completion(Lane lane, std::function<void()> work, std::function<void()> done) {
     run_in_background(lane, std::move(work), std::move(done));
+  }
+
+  // Like run_in_background, on a thread that never waits for a disk. A host that omits this runs both at
+  // once.
+  virtual void run_detector_task(std::function<void()> work, std::function<void()> done) {
+    std::exchange(work, nullptr)();
+    std::exchange(done, nullptr)();
   }
 
   // Runs `work` outside all lanes, with a pacer for `priority`, and may cancel the previous verification.

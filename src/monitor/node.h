@@ -171,6 +171,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   const std::string* get_quota_update(std::uint64_t known_version) override {
     return client_service_->get_quota_publisher().get_update(known_version);
   }
+  void run_detector_task(std::function<void()> work, std::function<void()> done) override {
+    environment_.run_detector_task(std::move(work), std::move(done));
+  }
   void propose_map_command(std::string command) override;
   void propose_map_change(std::string command, const map::proto::EventBatch& events) override;
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {

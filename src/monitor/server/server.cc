@@ -94,6 +94,7 @@ class MessengerServer final : public Server, Environment {
     node_ = std::move(*node);
     for (std::size_t index = 0; index < kLaneCount; ++index) lanes_[index].emplace(kLaneNames[index]);
     verification_thread_.emplace();
+    detector_thread_.emplace("monitor-detect");
     update_sender_.emplace([this](const UpdateSender::Report& report) {
       run_node_input([&] {
         for (const UpdateSender::Update& update : report.refused_updates)
@@ -204,6 +205,7 @@ class MessengerServer final : public Server, Environment {
     update_sender_.reset();
     if (messenger_) messenger_->shutdown();
     verification_thread_.reset();
+    detector_thread_.reset();
     for (std::optional<LaneThread>& lane : lanes_) lane.reset();
   }
 
@@ -588,6 +590,13 @@ class MessengerServer final : public Server, Environment {
     });
   }
 
+  void run_detector_task(std::function<void()> work, std::function<void()> done) override {
+    detector_thread_->submit_task([this, work = std::move(work), done = std::move(done)] {
+      work();
+      messenger_->post_task([this, done] { run_node_input(done); });
+    });
+  }
+
   void start_disk_verification(VerificationPriority priority, const VerificationWork& work,
                                const std::function<void(Result<void>)>& done) override {
     verification_thread_->start_verification(priority, work, [this, done](const Result<void>& result) {
@@ -636,6 +645,7 @@ class MessengerServer final : public Server, Environment {
   std::array<std::atomic<std::size_t>, kLaneCount> posted_completion_counts_{};
   std::array<std::optional<LaneThread>, kLaneCount> lanes_;
   std::optional<VerificationThread> verification_thread_;
+  std::optional<LaneThread> detector_thread_;
   std::unique_ptr<metrics::MetricsServer> metrics_server_;
 };
 

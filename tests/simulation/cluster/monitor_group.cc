@@ -56,6 +56,13 @@ void SimulatedMonitor::propose_map_command(std::string command) {
                               std::move(command)});
 }
 
+void SimulatedMonitor::run_detector_task(std::function<void()> work, std::function<void()> done) {
+  if (machine % 2 == 0 && detector_tasks.empty() && group.environment_.get_time() >= detector_resume_time)
+    return MapHost::run_detector_task(std::move(work), std::move(done));
+  detector_tasks.push_back(std::move(work));
+  detector_tasks.push_back(std::move(done));
+}
+
 void SimulatedMonitor::check_connection(MonitorSession& session) {
   const TimePoint now = group.environment_.get_time();
   const bool has_received_close =
@@ -175,6 +182,9 @@ void MonitorGroup::run_step() {
   commit_proposals();
   for (const auto& monitor : monitors_) {
     if (!monitor->is_running()) continue;
+    if (now >= monitor->detector_resume_time) {
+      for (const auto& task : std::exchange(monitor->detector_tasks, {})) task();
+    }
     // The tick comes first, so that a deposed leader acts once more after a pause.
     monitor->service->handle_tick(now);
     for (const auto& [peer_name, known_epoch] : std::exchange(monitor->refused_updates, {})) {

@@ -38,6 +38,7 @@ struct SimulatedMonitor final : map::MapHost {
   bool send_map_message(const std::string& peer_name, const Message& message) override;
   bool send_map_update(const std::string& peer_name, const Message& update, MapEpoch known_epoch) override;
   void propose_map_command(std::string command) override;
+  void run_detector_task(std::function<void()> work, std::function<void()> done) override;
   // Reports a connection that the daemon's side has closed, or that has timed out.
   void check_connection(MonitorSession& session);
   [[nodiscard]] bool is_running() const { return service != nullptr && pause_count == 0; }
@@ -47,6 +48,9 @@ struct SimulatedMonitor final : map::MapHost {
   std::string name;
   std::unique_ptr<map::MapService> service;  // Null while the monitor is dead.
   int pause_count = 0;
+  // A monitor with an odd index runs them in its next step, and the others at once, unless they must wait.
+  std::vector<std::function<void()>> detector_tasks;
+  TimePoint detector_resume_time;
   Store store;
   std::size_t applied_count = 0;
   TimePoint leader_contact_time;

@@ -83,6 +83,30 @@ TEST_P(ReturnTest, AddressProbesThatFailedDuringAPauseDoNotStallTheDaemon) {
   EXPECT_EQ(count_mark_downs(), 0);
 }
 
+TEST_P(ReturnTest, EvaluationThatEndsAfterTheReturnMarksNobodyDown) {
+  // Some of these evaluations are the first with the verdict.
+  for (Duration delay = 5s; delay < 9s; delay += 200ms) {
+    start_cluster();
+    world->pause_daemon(0, delay + 500ms);
+    world->run_for(delay);
+    if (count_mark_downs() > 0) break;
+    SimulatedMonitor& leader = world->get_monitors().get_monitor(world->get_monitors().get_leader().value());
+    leader.detector_resume_time = world->get_environment().get_time() + 4s;
+    world->run_for(1s);
+    const std::size_t count = count_mark_downs();
+    world->run_for(10s);
+    EXPECT_EQ(count_mark_downs(), count) << delay / 1ms << " ms";
+  }
+}
+
+TEST_P(ReturnTest, FlagDoesNotWaitForAnEvaluation) {
+  start_cluster();
+  SimulatedMonitor& leader = world->get_monitors().get_monitor(world->get_monitors().get_leader().value());
+  leader.detector_resume_time = world->get_environment().get_time() + 4s;
+  pause_with_backlog(1s, {});
+  EXPECT_TRUE(wait_until_available(1s));
+}
+
 TEST_P(ReturnTest, MarkDownByAnAdministratorIsNoOutage) {
   start_cluster();
   world->get_slot(0).constant_backlog_count = 100;

@@ -356,7 +356,8 @@ void World::check_verification(const DaemonSlot& slot, const DaemonProcess& proc
 bool World::has_neighbor_with_route(const DaemonSlot& slot, bool is_client_address) const {
   return std::ranges::any_of(get_map().get_entries(), [&](const auto& item) {
     const DaemonProcess* process = find_process(item.second);
-    return process != nullptr &&
+    // A probe from the daemon's own host, such as its own, passes no network.
+    return process != nullptr && item.second.host != slot.host &&
            (is_client_address ? process->has_reached_client_address(slot.host)
                               : process->has_reached_network(false)) &&
            std::ranges::count(select_neighbors(item.second, get_map()), slot.name, &MapEntry::name) > 0;
