@@ -13,7 +13,7 @@ The restarted daemons could not slow that down: their peers dialed 95% of the se
 ## Decision
 
 1. **The new process dials.** After a peer's restart, an idle session waits about 4 s, and a waiting message still dials at once.
-2. **`StartupPacer`** spaces the new process's certificate handshakes by 40 times its wait for a CPU. It plans none later than 7 s after the start, so a starved machine is not slowed.
+2. **`StartupPacer`** spaces the new process's certificate handshakes by 40 times its wait for a CPU. It plans none later than 5 s after the start, so a starved machine is not slowed.
 3. The parity of the two names decides who dials a first connection. With the order of names, the last daemon had nothing to dial for 1.5 s.
 4. **`WakeupLimiter` reacts within one window** to a mean wait above 0.6 ms. The start of the processes, at 26 ms each, and the map's update saturate the CPUs for 0.2 s, whatever the pace.
 
@@ -38,13 +38,15 @@ On 32 quiet cores, the whole workload had 51 to 101 ms, and the restarted daemon
 A third of the daemons restart together. On 32 cores, `peak` then waited 4.2 s and was refused. At half size on 11 cores, the 11,900 handshakes need 42 CPU-s, with 4 cores to spare.
 A count of all attempts found almost no waste. The limit of 3.5 s forced a saturation, the peers' idle dials after 4 s were not paced, and the `connecting` flag timed out after 5 s.
 
-So the limit is now 7 s, the answers to servers are paced too, and the flag's timeout counts from the last progress. P3's 10 s allow no more.
+So the answers to servers are paced too, the flag's timeout counts from the last progress, and longer limits were tried.
 
-| Half size, one run each | Limit of 3.5 s | Now |
+| Half size, one run each | Limit of 3.5 s | Limit of 7 s |
 | --- | --- | --- |
 | The zone's return: `peak`, ms | 7,382 | 2,812 with a limit of 8 s. Refused with 7 s, beside other processes |
 | 50 of 1,000 daemons restart on 16 cores: slowest healthy write, ms | Refused; 2,690 on release 0.4.0 | 220 |
-| Their recovery, s | 5.3; 3.6 on release 0.4.0 | 5.4 |
+| Their recovery, s | 5.3; 3.6 on release 0.4.0 | 5.4 to 7.4 |
+
+The limit is 5 s. On two-core virtual machines, 12 restarted daemons need up to 7.3 s at full CPU load, so a limit of 7 s would take P3's slack, without reaching the zone's target.
 
 **The return of a zone still needs more CPU time than such a machine has.** Hosts that share no CPUs with the returning daemons spend 0.1 s for each of their own daemons.
 

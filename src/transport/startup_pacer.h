@@ -15,10 +15,10 @@ namespace seqlink::transport {
 
 class StartupPacer {
  public:
-  // Leaves 3 s of P3's 10 s for the last handshake.
-  static constexpr Duration kDuration = std::chrono::seconds(7);
+  // The slowest hosts that meet P3's 10 s need longer than this anyway, so pacing does not delay them.
+  static constexpr Duration kDuration = std::chrono::seconds(5);
   // A few handshakes take little CPU time.
-  static constexpr Duration kMaxInterval = std::chrono::milliseconds(40);
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(30);
 
   void start_pacing(TimePoint now) { end_time_ = now + kDuration; }
 

@@ -82,14 +82,14 @@ Duration measure_startup(std::size_t dial_count, Duration wait, Duration first_d
 
 TEST(StartupPacerTest, SpreadsDialsOnlyWhileTheyWaitForACpu) {
   EXPECT_LT(measure_startup(200, 20us), 300ms);
-  EXPECT_GT(measure_startup(200, 1ms), 6s);
+  EXPECT_GT(measure_startup(200, 1ms), 4s);
 }
 
 TEST(StartupPacerTest, DelaysNoDialBeyondItsDurationAndFewDialsHardly) {
   for (const std::size_t dial_count : {200, 5000})
     EXPECT_LE(measure_startup(dial_count, 1s), StartupPacer::kDuration);
   EXPECT_EQ(measure_startup(200, 1s, 8s), 8s);
-  EXPECT_LE(measure_startup(5, 1s), 160ms);
+  EXPECT_LE(measure_startup(5, 1s), 120ms);
 }
 
 TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
