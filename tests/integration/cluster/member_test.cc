@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "integration/cluster/member_fixture.h"
+#include "map/map_message.h"
 
 namespace seqlink::test {
 namespace {
@@ -37,6 +38,36 @@ TEST_F(ClusterMemberTest, SendsToAPeerByNameAndIsMarkedDownAtShutdown) {
   observers[0]->member->shutdown();
   wait_until_state(0, "down");
   EXPECT_EQ(get_daemon(0).cause, StateCause::shutdown);
+}
+
+// A monitor takes the close for a sign of a crash. This one never answers, so no other status is urgent.
+TEST_F(ClusterMemberTest, ClosedMonitorConnectionCausesAnUrgentStatus) {
+  create_cluster({.daemon_count = 1});
+  std::atomic<int> status_count = 0;
+  std::atomic<bool> has_urgent_status = false;
+  const auto monitor = unwrap_result(Messenger::create(
+      {.name = "monitor.0",
+       .credentials = unwrap_result(issue_credentials(
+           unwrap_result(load_certificate_authority(get_layout().get_authority_directory())), "monitor.0")),
+       .data_directory = get_temporary_directory() / "silent-monitor",
+       .listen_address = {"127.0.0.1", 0}},
+      {.on_message = [&](Delivery& delivery) {
+        const auto body = map::decode_map_message(delivery.message.payload.get_text());
+        if (!map::is_map_message(delivery.message) || !body || !body->has_status()) return;
+        if (body->status().is_urgent()) has_urgent_status = true;
+        ++status_count;
+      }}));
+  ClusterConfig config = load_config(0);
+  config.monitors = {{"monitor.0", monitor->get_listen_address()}};
+  start_member(config);
+  wait_until("two statuses", [&] { return status_count >= 2; });
+  EXPECT_FALSE(has_urgent_status);
+  // The daemon sees no close if it has reconnected before its handler runs.
+  int count_at_close = 0;
+  wait_until("an urgent status", [&] {
+    if (std::exchange(count_at_close, status_count.load()) != status_count) monitor->abort_connections();
+    return has_urgent_status.load();
+  });
 }
 
 TEST_F(ClusterMemberTest, MarkDownKeepsThePortAndEveryConnection) {

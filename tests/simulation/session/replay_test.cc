@@ -371,6 +371,26 @@ TEST(OverloadedLinkKnownIssueTest, SessionsReconnectWithin10Seconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0U), "late_count");
 }
 
+// The link needs about 280 s for the backlog, and the replay's limit assumes at most 120 s.
+TEST(ReplayKnownIssueTest, VeryLongReplayLetsSessionsReconnectWithin10Seconds) {
+  Options options = make_options(Direction::uplink);
+  options.daemon_count = 12;
+  options.uplink_bytes_per_second /= 4;
+  options.send_interval *= 4;
+  Simulation simulation(1, options);
+  simulation.run_for(5s);
+  simulation.set_isolated(0, true);
+  simulation.run_for(280s);
+  simulation.set_isolated(0, false);
+  simulation.run_for(10s);
+  ASSERT_EQ(count_disconnected_sessions(simulation.get_process(0)), 0U);
+  simulation.run_for(130s);
+  simulation.cut_all_connections();
+  simulation.run_for(10s);
+  const std::size_t late_count = count_disconnected_sessions(simulation.get_process(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0U), "late_count");
+}
+
 TEST(ReplayProgressTest, VerySlowLinkStillCatchesUp) {
   // The load is about 15 kB/s.
   Options options = make_options(Direction::none);

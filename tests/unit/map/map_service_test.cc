@@ -187,6 +187,37 @@ TEST_F(MapServiceTest, CrashIsProposedAlthoughTheEpochBudgetIsUsedUp) {
   EXPECT_EQ(service.get_summary().down_count, 1);
 }
 
+TEST_F(MapServiceTest, BootAfterManyCrashesWaitsForOneEpochIntervalAtMost) {
+  constexpr int kDaemonCount = 5000;  // An interval of 0.5 s.
+  constexpr int kCrashCount = 16;
+  std::vector<DaemonStatus> statuses;
+  for (int index = 0; index < kDaemonCount; ++index) {
+    DaemonStatus& status = statuses.emplace_back(make_boot("daemon." + std::to_string(index)));
+    status.set_host("host." + std::to_string(index));
+    send_status(status);
+    if (index >= kCrashCount) service.handle_session_reset(status.name() + "#1");  // It needs no update.
+  }
+  commit_proposals();
+  for (int index = 0; index < kCrashCount; ++index) {
+    service.handle_disconnect(statuses[index].name() + "#1", now);
+    for (int witness = 1; witness <= 5; ++witness) {
+      DaemonStatus status = statuses[kCrashCount + 5 * index + witness];
+      status.set_request(DaemonStatus::NONE);
+      status.set_map_epoch(service.get_epoch().value);
+      status.set_is_urgent(true);
+      status.set_echoed_time_ms(now.time_since_epoch() / 1ms);
+      status.add_refusing_peers(statuses[index].name());
+      send_status(status);
+    }
+    commit_proposals();
+    ASSERT_EQ(service.get_summary().down_count, index + 1);
+  }
+  const MapEpoch epoch = service.get_epoch();
+  boot_daemon("other.0");
+  for (int tick = 0; tick < 5; ++tick) commit_proposals();
+  EXPECT_GT(service.get_epoch(), epoch);
+}
+
 TEST_F(MapServiceTest, CrashWithOneWitnessIsProposedAsSoonAsItsRefusalIsRepeated) {
   boot_daemon("daemon.0");
   boot_daemon("daemon.1");
