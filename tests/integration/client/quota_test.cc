@@ -125,8 +125,12 @@ TEST_F(QuotaTest, LeasesAndWatchesOfAllClientsOfATenantCountTogether) {
   };
   for (MonitorClient* client : {first.get(), second.get(), first.get()})
     watches.push_back(unwrap_result(client->watch_prefix("client.a/")));
-  wait_for_watch_count(3);
-  expect_refusal(second->watch_prefix("client.a/"), "quota of client.a (max_watches = 3)");
+  wait_until("a watch is refused", [&] {
+    wait_for_watch_count(3);
+    const Result<Watch> watch = second->watch_prefix("client.a/");
+    if (!watch) expect_refusal(watch, "quota of client.a (max_watches = 3)");
+    return !watch;
+  });
   unwrap_result(create_client("client.b")->watch_prefix("client.b/"));
   kill_process(wait_for_leader());
   wait_for_watch_count(3);

@@ -253,3 +253,17 @@ def test_evictions_during_batches_leave_the_returned_messages_bounded(
                     wait_until(lambda: server.get_metrics().returned_bytes > 0)
                 assert server.get_metrics().returned_bytes <= max_returned_bytes
     assert server.get_metrics().session_resets >= 3
+
+
+def test_call_that_times_out_is_listed_as_slow(network: Network) -> None:
+    network.create_messenger("server.0")
+    client = network.create_messenger("client.0")
+    start_time = time.monotonic()
+    with pytest.raises(seqlink.TimedOutError):
+        client.open_session("server.0").call(b"", timeout=0.2)
+    wait_until(lambda: [call.result for call in client.list_slow_calls()] not in ([], ["waiting"]))
+    [call] = client.list_slow_calls()
+    assert (call.peer_name, call.is_incoming) == ("server.0", False)
+    assert call.start_time >= start_time
+    assert call.total_time == pytest.approx(sum(call.stage_times.values()))
+    assert call.stage_times[call.slowest_stage] >= 0.05

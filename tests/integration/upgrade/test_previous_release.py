@@ -178,7 +178,13 @@ def test_transactions_and_leases_wait_for_the_last_upgraded_monitor(process_grou
     cluster = Cluster(process_group, tmp_path / "cluster", 3)
     arguments = ["kv", "transaction", "--if-absent", "key", "--put", "key", "v" * value_bytes]
     for index in range(3):
-        for refused in (arguments, ["lease", "grant", "10"], ["lease", "renew", "1"], ["lock", "key"]):
+        for refused in (
+            arguments,
+            ["lease", "grant", "10"],
+            ["lease", "renew", "1"],
+            ["lock", "key"],
+            ["events"],
+        ):
             command = [BINARY_DIRECTORY / "seqlink", *refused, "-d", cluster.directory]
             errors = subprocess.run(command, capture_output=True, text=True).stderr
             assert "transactions are disabled until" in errors
@@ -211,6 +217,14 @@ def test_daemons_of_both_releases_follow_the_map_and_values_wait_for_the_last_mo
     assert cluster.run_json(BINARY_DIRECTORY, *arguments)["is_applied"]
     mark_down_and_wait_for_recovery()
     assert cluster.run_json(BINARY_DIRECTORY, "map", "history")["changes"][0]["epoch"] == 1
+    events = cluster.run_json(BINARY_DIRECTORY, "events")["events"]
+    changes = [(event["kind"], event["change"]) for event in events if event["actor"]]
+    assert changes == [("map_value", "set"), ("daemon", "down")]
+    cluster.run_json(BINARY_DIRECTORY, "quota", "set", "*", "--max-sessions=4")
+    mark_down_and_wait_for_recovery()
+    assert cluster.run_json(BINARY_DIRECTORY, "slow-calls", "daemon.1")["threshold_ms"] == 100
+    command = [BINARY_DIRECTORY / "seqlink", "slow-calls", "daemon.0", "-d", cluster.directory]
+    assert "upgrade it" in subprocess.run(command, capture_output=True, text=True).stderr
 
 
 def test_blocklist_waits_for_the_last_daemon_and_keeps_an_old_one_from_booting(process_group, tmp_path):
