@@ -10,6 +10,7 @@
 #include "common/result.h"
 #include "config/config_loader.h"
 #include "map/map_message.h"
+#include "messenger/map_access.h"
 
 namespace seqlink::client {
 namespace {
@@ -143,6 +144,7 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
   auto messenger = Messenger::create(std::move(messenger_config), router->make_handlers());
   SEQLINK_RETURN_IF_ERROR(messenger);
   router->messenger_ = std::move(*messenger);
+  detail::MapAccess::skip_release_wait(*router->messenger_);
   router->apply_directory();
   if (router->subscriber_) return owner;
   config::start_config_reload(

@@ -24,6 +24,7 @@ seqlink_add_library(messenger
     shard_dispatch.cc
     shard_input.cc
     shard_threads.cc
+    shutdown_wait.cc
     stall_timer.cc
     submission_queue.cc
     tenant_table.cc

@@ -19,6 +19,9 @@ class MapAccess {
   static void set_map_epoch(Messenger& messenger, MapEpoch epoch);
   // When this returns, the added clients' sessions are fenced, and new ones are refused.
   static void update_blocklist(Messenger& messenger, std::span<const BlocklistEntry> changes);
+  // For a messenger with only the monitors' sessions. It holds no buffer of the application, so its shutdown
+  // must not wait for release callbacks, which can need a lock that the caller holds.
+  static void skip_release_wait(Messenger& messenger);
 };
 
 }  // namespace seqlink::detail

@@ -8,7 +8,6 @@
 #include "common/deadline.h"
 #include "common/fallback_memory.h"
 #include "common/log.h"
-#include "common/release_queue.h"
 #include "messenger/memory_fit.h"
 #include "messenger/probe_access.h"
 #include "messenger/runtime.h"
@@ -119,9 +118,8 @@ Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Han
 Messenger::Messenger(std::shared_ptr<detail::Runtime> runtime) : runtime_(std::move(runtime)) {}
 
 Messenger::~Messenger() {
-  shutdown();
   // The threads cannot be joined in a child process, or by a handler that calls exit().
-  if (is_in_child(*runtime_) || runtime_->is_on_dispatch_thread()) leak_object(std::move(runtime_));
+  if (is_in_child(*runtime_) || !runtime_->shutdown()) leak_object(std::move(runtime_));
 }
 
 Result<Session> Messenger::open_session(std::string_view peer_name) {
@@ -229,9 +227,7 @@ bool TaskHandle::cancel() const {
 }
 
 void Messenger::shutdown() {
-  if (is_in_child(*runtime_)) return;
-  runtime_->shutdown();
-  if (!runtime_->is_on_dispatch_thread()) flush_release_queue();
+  if (!is_in_child(*runtime_)) std::ignore = runtime_->shutdown();
 }
 
 const std::string& Messenger::get_name() const { return runtime_->get_config().name; }

@@ -9,6 +9,7 @@
 #include "common/log.h"
 #include "common/payload_memory.h"
 #include "common/release_queue.h"
+#include "messenger/shutdown_wait.h"
 #include "messenger/visit_links.h"
 
 namespace seqlink::detail {
@@ -143,12 +144,13 @@ TaskHandle Runtime::schedule_task(Shard& shard, TimePoint time, Task task) {
   return handle;
 }
 
-bool Runtime::is_on_dispatch_thread() const {
-  return std::ranges::any_of(shards_,
-                             [](const auto& entry) { return entry.shard.get() == Shard::get_current(); });
+bool Runtime::has_shard(const Shard& shard) const {
+  return std::ranges::any_of(shards_, [&](const auto& entry) { return entry.shard.get() == &shard; });
 }
 
-void Runtime::shutdown() {
+bool Runtime::shutdown() {
+  // Before the stop, so that of this caller and an on_reset that it causes, this one waits.
+  const ShutdownWait wait(*this);
   resolver_.stop_resolving();
   {
     const MutexLock lock(table_mutex_);
@@ -158,7 +160,13 @@ void Runtime::shutdown() {
     }
   }
   for (const DrivenShard& entry : shards_) entry.shard->request_stop();
-  if (is_on_dispatch_thread()) return;
+  if (wait.would_deadlock()) return false;
+  finish_shutdown();
+  if (!skips_release_wait_) flush_release_queue();
+  return true;
+}
+
+void Runtime::finish_shutdown() {
   // A thread finishes its own shards before it waits for others, whose threads may be in this function too.
   for (const auto finish : {&ApplicationDriver::try_finish_shard, &ApplicationDriver::finish_shard}) {
     for (const DrivenShard& entry : shards_) {

@@ -31,8 +31,10 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   Runtime(MessengerConfig config, Handlers handlers);
   // After an error, the caller calls shutdown.
   [[nodiscard]] Result<void> start_threads(Messenger& messenger);
-  void shutdown();
-  [[nodiscard]] bool is_on_dispatch_thread() const;
+  // Returns false if the threads still run, because they wait for the calling handler.
+  [[nodiscard]] bool shutdown();
+  [[nodiscard]] bool has_shard(const Shard& shard) const;
+  void skip_release_wait() { skips_release_wait_ = true; }
 
   // runtime.cc
   [[nodiscard]] Result<Session> open_session(std::string_view peer_name);
@@ -128,6 +130,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   }
 
   [[nodiscard]] Result<void> add_shard();
+  void finish_shutdown();
   [[nodiscard]] PeerGroupState& get_group(std::string_view peer_name) const;
   [[nodiscard]] bool may_supersede(std::string_view reporter_name,
                                    std::optional<TimePoint> reported_start_time) const;
@@ -155,6 +158,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::vector<DrivenShard> shards_;  // dispatch_threads for each of groups_.
   std::unique_ptr<transport::Connector> connector_;
   transport::HandshakeWorkers disk_worker_{"seqlink-disk", 1};  // So that the connector waits for no fsync.
+  std::atomic<bool> skips_release_wait_ = false;
   std::atomic<bool> has_joined_ = false;
   std::atomic<bool> has_had_session_ = false;
   std::atomic<int> client_advance_count_ = 0;  // New incarnations that clients have caused after a join.

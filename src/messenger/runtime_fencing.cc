@@ -17,6 +17,8 @@ void MapAccess::update_blocklist(Messenger& messenger, std::span<const Blocklist
   messenger.runtime_->update_blocklist(changes);
 }
 
+void MapAccess::skip_release_wait(Messenger& messenger) { messenger.runtime_->skip_release_wait(); }
+
 // handle_accepted holds the table's mutex too, so no session of an added client starts afterward.
 void Runtime::update_blocklist(std::span<const BlocklistEntry> changes) {
   const MutexLock lock(table_mutex_);

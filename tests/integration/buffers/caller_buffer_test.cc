@@ -1,7 +1,9 @@
 // Sending from the application's memory, and receiving into it.
+#include <gtest/gtest-spi.h>
 #include <pthread.h>
 
 #include <algorithm>
+#include <future>
 
 #include "support/messenger/test_node.h"
 
@@ -161,6 +163,17 @@ TEST_F(CallerBufferTest, ShutdownReleasesQueuedBuffersWhileHandlesRemain) {
   on_release = [&] { sender->shutdown(); };
   sender->shutdown();
   EXPECT_EQ(release_count, 3U);
+}
+
+// See journal/bug-471-shutdown-waits-for-foreign-release-callbacks.md.
+TEST(CallerBufferKnownIssueTest, ShutdownDoesNotWaitForTheCallbackOfAnotherMessengersBuffer) {
+  const TestEnvironment environment;
+  const auto messenger = unwrap_result(Messenger::create(environment.make_config("sender"), {}));
+  std::promise<void> unblock_callback;
+  std::ignore = Payload::wrap_buffer({}, [future = unblock_callback.get_future().share()] { future.wait(); });
+  const std::future<void> shutdown = std::async(std::launch::async, [&] { messenger->shutdown(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shutdown.wait_for(1s), std::future_status::ready), "shutdown");
+  unblock_callback.set_value();
 }
 
 TEST_F(CallerBufferTest, ExhaustedPoolFallsBackToAlignedLibraryMemory) {

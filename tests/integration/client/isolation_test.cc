@@ -49,6 +49,16 @@ TEST_F(IsolationTest, ClientStillReachesTheLeaderAfterConcurrentLargeWrites) {
   EXPECT_TRUE(unwrap_result(get_client().put_value("small", "1")).is_applied);
 }
 
+TEST_F(IsolationTest, ClientEndsWhileAReleaseCallbackOfTheProcessIsBlocked) {
+  start_cluster({.monitor_count = 1});
+  auto client = create_client("client.0");
+  std::promise<void> unblock_callback;
+  std::ignore = Payload::wrap_buffer({}, [future = unblock_callback.get_future().share()] { future.wait(); });
+  const std::future<void> destruction = std::async(std::launch::async, [&] { client.reset(); });
+  EXPECT_EQ(destruction.wait_for(kTimeout), std::future_status::ready);
+  unblock_callback.set_value();
+}
+
 TEST_F(IsolationTest, SmallestQueueLimitsCarryTheLargestKeyAndValue) {
   const std::string limit_mib = std::to_string(client::kMinQueueLimitBytes >> 20);
   start_cluster({.monitor_toml = "[messenger]\nsend_queue_limit_mib = " + limit_mib +

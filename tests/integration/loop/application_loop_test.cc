@@ -83,6 +83,40 @@ TEST_F(ApplicationLoopTest, ShutdownWithoutALoopRunsTheLastHandlers) {
   EXPECT_EQ(node.get_resets().size(), 1U);
 }
 
+TEST_F(ApplicationLoopTest, HandlerSurvivesAShutdownByTheMessengerThatItShutsDown) {
+  for (const bool has_application_loop : {true, false}) {
+    const auto make_config = [&](const std::string& name) {
+      MessengerConfig config = environment.make_config(name);
+      config.application_loops = has_application_loop;
+      return config;
+    };
+    std::unique_ptr<Messenger> first;
+    std::unique_ptr<Messenger> second;
+    auto capture = std::make_shared<int>();
+    const std::weak_ptr<int> weak_capture = capture;
+    std::atomic<bool> is_handler_intact = false;
+    std::atomic<bool> has_task_ended = false;
+    const auto shut_down_first = [&](const Session&, ResetNotice&) { first->shutdown(); };
+    first = unwrap_result(Messenger::create(make_config("daemon.1"),
+                                            {.on_message = [capture = std::move(capture)](Delivery&) {}}));
+    second = unwrap_result(Messenger::create(make_config("daemon.2"), {.on_reset = shut_down_first}));
+    ASSERT_TRUE(second->open_session("absent"));
+    first->post_task([&] {
+      second->shutdown();
+      is_handler_intact = !weak_capture.expired();
+      has_task_ended = true;
+    });
+    if (has_application_loop) {
+      const auto loop = unwrap_result(ApplicationLoop::attach_thread(*first));
+      EXPECT_TRUE(wait_until([&] { return !loop->process_events(); }));
+    }
+    ASSERT_TRUE(wait_until([&] { return has_task_ended.load(); }));
+    EXPECT_TRUE(is_handler_intact);
+    first->shutdown();
+    EXPECT_TRUE(weak_capture.expired());
+  }
+}
+
 TEST_F(ApplicationLoopTest, ReleaseCallbackRunsAsAHandlerOfTheAttachedThread) {
   const TestNode peer(environment.make_config("daemon.1"));
   const Session session = node.connect_to(peer);
