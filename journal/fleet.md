@@ -283,3 +283,10 @@ a minimum round trip of under 2 ms and a current one of 28 to 247 ms. That fits 
 
 **Question 3** (seed 7402). There was no retry storm. The waits exceed the time to the verdict by 1 to 2 s, for an unknown reason.
 The leader's rate-limited log has five times as many `is_slow` lines as `unanswered_probes` lines, so most of the 439 false verdicts are probably of slowness.
+
+### The questions for 1,000 machines
+
+One machine carries 16,000 simulated daemons at the monitors, but not their 1.2 million sessions.
+
+1. Do 12 daemons of 200 peers on two cores keep P3 through a cold start, a storm and a power loss, and which rate leaves a third of the CPU idle? 24 machines answer that.
+2. Do 11,928 daemons pass `fleet-12k.toml` without a violation or a false mark-down, and how long do the monitors need for their boot and for their own restart?
