@@ -290,3 +290,10 @@ One machine carries 16,000 simulated daemons at the monitors, but not their 1.2 
 
 1. Do 12 daemons of 200 peers on two cores keep P3 through a cold start, a storm and a power loss, and which rate leaves a third of the CPU idle? 24 machines answer that.
 2. Do 11,928 daemons pass `fleet-12k.toml` without a violation or a false mark-down, and how long do the monitors need for their boot and for their own restart?
+
+**The rehearsal (c06604cf, seed 7511, 288 daemons on 24 machines, 5 core-hours)** had no violation, false mark-down or false verdict. The machines were 40% busy, at most 51%. After the power loss of two
+machines the verdict took 252 ms, surviving writes waited 134 ms, and the longest reconnect took 3.1 s. The monitors' stores were not compared, because their files were fetched too early.
+
+### The question for 25 machines
+
+Does `fleet-failover.toml`, with 300 daemons, meet its target once a returning daemon stays flagged until it has written its backlog? Does CUBIC carry `peak` where BBR does not?
