@@ -297,3 +297,8 @@ machines the verdict took 252 ms, surviving writes waited 134 ms, and the longes
 ### The question for 25 machines
 
 Does `fleet-failover.toml`, with 300 daemons, meet its target once a returning daemon stays flagged until it has written its backlog? Does CUBIC carry `peak` where BBR does not?
+
+### The question for 500 machines
+
+A second rehearsal (37456d33, seed 7513) passed with all five stores compared, and had 5 false verdicts. **More than 500 machines were not available, so `fleet-12k.toml` has no run at its size.**
+494 machines at the same density ask the same question of 5,928 daemons.
