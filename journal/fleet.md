@@ -302,3 +302,26 @@ Does `fleet-failover.toml`, with 300 daemons, meet its target once a returning d
 
 A second rehearsal (37456d33, seed 7513) passed with all five stores compared, and had 5 false verdicts. **More than 500 machines were not available, so `fleet-12k.toml` has no run at its size.**
 494 machines at the same density ask the same question of 5,928 daemons.
+
+### Results
+
+| Run | Machines; core-hours | Code, seed | Result |
+| --- | --- | --- | --- |
+| `fleet-failover.toml`, 300 daemons, BBR | 31; 9 for both | 0c3182fe, 7512 | No violation. 15 false verdicts, all on one saturated host. 2.5% of `peak` refused |
+| The same with CUBIC | | | No violation. 1 false verdict. 3.4% of `peak` refused, on the same sessions |
+| `fleet-12k.toml`, 5,928 daemons | 500; 172 | 37456d33, 7514 | 14,252 `slow_reconnect` of up to 13.1 s, 304 false verdicts. The machines were 47% busy, at most 91% |
+| `fleet.toml` | 206; 156 for all three | ef1f8520, 7515 | 53,156 `slow_operation`, 4,921 `undrained`, 2,888 `stalled`, 500 `slow_reconnect` of up to 42 s, 2 false mark-downs |
+| `fleet-failover.toml` | | | 25,537 `slow_operation`, 843 `stalled`, 82 `slow_reconnect`, 65 false verdicts |
+| Plain TCP, 20 s | | | 18,435 `slow_operation`, and 2 messages unconfirmed at the end |
+
+**500 machines.** No epoch was committed for 5.7 s while the restarted daemons waited for their boots: urgent epochs had left an unbounded debt in the epoch budget (bug 420).
+Surviving writes waited 2.6 s in the power loss. Applying that fault took 3.8 s, which is included in its times.
+
+**200 machines, again with the three questions above.** These runs precede the fix of bug 420.
+
+1. `fleet.toml` does not pass.
+2. Plain TCP does not carry the load either, and was worse than on the earlier machines: its `replication` p99 was 1.3 s against 0.3 s. Among each machine's 12 sockets with the most unsent data, the median TCP round trip was 159 ms, and 540 to 815 ms on seven machines. The minimum is under 2 ms.
+   seqlink refuses more than TCP there, and also refuses `replication` on the machines of the `peak` daemons, because admission by delay sheds what TCP queues.
+3. There was no retry storm (0.7% of the operations), but the waits were 6.3 and 8.9 s, against 1.8 and 3.6 s before. Whether the machines or the code made that difference is not known.
+
+The monitors' logs were not collected in any of these runs.
