@@ -54,6 +54,9 @@ These were not measured apart. In the model, the later p99 of client writes fell
 | | 2 times | 789 | | |
 | | 4 times | 3,557 (4,966 before) | 453 | 83,200 |
 
+A later build gave 2,819 and 3,288 ms for client writes from second 1, and 671 and 2,684 ms for replicated writes. After 3 s of four times the capacity, client writes were refused for two more seconds,
+and the p99 of the third was 180 ms, against 39 ms before the overload.
+
 The capacity rises with the delay, because batches grow: client writes reach 42,000 a second at a p99 of 0.55 s, and 54,000 at 1.5 s. The table takes 48,000 and 80,000.
 
 What failed:
@@ -64,6 +67,9 @@ What failed:
 
 **Open: the start of a sudden overload.** Nothing may be refused before a delay of 300 ms, because waits below the capacity reach that too. At four times the capacity, that admits 1.2 s of work,
 and a source on the dispatch thread adds one or two rounds. So the first messages cannot meet 1 s unless loads just below the capacity are refused now and then.
+
+**Open: a delay with another cause.** By reading, a session that has been refused stays near its share for as long as its delay exceeds the target, even if its own messages do not cause that delay.
+One session cannot tell that from a queue that it shares with many others, where the same reaction is right.
 
 ## Requests in progress
 

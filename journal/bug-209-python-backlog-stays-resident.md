@@ -10,4 +10,6 @@
 | Slabs for every per-message object | Rejected by reasoning: a slab takes a lock, which a handler that confirms at once would pay under load |
 | `BacklogAllocator` for the queue's objects, and for a delivery whose predecessor was deferred | Kept |
 
+The same backlog now leaves 38 MiB resident. Its peak rose from 245 to 267 MiB, because each object has a header.
+
 **Test.** `test_drained_backlog_of_small_messages_returns_its_memory`.

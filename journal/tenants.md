@@ -36,6 +36,8 @@ While requests wait, a sample now times one request instead. A probe then costs 
 
 Two halvings in a row were rejected by reasoning: a worker with 8 threads would have to be probed with 2 requests.
 
+Afterwards, three runs on three busy cores gave 12.9 to 14.1 ms. With writes of 1 MiB and a fair worker, one run gave 19.9 ms, against 7.2 ms alone.
+
 Plain messages without replies took no turns, so a tenant could fill a worker's queue with them. They take turns now.
 
 **Tests.** `TenantTest`, `TenantLimitTest` and `test_python_tenants.py`. Every seventh seed of the session simulator has limits, and changes them during its faults.
