@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "common/result.h"
 
@@ -34,9 +35,16 @@ Result<void> check_limits(const BlocklistEntries& entries, const BlocklistEntrie
       fmt::format("the blocklist has reached {} entries, its limit for {}", max_count, client_id));
 }
 
-// It is set once the process and every monitor have release 0.5.0.
+bool precedes_blocklist(std::string_view version) {
+  constexpr std::array kEarlierReleases = {"0.1.", "0.2.", "0.3.", "0.4."};
+  return version.empty() || std::ranges::any_of(kEarlierReleases, [&](const char* prefix) {
+           return version.starts_with(prefix);
+         });
+}
+
+// supports_flags is unset after a boot that precedes feature version 2, until the daemon's next status.
 bool supports_blocklist(const MapEntry& entry) {
-  return entry.supports_flags || entry.state == DaemonState::retired;
+  return entry.supports_flags || entry.state == DaemonState::retired || !precedes_blocklist(entry.version);
 }
 
 }  // namespace

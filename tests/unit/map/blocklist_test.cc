@@ -43,6 +43,25 @@ TEST(BlocklistTest, OneTenantCannotKeepAnotherFromFencing) {
   EXPECT_FALSE(can_add_client(map, "client.other"));
 }
 
+TEST(BlocklistTest, VersionDecidesForADaemonThatBootedBeforeTheMonitorsEnabledTheBlocklist) {
+  for (const std::string version : {"", "0.4.0", "0.5.0", "0.10.0"}) {
+    const MapEntry entry{{.name = "daemon.0",
+                          .host = "host.0",
+                          .address = {"127.0.0.1", 7000},
+                          .incarnation = {1},
+                          .state_epoch = {1},
+                          .version = version},
+                         /*boot_nonce=*/1,
+                         {1}};
+    proto::MapUpdate update;
+    update.set_epoch(1);
+    update.add_records(encode_record(entry));
+    DaemonMap map;
+    ASSERT_TRUE(map.apply_update(update));
+    EXPECT_EQ(check_blocklist_support(map).has_value(), version == "0.5.0" || version == "0.10.0") << version;
+  }
+}
+
 TEST(BlocklistTest, SubscriberAtAnyEpochGetsExactlyWhatItLacks) {
   DaemonMap monitor;
   std::vector<DaemonMap> subscribers;
