@@ -74,3 +74,15 @@ The false `is_unresponsive` verdicts hit 35 daemons on seven hosts, for 0.2 to 2
 second. A witness has one sample a second of such a host, and the host's own daemons have hundreds. So a suspect now gets its own probe timeout, up to twice the median.
 On 25 machines, two later runs had 15 and 1 false verdicts, and no `is_slow`.
 All 15 were on one host whose tunnel was saturated, and lasted for 0.1 to 1 s. On a quiet network, the rule costs at most 100 ms, and only for a daemon that has just seen a delay of that size.
+
+## On 494 machines
+
+With 5,928 daemons, 25 hosts had their processes killed and their network cut. The surviving writes waited 2,550 ms, and the last verdict took 10 s. Three causes added up:
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| One monitor lagged | 76% of the daemons had most verdicts about 0.1 s after their first peer did, and the other 24% after 2.5 s. Those were also late at other times. One monitor's machine was 74 to 87% busy | None. A subscriber cannot tell that an answering monitor is behind |
+| Some daemons closed their connections, but refused no dial | 15 of 300 got no verdict before their mark-down. A session without a connection sends no probe | A message that waits long for a dial now counts as an unanswered probe. Not run at that size |
+| Those mark-downs waited for the epoch budget | They came after 8.3 s | The budget's debt is bounded |
+
+Apart from the injected mark-downs and rebinds, the flags came mostly for several daemons of one host at a time, and many on the same few hosts.

@@ -289,6 +289,7 @@ bool Agent::poll_refusal_repeats(TimePoint now) {
 }
 
 void Agent::handle_peer_connection(std::string_view peer_name, TimePoint now) {
+  probe_reporter_.handle_peer_connection(peer_name, now);
   if (observer_.handle_connection(peer_name)) schedule_urgent_status(map::kRecoveryStatusInterval, now);
 }
 
@@ -353,6 +354,7 @@ void Agent::measure_health(TimePoint now) {
     host_.set_closely_observed(peer->name, is_observed);
 
   measure_responses(sessions, now);
+  probe_reporter_.check_dials(sessions, now);
   const Duration delivery_stall = stall_tracker_.measure_stall(sessions, now);
   std::erase_if(queued_peers_, [&](const auto& peer) { return now - peer.second >= kQueuedPeerLifetime; });
   for (const SessionStatus& session : sessions) {

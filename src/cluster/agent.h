@@ -87,7 +87,11 @@ class Agent {
   void announce_shutdown(TimePoint now);
 
   [[nodiscard]] MemberState get_state() const { return state_; }
-  [[nodiscard]] AwaitedPeers get_awaited_peers() const { return observer_.get_awaited_peers(); }
+  [[nodiscard]] AwaitedPeers get_awaited_peers() const {
+    AwaitedPeers peers = observer_.get_awaited_peers();
+    peers.has_up_peer |= probe_reporter_.is_awaiting_connection();
+    return peers;
+  }
   [[nodiscard]] AddressChecker& get_address_checker() { return observer_.get_address_checker(); }
   [[nodiscard]] MapSubscriber& get_subscriber() { return subscriber_; }
   [[nodiscard]] ProbeReporter& get_probe_reporter() { return probe_reporter_; }

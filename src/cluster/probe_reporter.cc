@@ -15,6 +15,9 @@ constexpr Duration kMinChangeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxChangeInterval = std::chrono::milliseconds(320);
 // A monitor that is sending an epoch to its subscribers answers later.
 constexpr Duration kMonitorTimeoutPerDaemon = std::chrono::microseconds(50);
+// A dial has several round trips, and can wait for its turn in both processes.
+constexpr Duration kMinDialTimeout = std::chrono::milliseconds(500);
+constexpr int kProbeTimeoutsPerDial = 2;
 
 }  // namespace
 
@@ -26,6 +29,24 @@ void ProbeReporter::handle_message(const std::string& encoded, TimePoint now) {
   is_query_unanswered_ = true;
   check_time_ = now;
   for (const std::string& name : message.query().peer_names()) host_.probe_peer(name);
+}
+
+void ProbeReporter::check_dials(const std::vector<SessionStatus>& sessions, TimePoint now) {
+  const Duration timeout = std::max(kMinDialTimeout, kProbeTimeoutsPerDial * host_.get_probe_timeout());
+  std::set<std::string> peers;
+  for (const SessionStatus& session : sessions) {
+    const ConnectionChange& connection = session.connection;
+    // `silence` omits this process's pauses. A refused dial has its own, faster rule.
+    if (connection.state == ConnectionState::disconnected && connection.connection_count > 0 &&
+        !connection.is_dial_refused && session.queued_messages > 0 &&
+        std::min(session.silence, now - connection.changed_at) >= timeout && find_peer(session.peer_name) != nullptr)
+      peers.insert(session.peer_name);
+  }
+  if (std::exchange(undialable_peers_, peers) != peers) schedule_check(now);
+}
+
+void ProbeReporter::handle_peer_connection(std::string_view peer_name, TimePoint now) {
+  if (!undialable_peers_.empty() && undialable_peers_.erase(std::string(peer_name)) > 0) schedule_check(now);
 }
 
 void ProbeReporter::schedule_check(TimePoint now) {
@@ -66,6 +87,7 @@ bool ProbeReporter::has_urgent_change(const std::set<std::string>& peers) const 
 // The sessions of a daemon that has been down reconnect one by one, which says nothing about its peers.
 std::set<std::string> ProbeReporter::list_reportable_peers(const Witness& witness) {
   std::set<std::string> peers = host_.list_unanswered_peers();
+  peers.insert(undialable_peers_.begin(), undialable_peers_.end());
   if (witness.entry != nullptr &&
       std::exchange(state_epoch_, witness.entry->state_epoch) != witness.entry->state_epoch)
     discarded_peers_ = peers;

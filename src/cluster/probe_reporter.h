@@ -7,6 +7,7 @@
 #include <string>
 
 #include "cluster/map_subscriber.h"
+#include "seqlink/status.h"
 
 namespace seqlink::cluster {
 
@@ -26,6 +27,11 @@ class ProbeReporter {
   void handle_message(const std::string& encoded, TimePoint now);
   // SubscriberHost::list_unanswered_peers may have changed.
   void handle_probe_result(TimePoint now) { schedule_check(now); }
+  // Call it once a status interval. A session without a connection has no probes, so a message that has waited
+  // long for a dial takes their place, until handle_peer_connection.
+  void check_dials(const std::vector<SessionStatus>& sessions, TimePoint now);
+  void handle_peer_connection(std::string_view peer_name, TimePoint now);
+  [[nodiscard]] bool is_awaiting_connection() const { return !undialable_peers_.empty(); }
   // After a new connection to a monitor, or a change of the process's own entry.
   void repeat_report(TimePoint now);
 
@@ -47,6 +53,7 @@ class ProbeReporter {
   MapSubscriber& subscriber_;
   std::uint64_t sequence_ = 0;
   std::set<std::string> reported_peers_;
+  std::set<std::string> undialable_peers_;
   MapEpoch state_epoch_;                   // Of the witness.
   std::set<std::string> discarded_peers_;  // They have been unanswered since before that.
   TimePoint check_time_ = TimePoint::max();

@@ -92,6 +92,9 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] Duration get_message_wait(std::size_t peer_index) const;
   // Whether a connect succeeds. The listener may still not answer.
   [[nodiscard]] bool can_open_connection(std::size_t peer_index, bool is_client_address) const;
+  [[nodiscard]] bool is_waiting_for_dial(std::size_t peer_index) const {
+    return peers_[peer_index].remote == nullptr && has_traffic(peer_index);
+  }
   [[nodiscard]] bool is_observing(std::size_t peer_index) const { return peers_[peer_index].is_observed; }
   [[nodiscard]] bool has_reached_network(bool is_client_network) const {
     return reached_kinds_.contains(is_client_network ? AddressKind::client : AddressKind::peer);
@@ -124,6 +127,7 @@ class DaemonProcess final : public AgentHost {
     bool is_open = false;
     Incarnation incarnation;
     DaemonProcess* remote = nullptr;  // Null without a connection.
+    TimePoint disconnect_time;
     std::uint64_t connection_count = 0;
     bool needs_new_connection = false;
     bool is_observed = false;

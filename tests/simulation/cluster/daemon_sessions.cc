@@ -231,6 +231,7 @@ void DaemonProcess::run_connection(std::size_t peer_index) {
   }
   if (!(can_hear && is_closed) && running_time_ - peer.probe_time <= kCloseAge) return;
   peer.remote = nullptr;
+  peer.disconnect_time = get_local_time();
   if (get_keepalive_interval(peer_index) == kIdleKeepaliveInterval)
     peer.next_dial_time = now + environment_.draw_duration({}, kMaxIdleDialDelay);
 }
@@ -342,6 +343,7 @@ std::vector<SessionStatus> DaemonProcess::list_sessions(bool include_round_trip_
     session.peer_incarnation = peer.incarnation;
     session.connection = {
         .state = peer.remote != nullptr ? ConnectionState::connected : ConnectionState::disconnected,
+        .changed_at = peer.remote != nullptr ? peer.established_time : peer.disconnect_time,
         .established_at = peer.established_time,
         .connection_count = peer.connection_count,
         .is_dial_refused = peer.is_dial_refused};

@@ -61,6 +61,14 @@ TEST_P(UnresponsiveTest, ShortPauseSetsAndClearsTheFlagWithoutAMarkDown) {
   EXPECT_EQ(count_mark_downs(), 0);
 }
 
+TEST_P(UnresponsiveTest, DaemonThatLosesPowerJustAfterItsConnectionsHaveClosedIsFlagged) {
+  start_cluster();
+  world->abort_connections(0);
+  world->kill_daemon(0, /*is_power_loss=*/true);
+  EXPECT_TRUE(wait_until_flag(0, true, 1s + kFlagBound));
+  EXPECT_THAT(list_flagged_daemons(), ElementsAre(0));
+}
+
 TEST_P(UnresponsiveTest, PausedDaemonOfASmallClusterIsFlagged) {
   for (const Topology& topology :
        {Topology{.host_count = 1}, Topology{.host_count = 2, .daemons_per_host = 1},
