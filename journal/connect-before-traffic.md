@@ -77,6 +77,9 @@ its long sessions at once, which suggests the capacity of those hosts' tunnels. 
 slowest hosts, whose own writes took up to 400 ms. On 25 machines, the 14 latest replays of each run also went to the one overloaded host, whose round trips took 70 to 170 ms.
 That happened with CUBIC too. By reading, `ReplayLimiter` takes such a standing queue for its own, and falls to its minimum rate until its allowed delay has doubled past it.
 
+**Tried and dropped:** the limiter also allowed twice the queueing delay that the session had before the outage. With 60 daemons, 80 ms of jitter and 0.5% loss, the recovery
+took 11.5 s against 13.1 s beside it. Two earlier runs without the change took 4.1 and 8.4 s, and one without any limiter 2.8 s. That shows no gain, and the cause remains open.
+
 ## Retry budgets
 
 A failover on the map's verdict is bounded by the monitors' cap. Any other retry spends a `RetryBudget`, which earns a tenth of a retry for each request.

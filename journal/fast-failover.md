@@ -75,6 +75,18 @@ second. A witness has one sample a second of such a host, and the host's own dae
 On 25 machines, two later runs had 15 and 1 false verdicts, and no `is_slow`.
 All 15 were on one host whose tunnel was saturated, and lasted for 0.1 to 1 s. On a quiet network, the rule costs at most 100 ms, and only for a daemon that has just seen a delay of that size.
 
+A later run on 200 machines had 65 false verdicts. Some machines were overloaded, also under plain TCP. Up to 2.6% of the surviving writes of a second took over 2 s, and at most
+0.1% were such writes to a fault's targets. The peers had the flags of the pause after 0.9 to 1.6 s.
+
+## The guard against overload
+
+"Off" is a build without probes. 60 daemons on three cores ran `storm-overlap` with failover, at about twice their capacity. 80 ran `silent-fleet-network` at a lower rate.
+
+| | Messages/s, on and off, for each seed | Retried operations, on | False verdicts |
+| --- | --- | --- | --- |
+| Twice the capacity | 101,100 and 98,600; 103,700 and 93,600; 95,700 and 93,000 | 1.1 to 2.9% | 0 |
+| The `fleet` profile | 32,100 and 32,400 in both | 0.4 and 0.5% | 0 |
+
 ## On 494 machines
 
 With 5,928 daemons, 25 hosts had their processes killed and their network cut. The surviving writes waited 2,550 ms, and the last verdict took 10 s. Three causes added up:
@@ -82,7 +94,7 @@ With 5,928 daemons, 25 hosts had their processes killed and their network cut. T
 | Cause | Evidence | Change |
 | --- | --- | --- |
 | One monitor lagged | 76% of the daemons had most verdicts about 0.1 s after their first peer did, and the other 24% after 2.5 s. Those were also late at other times. One monitor's machine was 74 to 87% busy | None. A subscriber cannot tell that an answering monitor is behind |
-| Some daemons closed their connections, but refused no dial | 15 of 300 got no verdict before their mark-down. A session without a connection sends no probe | A message that waits long for a dial now counts as an unanswered probe. Not run at that size |
+| Some daemons closed their connections, but refused no dial | 17 of 300 got no verdict before their mark-down, which fits: a session without a connection sends no probe | A message that waits long for a dial now counts as an unanswered probe. Not run at that size |
 | Those mark-downs waited for the epoch budget | They came after 8.3 s | The budget's debt is bounded |
 
 Apart from the injected mark-downs and rebinds, the flags came mostly for several daemons of one host at a time, and many on the same few hosts.

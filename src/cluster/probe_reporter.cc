@@ -39,7 +39,8 @@ void ProbeReporter::check_dials(const std::vector<SessionStatus>& sessions, Time
     // `silence` omits this process's pauses. A refused dial has its own, faster rule.
     if (connection.state == ConnectionState::disconnected && connection.connection_count > 0 &&
         !connection.is_dial_refused && session.queued_messages > 0 &&
-        std::min(session.silence, now - connection.changed_at) >= timeout && find_peer(session.peer_name) != nullptr)
+        std::min(session.silence, now - connection.changed_at) >= timeout &&
+        find_peer(session.peer_name) != nullptr)
       peers.insert(session.peer_name);
   }
   if (std::exchange(undialable_peers_, peers) != peers) schedule_check(now);

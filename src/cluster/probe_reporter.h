@@ -27,8 +27,8 @@ class ProbeReporter {
   void handle_message(const std::string& encoded, TimePoint now);
   // SubscriberHost::list_unanswered_peers may have changed.
   void handle_probe_result(TimePoint now) { schedule_check(now); }
-  // Call it once a status interval. A session without a connection has no probes, so a message that has waited
-  // long for a dial takes their place, until handle_peer_connection.
+  // Call it once a status interval. A session without a connection has no probes, so a message that has
+  // waited long for a dial takes their place, until handle_peer_connection.
   void check_dials(const std::vector<SessionStatus>& sessions, TimePoint now);
   void handle_peer_connection(std::string_view peer_name, TimePoint now);
   [[nodiscard]] bool is_awaiting_connection() const { return !undialable_peers_.empty(); }
