@@ -77,6 +77,7 @@ TEST_F(MetricsServerTest, ExportsCurrentMessengerValuesWithoutPeerNames) {
 
 TEST(TenantMetricsTest, EachMetricHasOnlyItsLargestTenants) {
   std::vector<TenantStatus> tenants;
+  tenants.reserve(3000);
   for (std::uint64_t index = 0; index < 3000; ++index)
     tenants.push_back({.name = std::to_string(index), .session_count = index, .inbox_bytes = 3000 - index});
   std::map<std::string, std::vector<std::string>> names_by_metric;
