@@ -38,6 +38,9 @@ So no cost is visible, but one of 10% could be hidden.
 
 The session simulator found two errors before the first commit: a revocation crashed a session without a connection, and a session that the application had not seen kept its waiting messages.
 
+The monitor simulator found that a staged write could follow its client's fence. Each of the five mutations of these rules fails a seed.
+Without its check of the epoch, the object store's test reports a stale write in 3 of 3 runs.
+
 The audit's first scenario used `admin.*` certificates, whose sessions a daemon hides from its handlers. It checked nothing, which its required observations reported.
 
 ## Limits

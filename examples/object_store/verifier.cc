@@ -140,6 +140,7 @@ void run_client(const std::filesystem::path& config_path, const std::vector<std:
     }
   };
   std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
   for (int index = 0; index < kThreadCount; ++index)
     threads.emplace_back(write_volume, "volume" + std::to_string(index));
   std::cin.tie(nullptr);

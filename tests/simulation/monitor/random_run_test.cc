@@ -66,7 +66,7 @@ TEST_P(MonitorSeedTest, DamageCostsOnlyWhatIsDamaged) {
 INSTANTIATE_TEST_SUITE_P(Shards, MonitorSeedTest, testing::Range<std::uint64_t>(0, 8));
 
 TEST(MonitorFenceTest, NoWriteFollowsTheFenceOfItsClient) {
-  constexpr std::uint64_t kSeedCount = 50;
+  constexpr std::uint64_t kSeedCount = 80;
   Coverage total;
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const RunResult result = run_seed("fence", seed);
