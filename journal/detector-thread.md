@@ -18,6 +18,18 @@ their order of arrival, so the detectors themselves are unchanged.
 
 The leader still parses each status under the mutex, and copies the map once after its election.
 
+## Results
+
+`seqlink-map-benchmark --daemons 10000 --clients 0`, alternating, on 16 cores of a busy machine. A third run of the earlier build printed no result within its 36 s.
+
+| | Before, two runs | After, three runs |
+| --- | --- | --- |
+| Slowest write while idle, ms | 37; 40 | 32; 50; 23 |
+| Slowest write in each of three mark-downs of 500, ms | 46 to 99 | 37 to 83 |
+| All daemons start, s | 4.9; 3.6 | 7.2; 3.8; 5.1 |
+
+The machine's noise is as large as any gain, and as the slower starts. That benchmark has no power loss, where the evaluations are longest.
+
 ## What failed
 
 The simulator now finishes the tasks one step later on some monitors. That broke the bound of 1 s for a crash with one witness, for two reasons:
