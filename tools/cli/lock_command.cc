@@ -1,11 +1,14 @@
 // seqlink lock, and seqlink election join|leader
 #include <fmt/format.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 
 #include "cli/deploy/child_process.h"
+#include "cli/descendants.h"
 #include "cli/kv_command.h"
 #include "cli/stop_signal.h"
+#include "common/file.h"
 #include "common/result.h"
 
 namespace seqlink::cli {
@@ -48,12 +51,16 @@ Result<int> hold_during_program(const Lock& lock, const StopSignal& stop,
   const std::string variable = fmt::format("SEQLINK_FENCING_TOKEN={}", lock.get_fencing_token());
   arguments.push_back(variable);
   arguments.insert(arguments.end(), program.begin(), program.end());
+  // If the helper is killed, the program's descendants become children of this process.
+  if (::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) return make_system_error("prctl");
+  const std::set<pid_t> inherited_children = list_children();  // Of a shell that has used exec.
   auto process = deploy::ChildProcess::start_foreground_program(arguments, variable);
   SEQLINK_RETURN_IF_ERROR(process);
   bool is_held = true;
   while (is_held && process->is_running() && stop.check_not_stopped(kPollInterval)) is_held = lock.is_held();
   process->send_signal(SIGTERM);
   const std::optional<int> exit_status = process->wait_for_exit(Duration::max());
+  if (exit_status > deploy::ChildProcess::kSignalStatusBase) kill_descendants(inherited_children);
   if (!is_held) return make_loss_error(lock);
   return exit_status.value_or(1);
 }

@@ -6,14 +6,11 @@
 #include <fmt/core.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
-#include <unistd.h>
 
-#include <charconv>
 #include <csignal>
-#include <map>
-#include <sstream>
 
 #include "cli/deploy/child_process.h"
+#include "cli/descendants.h"
 #include "cli/output.h"
 #include "common/file.h"
 #include "common/result.h"
@@ -24,36 +21,6 @@ namespace {
 constexpr auto kTerminationTimeout = std::chrono::seconds(5);
 constexpr timespec kPollInterval{.tv_nsec = 50'000'000};
 constexpr int kParentDeathSignal = SIGUSR1;
-
-std::multimap<pid_t, pid_t> read_children_by_parent() {
-  std::multimap<pid_t, pid_t> children;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error); entry != end(entry);
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    pid_t pid = 0;
-    if (std::from_chars(name.data(), name.data() + name.size(), pid).ec != std::errc{}) continue;
-    // "PID (NAME) STATE PARENT ...", where NAME can hold any character.
-    const std::string status = read_file(entry->path() / "stat").value_or("");
-    std::istringstream fields(status.substr(status.rfind(')') + 1));
-    std::string state;
-    if (pid_t parent_pid = 0; fields >> state >> parent_pid) children.emplace(parent_pid, pid);
-  }
-  return children;
-}
-
-void signal_descendants(int signal_number) {
-  std::multimap<pid_t, pid_t> children = read_children_by_parent();
-  for (std::vector<pid_t> parents{::getpid()}; !parents.empty();) {
-    const auto child = children.extract(parents.back());
-    if (!child) {
-      parents.pop_back();
-      continue;
-    }
-    ::kill(child.mapped(), signal_number);
-    parents.push_back(child.mapped());
-  }
-}
 
 // Returns whether a child remains. Sets `exit_status` when it reaps the program.
 bool reap_children(pid_t program_pid, std::optional<int>& exit_status) {

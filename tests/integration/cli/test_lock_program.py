@@ -1,6 +1,8 @@
 """No descendant of the program of `seqlink lock` outlives the lock."""
 
 import json
+import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -50,3 +52,12 @@ def test_descendants_end_when_the_command_is_killed(process_group, tmp_path):
     assert list_running(descendants) == descendants
     holder.kill_process()
     wait_until(lambda: list_running(descendants) == [])
+
+
+def test_descendants_end_before_the_release_when_the_helper_is_killed(process_group, tmp_path):
+    holder, descendants = start_holder(process_group, tmp_path, f"{START_DESCENDANTS}; wait")
+    assert list_running(descendants) == descendants
+    (helper_pid,) = Path(f"/proc/{holder.child.pid}/task/{holder.child.pid}/children").read_text().split()
+    os.kill(int(helper_pid), signal.SIGKILL)
+    holder.assert_exit_status(128 + signal.SIGKILL)
+    assert list_running(descendants) == []
