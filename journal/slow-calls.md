@@ -12,4 +12,5 @@ Only an incoming call needs two more, at its dispatch and its answer. They use `
 | A ring of the latest slow calls | Not built. Under overload every call is slow, so it would hold a few milliseconds, and all threads would share its mutex |
 | The slowest 16 of each second | Kept. The ring covers at least a minute, and a call that does not qualify takes no lock |
 
-MEASUREMENT
+The cost was not isolated. With `--pattern replicate --bytes 64` on a busy machine, a write took 8.4 to 11.2 us of user time before, and 8.9 to 12.0 us after, in four alternating runs.
+Other changes lay between the two builds.
