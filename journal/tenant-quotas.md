@@ -14,6 +14,8 @@ One record in the access policy holds all limits of a name. Each is resolved sep
 | Each client reports its count to the leader | Kept. The count travels with its probes and watch requests, and a close sends one more request |
 
 Clients do not report to a new leader unprompted, because 16,000 of them would load it at the worst moment.
+The first version relied on the probe that follows a failover. A client whose follower forwards for it need not send one, and 6 of 90 test runs lost a count.
+A client that sends requests now also reports every 2 s.
 
 ## Stored results
 

@@ -24,6 +24,7 @@ constexpr auto kProbeInterval = milliseconds(100);
 // Replaces kProbeInterval while only watches are pending, which is permanent for an idle watcher.
 constexpr auto kWatchProbeInterval = milliseconds(1500);
 constexpr auto kWatchRetryDelay = milliseconds(250);
+constexpr auto kWatchCountReportInterval = milliseconds(2000);  // Only while the client sends other requests.
 constexpr MonitorSelector::Timeouts kSelectorTimeouts{.silence = milliseconds(300),
                                                       .retry_delay = milliseconds(10)};
 
@@ -289,6 +290,11 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   if (pending.request.has_watch()) {
     ++watch_count_;
   } else {
+    // A new leader lacks the count, and a client whose own monitor stays may notice no failover.
+    if (open_watch_count_ > 0 && now >= next_watch_count_report_time_ && !pending.request.has_find_leader()) {
+      next_watch_count_report_time_ = now + kWatchCountReportInterval;
+      schedule_watch_count_report();
+    }
     next_probe_time_ = std::min(next_probe_time_, now + kProbeInterval);
   }
   deadlines_.emplace_hint(deadlines_.end(), pending.deadline, number);

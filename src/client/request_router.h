@@ -105,7 +105,7 @@ class RequestRouter {
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
   // The number of Watch objects, which maintain it themselves.
   [[nodiscard]] std::atomic<std::size_t>& get_open_watch_count() { return open_watch_count_; }
-  // Tells the leader soon that this count has fallen. Never runs a completion.
+  // Tells the leader this count soon. Never runs a completion.
   void schedule_watch_count_report();
   // Whether the calling thread is running a completion.
   [[nodiscard]] static bool is_in_completion();
@@ -240,6 +240,7 @@ class RequestRouter {
   // The causes of the requests that the next tick fails with `unavailable`, by request number.
   std::map<std::uint64_t, std::string> deferred_failures_;
   std::size_t watch_count_ = 0;
+  TimePoint next_watch_count_report_time_;
   std::size_t pending_bytes_ = 0;
   std::vector<std::pair<Completion, Result<proto::Response>>> finished_requests_;
   std::unique_ptr<Messenger> messenger_;
