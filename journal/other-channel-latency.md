@@ -18,4 +18,5 @@ One of 17 daemons got twice its capacity, with handlers of 100 us, on three core
 
 **Cost.** The flooded loop polls after each slice, so it reads fewer messages in a system call.
 
-`workloads/other-channel.toml` floods every daemon. On 16 cores that compilers shared, its light p50 fell from 19.4 to 4.3 ms, but the p99 only from 115 to 105 ms. That tail was not diagnosed.
+`workloads/other-channel.toml` floods every daemon. On 16 cores that compilers shared, its light p50 fell from 19.4 to about 4 ms. The p99 was 115 ms before, and 105, 42 and 20 ms after,
+against 1 to 4 ms without the flood. In the last two runs it was 15 to 23 ms after the flood's first second. That tail is not diagnosed, and misses the aim of five times the quiet value.
