@@ -283,3 +283,6 @@ No idle machine was available, and runs of one binary differed by half.
 | The consensus loop polls for 500 us before it sleeps | Lone writes/s on shared cores: 167 to 201, against 296 to 408 | No |
 
 A lone write still takes one `fdatasync`, three round trips and eight wake-ups in sequence. The confirmation round and the apply thread's hand-off were not removed.
+
+On 16 shared cores, two alternating runs with 256 clients gave 18,400 and 20,300 writes/s against etcd's 11,200 and 11,500, and 15,300 and 16,300 two-key transactions/s against 5,300.
+A sync of 768 MiB under 1,000 writes/s ran at 644 and 683 MiB/s with 59 MiB resident in the requester, where `dd` wrote 739 MiB/s.

@@ -47,3 +47,8 @@ Two changes went in together, so their separate gains are unknown. Heartbeats no
 | A map value reaches all through three monitors | 191 ms | 86 |
 
 Idle, the leader used 0.7 cores and the five monitors 3.1. The largest was 346 MiB resident, and no daemon was marked down.
+
+A second run, while other work left the monitors about 4.3 of their 8 CPUs, took 17 s for the daemons and 52 s for the clients, and 274 to 540 ms for a change. It reached its time limit
+during the restart of all monitors, so that phase is unmeasured at this size.
+
+With all changes, 10,000 daemons on six CPUs started in 9.3 s, with a slowest write of 201 ms, and were answered 8.8 s after a restart of all monitors (one run).
