@@ -1,7 +1,8 @@
 // Clients that are stuck, large or too many must not stop the monitors or each other.
 #include <gmock/gmock.h>
-#include <fstream>
 
+#include <fstream>
+#include <future>
 #include <thread>
 
 #include "client/protocol.h"
