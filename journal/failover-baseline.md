@@ -23,6 +23,7 @@ The replay limiter, the dial backoff of bug 205 and the split of `Peer` lie betw
 After 60 s of 45% loss between 30 daemons on four busy CPUs, an outside checker counted 19 delivery gaps on 53267baa and 5 on 0.4.0. The longest were 9.8 and 10.8 s.
 Three further runs of each, side by side, show no regression: 0, 0 and 1 gaps on 6ada5a5e, and 3, 0 and 0 on 0.4.0. The longest were 10.4 and 22.6 s.
 The first pair had eight mostly idle CPUs each, and the others four busy ones. So both releases sometimes have such a gap, and its cause is unknown.
+Ten later runs, after [handshakes could be extended](handshake-extension.md), had no gap. That does not show that the cause is gone.
 
 ## With fast failover
 

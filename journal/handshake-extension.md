@@ -30,6 +30,8 @@ A ClientHello in a queue does not advance, so the acceptor sends a notice of 8 b
 | Connections of the whole cluster in that time, address probes included | 15,357 | 13,606 |
 
 Each pair ran at the same time, once. The connectors used 3.15 CPU-s and had a third of the core, so with the boot 10.3 s is the floor.
+A later pair, with the changes of [startup-pacing.md](startup-pacing.md) too, had 9.8 s before and 11.7 s after, with a floor of 10.6 s. The two ran on different cores of a busy machine.
+So **a gain on a starved core is not established**, only that the time stays within a fifth of what the handshakes' CPU time requires.
 
 | Rejected | Why |
 | --- | --- |

@@ -128,5 +128,8 @@ and the client still hears the server's next keepalive. With the long interval a
 | The server sends a keepalive only after it has heard the client | Its messages hide the failure just as well |
 | The client checks after 3 s that TCP has delivered what it wrote (chosen) | Two system calls for each keepalive, at the client |
 
+The daemon now uses 0.104 cores, in one run beside a profiler, against a target of 0.09. A quarter of that is the status's pass over all sessions.
+A daemon with 200 peers is unchanged: 0.22% of a core and 107 packets a second, against 0.21% and 106 on release 0.4.0. Its loop has 47% of that, the agent 39%, and answers to address probes 12%.
+
 Behind a proxy that acknowledges and discards one direction, the client reconnects only when the server's close reaches it, after about 10 s.
 A monitor's sessions keep 2 s, because their clients change to another monitor when the connection times out.

@@ -47,11 +47,12 @@ So the answers to servers are paced too, the flag's timeout counts from the last
 | Their recovery, s | 5.3; 3.6 on release 0.4.0 | 5.4 to 7.4 |
 
 The limit is 5 s. On two-core virtual machines, 12 restarted daemons need up to 7.3 s at full CPU load, so a limit of 7 s would take P3's slack, without reaching the zone's target.
+With it, half of `failover` had 67, 47; 40, 36 ms and recovered in 2.4 to 3.4 s. The zone's return was not measured with it.
 
 **The return of a zone still needs more CPU time than such a machine has.** Hosts that share no CPUs with the returning daemons spend 0.1 s for each of their own daemons.
 
 **Wrong guess:** that pacing a first start costs nothing. A cold start of those 1,000 daemons took 29 and 35 s with the two limits, against 24 s on release 0.4.0.
-So only a process whose data directory has an earlier incarnation is paced.
+So only a process whose data directory has an earlier incarnation is paced. That cold start then took 28.1 and 27.7 s, against 25.7 s.
 
 | Not built | Why |
 | --- | --- |
