@@ -104,3 +104,15 @@ CPU seconds of one compilation:
 | A backup whose monitor is killed | The monitor logs the transfer before the command has a chunk | The same: 1 failure |
 | Three that choose a port | They released it on 127.0.0.1 before the monitor bound it | Reading |
 | A sender's confirmation stall | It counted 500 ms from the first send, and needed them from the second | Reading |
+
+## Filling the idle cores
+
+A cold run took 1,208 s: builds 11,178 CPU s, `lint` 9,293 and tests 7,700. That is 73% of 32 cores, because each background step ended with idle cores before the next began.
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| The linters beside the later builds | Not measured by itself | Adopted |
+| Huge pages for `malloc`, by `GLIBC_TUNABLES` | One file, two runs each: clang-tidy 28.5 to 25.3 CPU s, clang 22.9 to 21.0, g++ unchanged | Adopted |
+| `-O0` for the tests' own code under sanitizers | With huge pages, the `asan` build fell from 3,898 to 2,744 CPU s and `tsan` from 2,012 to 1,696. The tests took 2,248 instead of 2,246, and 2,526 instead of 2,551 | Adopted |
+| Calls of CLI11 behind functions of one file | For one command, with every `add_` call replaced: g++ 16.4 to 14.4 s, `asan` 23.4 to 14.9, clang-tidy 41 to 29 | Not adopted: it needs an edit of every command |
+| A precompiled header for clang-tidy | Parsing takes 4 to 7 s of each file | Not adopted: only clang-tidy reports a missing `#include` |

@@ -16,3 +16,11 @@ So the real-process tests ran repeatedly, in random order, with three to six tes
 | `test_receiver_returns_the_memory_of_a_drained_backlog` | 1 of 5 | The expected failure passed: its senders stopped at their first timeout. They now send a fixed count |
 | `check_pause_sets_and_clears_is_unresponsive` | 1 of 2 under `tsan` | A slow command extended the pause, after which an outdated address probe made the daemon `stalled`. Both are fixed |
 | `ResetNoticeReturnsEachUnconfirmedMessageWithItsState` | 1 of 2 under `tsan` | By reading: the nodes could answer the cut of one relay with a handshake through the other |
+| `BurstsOfApplicationThreadsArriveWhileAHandlerBlocksTheLoop` | Once under `tsan` | Admission refused sends that do not wait. A build with a thousandth of the target delay showed one more such test, in the same fixture, which now has admission off |
+
+`ClientStillReachesTheLeaderAfterConcurrentLargeWrites` exceeded its 60 s once, under `tsan` with half a core for its four processes. It usually takes 8 s, and is unchanged.
+
+## Checks that could not fail
+
+- The cluster simulator checked an update's gap when the daemon applied it, and daemons now ignore such an update. It checks each delivery instead, and two new mutations confirm that.
+- Of 21 earlier mutations that were run, `one_of_several_cut_zones_yields` survived. `NoZoneYieldsIfTwoSeparateLinksFail` detects it.
