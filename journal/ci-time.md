@@ -116,3 +116,5 @@ A cold run took 1,208 s: builds 11,178 CPU s, `lint` 9,293 and tests 7,700. That
 | `-O0` for the tests' own code under sanitizers | With huge pages, the `asan` build fell from 3,898 to 2,744 CPU s and `tsan` from 2,012 to 1,696. The tests took 2,248 instead of 2,246, and 2,526 instead of 2,551 | Adopted |
 | Calls of CLI11 behind functions of one file | For one command, with every `add_` call replaced: g++ 16.4 to 14.4 s, `asan` 23.4 to 14.9, clang-tidy 41 to 29 | Not adopted: it needs an edit of every command |
 | A precompiled header for clang-tidy | Parsing takes 4 to 7 s of each file | Not adopted: only clang-tidy reports a missing `#include` |
+
+With the adopted options and this release's features, 0a722d21 passed in 964 s from a fresh clone and an empty compiler cache, on the idle machine: builds 10,162 CPU s and `lint` 8,112.

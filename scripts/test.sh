@@ -85,8 +85,14 @@ for preset in "${presets[@]}"; do
   [[ $preset == release ]] && start_linters_once
   junit_files+=("$PWD/build/$preset.xml")
   rm -f "${junit_files[-1]}"
-  run_step "$preset tests" ctest --preset "$preset" --parallel "$test_slot_count" \
-    --output-junit "${junit_files[-1]}" --test-output-truncation middle
+  # In this shell, the CPU time would include that of a background step that ends meanwhile.
+  {
+    step_summary=$(
+      run_step "$preset tests" ctest --preset "$preset" --parallel "$test_slot_count" \
+        --output-junit "${junit_files[-1]}" --test-output-truncation middle >&3 3>&-
+      echo "$step_summary"
+    )
+  } 3>&1
   summary+=("$step_summary")
 done
 start_linters_once
