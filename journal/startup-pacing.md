@@ -58,3 +58,18 @@ So only a process whose data directory has an earlier incarnation is paced. That
 | --- | --- |
 | Handshakes on a `SCHED_IDLE` thread | An unprivileged thread cannot leave that policy. Beside busy threads it would hold OpenSSL's locks for seconds |
 | A fixed, wider window | It would also slow a restart on an idle machine |
+
+## On 32 quiet cores
+
+Surviving writes' worst-second p99 of the worse stream, in ms. Each pair is the run's two faults.
+
+| Commit; seeds | `failover` | `power-loss` (host, rack) | `zone-loss` |
+| --- | --- | --- | --- |
+| 5c9ef831, before pacing; 7501 to 7503 | 134, 218; 88, 327; 180, 252 | 99, 554 | 1,555 refused |
+| 6aa0ac2f; 7521 to 7523 | 51, 82; 88, 101; 82, 99 | 48, 285; 51, 172; 61, 176 | 4,229 refused |
+| 7cfdb2b9; 7541 to 7543 | 45, 57; 84, 84; 39, 25 | | |
+| 267fb7c, alternating with that | 138, 264; 164, 277; 134, 86 | | |
+
+One run of 9087a9c6 lost about a quarter of its CPU time to the host. `failover` then took 176 and 247 ms, no `slow` daemon had a complete verdict, and `zone-loss` refused 38,042 writes of `peak`.
+In another such run, `storm-full` refused nearly all of `peak`, and `storm-overlap` two thirds.
+On quiet cores (7cfdb2b9, seed 7541), `storm-overlap` had no violation but refused 21,409 writes. 267fb7c refused none, and had 4,977 violations.
