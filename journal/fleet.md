@@ -325,3 +325,7 @@ Surviving writes waited 2.6 s in the power loss. Applying that fault took 3.8 s,
 3. There was no retry storm (0.7% of the operations), but the waits were 6.3 and 8.9 s, against 1.8 and 3.6 s before. Whether the machines or the code made that difference is not known.
 
 The monitors' logs were not collected in any of these runs.
+
+### The question for 500 machines, again
+
+More than 500 machines were still not available. Do 5,928 daemons keep P3 through the power loss, now that bug 420 is fixed?
