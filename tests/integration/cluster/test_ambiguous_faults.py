@@ -17,6 +17,7 @@ from host_network import (
     read_json,
     remove_bridge_rules,
 )
+from known_issues import check_promise, known_issue, run_scenario
 from namespaces import run_isolated
 from processes import run_program
 
@@ -68,20 +69,30 @@ def check_restart_of_the_switch():
     assert [daemon["state_epoch"] for daemon in list_daemons()] == state_epochs
 
 
-def check_link_that_carries_part_of_its_load():
-    # With admission, the senders would refuse the excess, and no message would wait.
-    network = Network(4, load_options=["--rate", "100"], messenger_toml="target_queueing_delay_s = 0")
-    network.start_mesh(range(4))
+def start_mesh_with_slow_link(messenger_toml=""):
+    Network(4, load_options=["--rate", "100"], messenger_toml=messenger_toml).start_mesh(range(4))
     # Each peer gets a third of 2 Mbit/s. In one shared queue, a flow can take all of it and stay healthy.
-    peers = (1, 2, 3)
     add_bridge_rules(
-        *(f"iifname port{peer} oifname port0 limit rate over 81 kbytes/second drop" for peer in peers)
+        *(f"iifname port{peer} oifname port0 limit rate over 81 kbytes/second drop" for peer in (1, 2, 3))
     )
+
+
+def check_link_that_carries_part_of_its_load():
+    start_mesh_with_slow_link("target_queueing_delay_s = 0")
     poll_until(lambda: list_states() == ["stalled", "up", "up", "up"])
-    for peer in peers:
+    for peer in (1, 2, 3):
         sessions = read_json("sessions", f"daemon.{peer}")["sessions"]
         assert sessions[0]["peer"] == "daemon.0"
         assert sessions[0]["unconfirmed_age_ms"] > 3000
+
+
+def detect_slow_link_with_admission():
+    start_mesh_with_slow_link()
+    # A flow can also stall briefly by chance, in a series of retransmission timeouts.
+    for delay_s in (25, 5, 5):
+        time.sleep(delay_s)
+        states = list_states()
+        check_promise(states[0] == "stalled", f"the states are {states}")
 
 
 SCENARIOS = {name: function for name, function in globals().items() if name.startswith("check_")}
@@ -92,5 +103,10 @@ def test_map_follows_fault(scenario_name, tmp_path):
     run_isolated(__file__, tmp_path, scenario_name)
 
 
+@known_issue
+def test_known_issue_slow_link_shows_although_admission_refuses_its_excess_load(tmp_path):
+    run_isolated(__file__, tmp_path, detect_slow_link_with_admission.__name__)
+
+
 if __name__ == "__main__":
-    SCENARIOS[sys.argv[1]]()
+    run_scenario(globals()[sys.argv[1]])

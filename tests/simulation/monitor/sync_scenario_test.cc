@@ -107,16 +107,20 @@ TEST_F(SyncScenarioTest, EmptyMonitorReceivesEveryKeyFamily) {
     workload->submit_operation(*cluster);
     cluster->scheduler.run_for(20ms);
   }
+  // A tenant sends every second write of such a key, so one of the two has a quota record.
+  for (const char* key : {"key9/0", "key9/1"})
+    workload->submit_put(*cluster, key, std::string(16 << 10, 'v'));
+  put_keys(40);
   wait_for_trim();
   cluster->restart_monitor(ids[4], Damage::empty);
   wait_until([this] { return has_synced(ids[4]); });
   std::set<monitor::Family> families;
   for (const auto& [key, value] : dump_records(ids[4]))
     families.insert(static_cast<monitor::Family>(key.front()));
-  families.erase(monitor::Family::quota);  // It has records only if a tenant was a key's last writer.
-  EXPECT_EQ(families, (std::set{monitor::Family::access, monitor::Family::event, monitor::Family::feature,
-                                monitor::Family::history, monitor::Family::key_value, monitor::Family::map,
-                                monitor::Family::retry}));
+  EXPECT_EQ(families,
+            (std::set{monitor::Family::access, monitor::Family::event, monitor::Family::feature,
+                      monitor::Family::history, monitor::Family::key_value, monitor::Family::large_value,
+                      monitor::Family::map, monitor::Family::quota, monitor::Family::retry}));
   verify_cluster();
 }
 
