@@ -46,4 +46,4 @@ The audit's first scenario used `admin.*` certificates, whose sessions a daemon 
 ## Limits
 
 - A client chooses its own number, so only a revocation stops one that does not follow the protocol.
-- A daemon that misses both the addition and the expiry of an entry never resets that client's sessions.
+- The clients of release 0.4.0 can only be fenced by certificate name: see [bug 541](bug-541-old-client-cannot-be-fenced.md).

@@ -146,7 +146,7 @@ class Session {
   void abort_connection() const;
 
   [[nodiscard]] const std::string& get_peer_name() const;
-  // Empty unless the peer is a client of release 0.5.0 or later.
+  // Empty unless the peer is a client.
   [[nodiscard]] ClientId get_peer_client_id() const;
   // Whether the peer's work must be dropped: it has been blocklisted since this session began, or the key of
   // its latest connection is revoked. Call it under the lock that orders the writes. It takes no lock itself.

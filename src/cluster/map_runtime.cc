@@ -22,6 +22,28 @@ constexpr Duration kLaggingMonitorRetryDelay = std::chrono::milliseconds(20);
 // Any client can name an epoch that does not exist, so this bounds the load on the monitors.
 constexpr Duration kEpochRequestInterval = std::chrono::milliseconds(100);
 
+// `known_map` is the one before `update`. Errors: corrupt_data.
+Result<void> apply_fences(Messenger& messenger, const map::DaemonMap& known_map,
+                          const map::proto::MapUpdate& update) {
+  const auto missed = known_map.get_blocklist().list_missed_fences(update, known_map.get_epoch());
+  SEQLINK_RETURN_IF_ERROR(missed);
+  const auto changes = known_map.get_blocklist().list_changes(update, known_map.get_epoch());
+  SEQLINK_RETURN_IF_ERROR(changes);
+  std::vector<BlocklistEntry> steps;
+  for (const ClientId& id : missed->client_ids)
+    steps.insert(steps.end(), {{id, kMinBlocklistDuration}, {id}});
+  steps.insert(steps.end(), changes->begin(), changes->end());
+  if (!steps.empty()) detail::MapAccess::update_blocklist(messenger, steps);
+  if (missed->has_unknown_clients) {
+    SEQLINK_LOG(warning,
+                "{}: resetting every client's session, because a blocklist entry has begun and ended after "
+                "map epoch {}",
+                messenger.get_name(), known_map.get_epoch().value);
+    detail::MapAccess::fence_all_clients(messenger);
+  }
+  return {};
+}
+
 }  // namespace
 
 MapRuntime::MapRuntime(ProcessConfig config, std::function<void(const DaemonList&)> on_map_change)
@@ -405,11 +427,7 @@ void MapRuntime::close_monitor_session(const std::string& monitor_name) {
 
 Result<MapChanges> MapRuntime::apply_map_update(const map::proto::MapUpdate& update) {
   // A thread that sees the new epoch must find the clients fenced.
-  if (!process_config_.messenger.is_client) {
-    const auto changes = map_.get_blocklist().list_changes(update, map_.get_epoch());
-    SEQLINK_RETURN_IF_ERROR(changes);
-    if (!changes->empty()) detail::MapAccess::update_blocklist(*messenger_, *changes);
-  }
+  if (!process_config_.messenger.is_client) SEQLINK_RETURN_IF_ERROR(apply_fences(*messenger_, map_, update));
   const std::lock_guard lock(mutex_);
   return map_.apply_update(update);
 }

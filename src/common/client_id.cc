@@ -45,7 +45,10 @@ std::string make_client_peer_name(std::string_view certificate_name, std::uint64
                             : fmt::format("{}#{:016x}.{:016x}", certificate_name, client_number, instance);
 }
 
+bool is_shared_client_id(std::string_view client_id) { return client_id.ends_with("@0000000000000000"); }
+
 std::string get_peer_name_prefix(std::string_view client_id) {
+  if (is_shared_client_id(client_id)) return fmt::format("{}#", client_id.substr(0, client_id.find('@')));
   std::string prefix = std::string(client_id) + '.';
   std::ranges::replace(prefix, '@', '#');
   return prefix;
@@ -61,7 +64,9 @@ ClientId get_client_id(std::string_view peer_name) {
   const std::string_view name = get_certificate_name(peer_name);
   const std::string_view suffix = peer_name.substr(std::min(name.size() + 1, peer_name.size()));
   const std::string_view number = suffix.substr(0, kNumberDigitCount);
-  if (!is_client_number(number) || !suffix.substr(kNumberDigitCount).starts_with('.')) return {};
+  if (name == peer_name) return {};
+  if (!is_client_number(number) || !suffix.substr(kNumberDigitCount).starts_with('.'))
+    return make_client_id(name, 0);
   return fmt::format("{}@{}", name, number);
 }
 

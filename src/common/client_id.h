@@ -1,5 +1,6 @@
 // The two names of a client: its ClientId, NAME@NUMBER, and the peer name of one of its sessions,
 // NAME#NUMBER.INSTANCE. A client of release 0.4.0 has no number, and its peer name is NAME#INSTANCE.
+// Nothing links the sessions of one such process, so all those of a certificate name share the number 0.
 #pragma once
 
 #include "seqlink/types.h"
@@ -10,7 +11,9 @@ namespace seqlink {
 // With a `client_number` of 0, it has the form of release 0.4.0.
 [[nodiscard]] std::string make_client_peer_name(std::string_view certificate_name,
                                                 std::uint64_t client_number, std::uint64_t instance);
-// How the peer name of each session of that client starts. Precondition: `client_id` is valid.
+[[nodiscard]] bool is_shared_client_id(std::string_view client_id);
+// How the peer name of each session of that client starts. The prefix of a shared ID also matches other
+// clients. Precondition: `client_id` is valid.
 [[nodiscard]] std::string get_peer_name_prefix(std::string_view client_id);
 
 // The number of this process for MessengerConfig::client_index. It is random, differs in a forked child, and

@@ -83,6 +83,8 @@ std::string_view to_string(ResetReason reason) {
       return "map_epoch_timeout";
     case ResetReason::map_epoch_unsupported:
       return "map_epoch_unsupported";
+    case ResetReason::fence_missed:
+      return "fence_missed";
   }
   return "unknown";
 }

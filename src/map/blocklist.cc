@@ -73,10 +73,24 @@ Result<std::vector<BlocklistEntry>> Blocklist::list_changes(const proto::MapUpda
   return sorted_changes;
 }
 
+Result<MissedFences> Blocklist::list_missed_fences(const proto::MapUpdate& update,
+                                                   MapEpoch known_epoch) const {
+  if (known_epoch == MapEpoch{}) return MissedFences();  // No session opens before the first map.
+  const Result<std::vector<BlocklistEntry>> records = decode_blocklist_records(update.blocklist_records());
+  SEQLINK_RETURN_IF_ERROR(records);
+  MissedFences missed{.has_unknown_clients = update.removed_entry_epoch() > known_epoch.value};
+  for (const BlocklistEntry& record : *records) {
+    if (is_removal(record) && record.epoch > known_epoch && !entries_.contains(record.client_id))
+      missed.client_ids.push_back(record.client_id);
+  }
+  return missed;
+}
+
 void Blocklist::apply_changes(const proto::MapUpdate& update, const std::vector<BlocklistEntry>& changes) {
   for (const BlocklistEntry& change : changes) {
     if (is_removal(change)) {
-      entries_.erase(change.client_id);
+      if (const auto removed = entries_.extract(change.client_id))
+        removed_entry_epoch_ = std::max(removed_entry_epoch_, removed.mapped().epoch);
       // Only a monitor makes updates, and it applies one epoch at a time.
       if (!update.has_compact_records()) removals_.push_back(change);
     } else {
@@ -84,6 +98,7 @@ void Blocklist::apply_changes(const proto::MapUpdate& update, const std::vector<
       addition_epoch_ = std::max(addition_epoch_, change.epoch);
     }
   }
+  removed_entry_epoch_ = std::max(removed_entry_epoch_, MapEpoch{update.removed_entry_epoch()});
   if (update.is_whole_blocklist() || update.has_compact_records()) forgotten_epoch_ = {update.epoch()};
   for (; removals_.size() > kMaxRemovalCount; removals_.pop_front())
     forgotten_epoch_ = std::max(forgotten_epoch_, removals_.front().epoch);
@@ -93,6 +108,7 @@ void Blocklist::add_changes(proto::MapUpdate& update) const {
   const MapEpoch base_epoch{update.base_epoch()};
   const bool is_whole = base_epoch < forgotten_epoch_;
   update.set_is_whole_blocklist(is_whole);
+  if (is_whole) update.set_removed_entry_epoch(removed_entry_epoch_.value);
   // Of several records for one client, the last counts.
   for (const BlocklistEntry& removal : removals_) {
     if (!is_whole && removal.epoch > base_epoch)

@@ -28,11 +28,21 @@ using BlocklistEntries = std::map<ClientId, BlocklistEntry, std::less<>>;
 [[nodiscard]] Result<std::vector<BlocklistEntry>> decode_blocklist_records(
     const google::protobuf::RepeatedPtrField<std::string>& records);
 
+// The entries that were both added and removed after a subscriber's epoch. A daemon must still end the
+// sessions that those clients have, because they can hold requests from before the fence.
+struct MissedFences {
+  std::vector<ClientId> client_ids;
+  bool has_unknown_clients = false;  // The monitor has forgotten which clients they were.
+};
+
 class Blocklist {
  public:
   // What `update` changes in this list, which is that of `known_epoch`. Errors: corrupt_data.
   [[nodiscard]] Result<std::vector<BlocklistEntry>> list_changes(const proto::MapUpdate& update,
                                                                  MapEpoch known_epoch) const;
+  // Errors: corrupt_data.
+  [[nodiscard]] Result<MissedFences> list_missed_fences(const proto::MapUpdate& update,
+                                                        MapEpoch known_epoch) const;
   // `changes` is the result of list_changes.
   void apply_changes(const proto::MapUpdate& update, const std::vector<BlocklistEntry>& changes);
   // Adds the changes after update.base_epoch, or the whole list if some of the removals are forgotten.
@@ -42,12 +52,15 @@ class Blocklist {
   [[nodiscard]] const BlocklistEntries& get_entries() const { return entries_; }
   // The last epoch that has added an entry.
   [[nodiscard]] MapEpoch get_addition_epoch() const { return addition_epoch_; }
+  // The highest epoch that an entry had at its removal.
+  [[nodiscard]] MapEpoch get_removed_entry_epoch() const { return removed_entry_epoch_; }
 
  private:
   BlocklistEntries entries_;
   std::deque<BlocklistEntry> removals_;  // In the order of their epochs. All those after forgotten_epoch_.
   MapEpoch forgotten_epoch_;
   MapEpoch addition_epoch_;
+  MapEpoch removed_entry_epoch_;
 };
 
 }  // namespace seqlink::map

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/client_id.h"
 #include "common/result.h"
 
 namespace seqlink::map {
@@ -56,7 +57,8 @@ Result<void> check_not_fenced(const Blocklist& blocklist, const BlocklistEntries
   const auto change = changes.find(id);
   if (blocklist.find_entry(id) == nullptr && (change == changes.end() || is_removal(change->second)))
     return {};
-  return make_error(ErrorCode::fenced, fmt::format("the client {} is on the blocklist", id));
+  return make_error(is_shared_client_id(id) ? ErrorCode::permission_denied : ErrorCode::fenced,
+                    fmt::format("the client {} is on the blocklist", id));
 }
 
 Result<void> check_blocklist_support(const DaemonMap& map) {

@@ -5,7 +5,8 @@
 
 namespace seqlink::map {
 
-// Errors: fenced, if the client with `peer_name` is on the blocklist, or `changes` adds it.
+// Errors: fenced, if the client with `peer_name` is on the blocklist, or `changes` adds it. A client of
+// release 0.4.0 would retry after that code, so it gets permission_denied.
 [[nodiscard]] Result<void> check_not_fenced(const Blocklist& blocklist, const BlocklistEntries& changes,
                                             std::string_view peer_name);
 // Errors: unavailable, if a daemon that is not retired would ignore the blocklist.

@@ -1,6 +1,7 @@
 #include "map/map_store.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "common/log.h"
 #include "common/result.h"
@@ -13,6 +14,7 @@ constexpr std::string_view kDaemonKeyPrefix = "daemon/";
 constexpr std::string_view kValueKeyPrefix = "value/";
 constexpr std::string_view kBlocklistKeyPrefix = "blocklist/";
 constexpr std::string_view kClusterKey = "cluster";
+constexpr std::string_view kRemovedEntryKey = "removed_entry";
 // A page ends with the command that reaches this size. It shares a channel with urgent updates.
 constexpr std::size_t kHistoryPageBytes = std::size_t{256} << 10;
 // Incarnations follow the wall clock in microseconds, so this covers clocks that are up to 8 years ahead.
@@ -66,6 +68,11 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
       whole_map.add_value_records(std::string(value));
     } else if (key.starts_with(kBlocklistKeyPrefix)) {
       whole_map.add_blocklist_records(std::string(value));
+    } else if (key == kRemovedEntryKey) {
+      std::uint64_t epoch = 0;
+      if (std::from_chars(value.data(), value.data() + value.size(), epoch).ec != std::errc{})
+        invalid_key = key;
+      whole_map.set_removed_entry_epoch(epoch);
     } else if (key == kClusterKey) {
       whole_map.set_cluster_record(std::string(value));
     } else if (const auto body = decode_map_message(value);
@@ -149,6 +156,10 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
     const BlocklistEntry& change = blocklist_changes[static_cast<std::size_t>(index)];
     writes.push_back({std::string(kBlocklistKeyPrefix) + change.client_id,
                       is_removal(change) ? std::nullopt : std::optional(update.blocklist_records(index))});
+  }
+  if (std::ranges::any_of(blocklist_changes, is_removal)) {
+    writes.push_back({std::string(kRemovedEntryKey),
+                      std::to_string(map_.get_blocklist().get_removed_entry_epoch().value)});
   }
   if (!update.cluster_record().empty()) writes.push_back({std::string(kClusterKey), update.cluster_record()});
   if (starts_history) {

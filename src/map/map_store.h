@@ -4,6 +4,7 @@
 //   cluster       a proto::ClusterRecord, once it has changed
 //   daemon/NAME   a proto::DaemonRecord
 //   epoch/NUMBER  the command that created the epoch, for the last kRetainedEpochCount; NUMBER has 20 digits
+//   removed_entry Blocklist::get_removed_entry_epoch in decimal, once an entry has been removed
 //   skip/NUMBER   the same, permanently, if the command started a history and so skipped epochs
 //   value/KEY     a proto::ValueRecord
 //

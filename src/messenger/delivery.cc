@@ -15,6 +15,8 @@ using session::ReleasedBy;
 
 namespace {
 
+constexpr Duration kMaxCoarseClockLag = std::chrono::milliseconds(20);  // Two ticks at the lowest rate.
+
 // Clock, as of the kernel's last tick. It costs a fraction of Clock::now().
 TimePoint read_coarse_clock() {
   timespec time{};
@@ -49,7 +51,9 @@ PendingDelivery::~PendingDelivery() {
 void PendingDelivery::record_call_if_slow(std::string_view result) const {
   const PeerLink& link = *handle->link;
   session::SlowCallLog& slow_calls = *link.get_shard().get_peer_settings().slow_calls;
-  const TimePoint now = read_coarse_clock();
+  if (!slow_calls.is_slow(arrival_time_, read_coarse_clock() + kMaxCoarseClockLag)) return;
+  // With the coarse clock, a call could appear shorter than the calls that its handler has waited for.
+  const TimePoint now = Clock::now();
   if (!slow_calls.is_slow(arrival_time_, now)) return;
   const FallbackScope fallback_scope;
   const TimePoint dispatch_time = std::max(arrival_time_, dispatch_time_);

@@ -18,7 +18,10 @@ class MapAccess {
   // Dispatches the messages that wait for `epoch` or an earlier one.
   static void set_map_epoch(Messenger& messenger, MapEpoch epoch);
   // When this returns, the added clients' sessions are fenced, and new ones are refused.
+  // An addition that its removal follows fences only the existing sessions.
   static void update_blocklist(Messenger& messenger, std::span<const BlocklistEntry> changes);
+  // Fences the existing sessions of every client, with fence_missed.
+  static void fence_all_clients(Messenger& messenger);
   // For a messenger with only the monitors' sessions. It holds no buffer of the application, so its shutdown
   // must not wait for release callbacks, which can need a lock that the caller holds.
   static void skip_release_wait(Messenger& messenger);

@@ -125,7 +125,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void handle_rebind();
   void set_may_connect(bool may_connect);
   void change_identity(std::optional<session::Identity> identity, ResetReason reason);
-  void fence_client();
+  void fence_client(ResetReason reason);
   // Call after the runtime's revoked keys have grown.
   void apply_revocations();
   // Makes sends and waits fail with shutting_down.

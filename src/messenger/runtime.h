@@ -60,6 +60,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   // runtime_fencing.cc
   void update_blocklist(std::span<const BlocklistEntry> changes);
+  void fence_all_clients();
   void set_revoked_keys(std::set<std::string> key_fingerprints);
   // The caller may hold a link's mutex.
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const;

@@ -17,25 +17,40 @@ void MapAccess::update_blocklist(Messenger& messenger, std::span<const Blocklist
   messenger.runtime_->update_blocklist(changes);
 }
 
+void MapAccess::fence_all_clients(Messenger& messenger) { messenger.runtime_->fence_all_clients(); }
+
 void MapAccess::skip_release_wait(Messenger& messenger) { messenger.runtime_->skip_release_wait(); }
 
 // handle_accepted holds the table's mutex too, so no session of an added client starts afterward.
 void Runtime::update_blocklist(std::span<const BlocklistEntry> changes) {
   const MutexLock lock(table_mutex_);
+  std::set<ClientId> added_ids;
   for (const BlocklistEntry& entry : changes) {
     if (entry.duration == Duration::zero()) {
       blocklist_.erase(entry.client_id);
       continue;
     }
     blocklist_.insert(entry.client_id);
+    added_ids.insert(entry.client_id);
     const std::string prefix = get_peer_name_prefix(entry.client_id);
     for (auto next = links_.lower_bound(prefix); next != links_.end() && next->first.starts_with(prefix);
-         ++next)
-      next->second->fence_client();
+         ++next) {
+      if (get_client_id(next->first) == entry.client_id) next->second->fence_client(ResetReason::peer_fenced);
+    }
   }
   for (const auto& weak_link : removed_links_) {
-    if (const auto link = weak_link.lock(); link && is_blocklisted(link->get_name())) link->fence_client();
+    if (const auto link = weak_link.lock(); link && added_ids.contains(get_client_id(link->get_name())))
+      link->fence_client(ResetReason::peer_fenced);
   }
+}
+
+void Runtime::fence_all_clients() {
+  const MutexLock lock(table_mutex_);
+  const auto fence_if_client = [](const std::shared_ptr<PeerLink>& link) {
+    if (link && !get_client_id(link->get_name()).empty()) link->fence_client(ResetReason::fence_missed);
+  };
+  for (const auto& [name, link] : links_) fence_if_client(link);
+  for (const auto& weak_link : removed_links_) fence_if_client(weak_link.lock());
 }
 
 bool Runtime::is_blocklisted(std::string_view peer_name) const {
@@ -64,10 +79,10 @@ bool Runtime::is_key_revoked(const std::string& key_fingerprint) const {
   return revoked_keys_.contains(key_fingerprint);
 }
 
-void PeerLink::fence_client() {
+void PeerLink::fence_client(ResetReason reason) {
   is_blocklisted_ = true;
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    if (!peer.is_removable()) peer.fence_client(Clock::now());
+    if (!peer.is_removable()) peer.fence_client(reason, Clock::now());
   });
 }
 

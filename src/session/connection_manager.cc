@@ -62,7 +62,8 @@ Result<void> check_incarnation(Identity identity, Incarnation max_incarnation) {
 // After a change of incarnation, a Restart or the next handshake gives the peer the exact reason.
 std::optional<wire::Close::Cause> get_close_cause(ResetReason reason) {
   if (reason == ResetReason::local_close || reason == ResetReason::shutdown ||
-      reason == ResetReason::session_timeout || reason == ResetReason::map_epoch_unsupported)
+      reason == ResetReason::session_timeout || reason == ResetReason::map_epoch_unsupported ||
+      reason == ResetReason::fence_missed)
     return wire::Close::Cause::closed;
   if (reason == ResetReason::message_too_large) return wire::Close::Cause::message_too_large;
   if (reason == ResetReason::delivery_abandoned) return wire::Close::Cause::delivery_abandoned;
@@ -472,6 +473,8 @@ void ConnectionManager::close_candidates(std::initializer_list<Candidate::State>
 
 void ConnectionManager::reset_session(ResetReason reason, Disposal disposal, TimePoint now) {
   const bool has_client = context_.settings.is_client || context_.is_peer_client;
+  if (reason == ResetReason::fenced)
+    last_connection_error_ = {ErrorCode::fenced, "the peer has this client on its blocklist"};
   if (const ConnectionId connection = active_.id; connection.value != 0) {
     ControlBuffer buffer;
     wire::FrameWriter writer(buffer);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "common/result.h"
 
 namespace seqlink::session {
@@ -96,18 +97,19 @@ Result<void> Peer::handle_frame_before_resume(const wire::Frame& frame, TimePoin
 }
 
 void Peer::handle_close(ConnectionId connection, const wire::Close& close, TimePoint now) {
-  if (close.cause == wire::Close::Cause::peer_limit) {
-    connections_.close_connection(
-        connection,
-        {ErrorCode::resource_exhausted,
-         "the peer has reached its session limit (max_peer_count), and this certificate "
-         "name has its share"},
-        now);
-  } else if (close.cause == wire::Close::Cause::tenant_limit) {
-    connections_.close_connection(
-        connection,
-        {ErrorCode::resource_exhausted, "this certificate name is at its limit max_sessions on the peer"},
-        now);
+  if (close.cause == wire::Close::Cause::peer_limit || close.cause == wire::Close::Cause::tenant_limit) {
+    const Error error{ErrorCode::resource_exhausted,
+                      close.cause == wire::Close::Cause::tenant_limit
+                          ? "this certificate name is at its limit max_sessions on the peer"
+                          : "the peer has reached its session limit (max_peer_count), and this certificate "
+                            "name has its share"};
+    // Otherwise the application sees only timeouts. The dials that follow are not logged.
+    if (const auto& last_error = connections_.get_last_error();
+        !last_error || last_error->code != error.code) {
+      SEQLINK_LOG(warning, "{}: {} refuses the session: {}", context_.settings.local_name, context_.peer_name,
+                  error.message);
+    }
+    connections_.close_connection(connection, error, now);
   } else if (close.cause == wire::Close::Cause::fenced && context_.settings.is_client && context_.session) {
     connections_.reset_session(ResetReason::fenced, Disposal::close, now);
   } else if (is_established(connection)) {

@@ -167,7 +167,7 @@ class Peer {
     return connection == get_active_connection() && connections_.is_streaming();
   }
   // Ends the session of a blocklisted client, and stops the Peer. No further message is dispatched.
-  void fence_client(TimePoint now);
+  void fence_client(ResetReason reason, TimePoint now);
   // Closes the active connection, whose key is revoked, and drops what has not been dispatched. The session
   // stays, so a peer that returns with another key replays those messages.
   void revoke_connection(TimePoint now);

@@ -3,8 +3,8 @@
 
 namespace seqlink::session {
 
-void Peer::fence_client(TimePoint now) {
-  connections_.change_identity(std::nullopt, ResetReason::peer_fenced, now);
+void Peer::fence_client(ResetReason reason, TimePoint now) {
+  connections_.change_identity(std::nullopt, reason, now);
   discard_ended_sessions_messages();
 }
 

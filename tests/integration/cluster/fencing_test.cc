@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "integration/cluster/member_fixture.h"
+#include "messenger/map_access.h"
 #include "seqlink/cluster_client.h"
 
 namespace seqlink::test {
@@ -37,7 +38,9 @@ class FencingTest : public ClusterMemberTest {
     std::ignore = create_client("client.0");  // Issues the certificate.
   }
 
-  Daemon& start_daemon(std::size_t index) {
+  Daemon& start_daemon(std::size_t index) { return start_daemon(load_config(index)); }
+
+  Daemon& start_daemon(const ClusterConfig& config) {
     Daemon& daemon = daemons.emplace_back();
     const auto handle_message = [&daemon](Delivery& delivery) {
       EXPECT_GE(daemon.reported_epoch.load(), delivery.message.min_map_epoch);
@@ -56,7 +59,7 @@ class FencingTest : public ClusterMemberTest {
       daemon.reset_reasons.push_back(notice.reason);
     };
     daemon.member = unwrap_result(ClusterMember::create(
-        load_config(index), {.on_message = handle_message, .on_reset = handle_reset},
+        config, {.on_message = handle_message, .on_reset = handle_reset},
         {.on_map_change = [&daemon](const DaemonList& changes) { daemon.reported_epoch = changes.epoch; }}));
     unwrap_result(daemon.member->wait_until_joined(kTimeout));
     return daemon;
@@ -144,7 +147,9 @@ TEST_F(FencingTest, FenceDiscardsQueuedMessagesMarksHeldOnesAndRefusesNewSession
   accepted_session.resume_delivery(0);
   EXPECT_EQ(held_call.get(), "fenced");
   EXPECT_EQ(session.send({}).error(), ErrorCode::fenced);
-  EXPECT_EQ(start_call(open_session(client->get_messenger()), "refused").get(), "fenced");
+  const Session refused_session = open_session(client->get_messenger());
+  EXPECT_EQ(start_call(refused_session, "refused").get(), "fenced");
+  EXPECT_EQ(refused_session.get_status().last_connection_error_code, ErrorCode::fenced);
   // A daemon that boots later has the entry before its first session.
   Daemon& later_daemon = start_daemon(1);
   EXPECT_EQ(start_call(open_session(client->get_messenger(), 1), "refused").get(), "fenced");
@@ -202,6 +207,46 @@ TEST_F(FencingTest, EntryExpiresInAnEpochOfItsOwn) {
     for (const BlocklistEntry& entry : change.blocklist) durations.push_back(entry.duration);
   }
   EXPECT_THAT(durations, ElementsAre(1s, 0s));
+}
+
+TEST_F(FencingTest, DaemonThatMissesAWholeEntryStillFencesTheSessionsOfThatClient) {
+  ClusterConfig config = load_config(0);
+  const std::string follower_name = wait_for_leader() == "monitor.0" ? "monitor.1" : "monitor.0";
+  config.monitors = {{follower_name, config.monitors.at(follower_name)}};
+  Daemon& daemon = start_daemon(config);
+  const auto client = start_client();
+  const auto other_client = start_client(1);
+  const Session other_session = open_session(other_client->get_messenger());
+  EXPECT_EQ(start_call(other_session, "write").get(), "0");
+  std::future<std::string> held_call = start_call(open_session(client->get_messenger()), "hold");
+  wait_until("the request", [&] { return daemon.copy_list(&Daemon::held_requests).size() == 1; });
+
+  pause_process(follower_name);
+  unwrap_result(get_client().blocklist_client(client->get_client_id()));
+  const MapEpoch epoch = unwrap_result(get_client().unblocklist_client(client->get_client_id()));
+  kill_process(follower_name);
+  unwrap_result(daemon.member->wait_for_map_epoch(epoch, kTimeout));
+  ASSERT_TRUE(daemon.copy_list(&Daemon::held_requests)[0].is_fenced());
+  EXPECT_EQ(held_call.get(), "fenced");
+  EXPECT_EQ(start_call(open_session(client->get_messenger()), "again").get(), "0");
+  EXPECT_EQ(start_call(other_session, "write").get(), "0");
+}
+
+TEST_F(FencingTest, MissedEntryOfAnUnknownClientResetsEveryClientWithoutTheErrorFenced) {
+  Daemon& daemon = start_daemon(0);
+  const Session daemon_session = open_session(start_daemon(1).member->get_messenger());
+  EXPECT_EQ(start_call(daemon_session, "write").get(), "0");
+  const auto client = start_client();
+  std::future<std::string> held_call = start_call(open_session(client->get_messenger()), "hold");
+  wait_until("the request", [&] { return daemon.copy_list(&Daemon::held_requests).size() == 1; });
+
+  detail::MapAccess::fence_all_clients(daemon.member->get_messenger());
+  EXPECT_TRUE(daemon.copy_list(&Daemon::held_requests)[0].is_fenced());
+  EXPECT_EQ(held_call.get(), "session_reset");
+  EXPECT_EQ(start_call(open_session(client->get_messenger()), "again").get(), "0");
+  EXPECT_EQ(start_call(daemon_session, "write").get(), "0");
+  wait_until("the notice", [&] { return !daemon.copy_list(&Daemon::reset_reasons).empty(); });
+  EXPECT_THAT(daemon.copy_list(&Daemon::reset_reasons), ElementsAre(ResetReason::fence_missed));
 }
 
 TEST_F(FencingTest, MissingEpochHoldsOneChannelThenRejectsACallOrResetsTheSession) {

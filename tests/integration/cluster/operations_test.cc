@@ -78,6 +78,30 @@ TEST_F(OperationsTest, SlowCallsNameThePeerAndTheStageOnBothSides) {
   EXPECT_EQ(get_messenger(0).get_metrics().slow_call_count, 3);
 }
 
+TEST_F(OperationsTest, SlowCallIsNotShorterThanItsHandler) {
+  start_cluster({.monitor_count = 1, .daemon_count = 2});
+  ClusterConfig config = load_config(1);
+  config.messenger.slow_call_threshold = 10ms;
+  SharedList<Duration> handler_times;
+  const auto handle_call = [&](Delivery& delivery) {
+    const TimePoint start_time = Clock::now();
+    std::this_thread::sleep_for(11500us);  // No multiple of the kernel's tick.
+    const Duration handler_time = Clock::now() - start_time;
+    std::ignore = delivery.reply({.channel = 1});
+    handler_times.append_value(handler_time);
+  };
+  const auto server = unwrap_result(ClusterMember::create(config, {.on_message = handle_call}));
+  start_member(load_config(0));
+  const Session session = unwrap_result(get_messenger(0).open_session("daemon.1"));
+  for (std::size_t index = 0; index < 8; ++index) {
+    ASSERT_TRUE(session.call({}, Duration::max(), [](CallResult&) {}));
+    const Duration handler_time = handler_times.take_values(1).at(0);
+    const std::vector<SlowCall> calls = server->get_messenger().list_slow_calls();
+    ASSERT_EQ(calls.size(), index + 1);
+    EXPECT_GE(calls.back().stage_times[static_cast<std::size_t>(CallStage::handler)], handler_time);
+  }
+}
+
 TEST_F(OperationsTest, QuotaReachesRunningAndLaterDaemons) {
   start_cluster({.monitor_count = 1, .daemon_count = 2});
   std::ignore = create_client("client.a");  // Issues the certificate.

@@ -260,3 +260,25 @@ def test_blocklist_waits_for_the_last_daemon_and_keeps_an_old_one_from_booting(p
     wait_until(
         lambda: cluster.run_json(BINARY_DIRECTORY, "daemon", "list")["daemons"][0]["version"] == "0.4.0"
     )
+
+
+def test_clients_of_the_previous_release_are_fenced_by_their_shared_id(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", 1, daemon_count=1)
+    cluster.start_monitor(0, BINARY_DIRECTORY)
+    config_path = cluster.directory / "daemon.0/seqlink.toml"
+    process_group.start_program(BINARY_DIRECTORY / "seqlink-load", "--config", config_path)
+    cluster.run_json(BINARY_DIRECTORY, "status", "--wait=100", "--daemons=1")
+    cluster.run_json(PREVIOUS_DIRECTORY, "sessions", "daemon.0")
+
+    def run_old_client(*arguments):
+        command = [PREVIOUS_DIRECTORY / "seqlink", *arguments, "-d", cluster.directory]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    fence = cluster.run_json(BINARY_DIRECTORY, "blocklist", "add", "admin.0#0123456789abcdef")
+    assert fence["client_id"] == "admin.0@0000000000000000"
+    assert "is on the blocklist" in run_old_client("kv", "put", "counter", "stale").stderr
+    wait_until(lambda: run_old_client("sessions", "daemon.0", "--timeout=1").returncode != 0)
+    cluster.run_json(BINARY_DIRECTORY, "sessions", "daemon.0")
+    cluster.run_json(BINARY_DIRECTORY, "blocklist", "remove", fence["client_id"])
+    cluster.increment_counter()
+    cluster.run_json(PREVIOUS_DIRECTORY, "sessions", "daemon.0", "--timeout=100")

@@ -196,6 +196,9 @@ void DaemonProcess::close_monitor_session(const std::string& monitor_name) {
 }
 
 Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& update) {
+  const MapEpoch known_epoch = map_.get_epoch();
+  const map::MissedFences missed = map_.get_blocklist().list_missed_fences(update, known_epoch).value();
+  const map::BlocklistEntries known_entries = map_.get_blocklist().get_entries();
   auto changes = map_.apply_update(update);
   ++update_count_;
   const auto& history = monitors_.get_history();
@@ -217,6 +220,23 @@ Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& 
           history[epoch].get_values().get_values_by_key() == map_.get_values().get_values_by_key() &&
           history[epoch].get_blocklist().get_entries() == map_.get_blocklist().get_entries(),
       "the map of {} differs from the committed map at epoch {}", slot_.name, epoch);
+  // Each client that was blocklisted in between is fenced, and every client only after such an entry has
+  // ended.
+  bool has_ended_entry = false;
+  for (std::uint64_t skipped = known_epoch.value + 1;
+       known_epoch != MapEpoch{} && skipped < std::min<std::uint64_t>(epoch, history.size()); ++skipped) {
+    for (const auto& [id, entry] : history[skipped].get_blocklist().get_entries()) {
+      const BlocklistEntry* last_entry = map_.get_blocklist().find_entry(id);
+      has_ended_entry |= entry.epoch > known_epoch && (last_entry == nullptr || *last_entry != entry);
+      environment_.require_invariant(last_entry != nullptr || known_entries.contains(id) ||
+                                         missed.has_unknown_clients ||
+                                         std::ranges::count(missed.client_ids, id) > 0,
+                                     "{} has missed the fence of {} in epoch {}", slot_.name, id, skipped);
+    }
+  }
+  environment_.require_invariant(
+      has_ended_entry || (!missed.has_unknown_clients && missed.client_ids.empty()),
+      "{} fences a client without a cause at epoch {}", slot_.name, epoch);
   return changes;
 }
 

@@ -379,6 +379,7 @@ void Checker::check_reset_cause(const SessionRecord& session) {
       has_cause = process.is_fenced;
       break;
     case ResetReason::peer_fenced:
+    case ResetReason::fence_missed:
       has_cause = session.link->is_fenced;
       break;
     case ResetReason::map_epoch_timeout:

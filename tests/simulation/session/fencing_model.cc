@@ -39,7 +39,8 @@ void FencingModel::fence_client(Process& client) {
       for (Link* link : daemon.list_links()) {
         if (get_client_id(link->peer_name) != id) continue;
         link->is_fenced = true;
-        link->update_peer([&](Peer& peer) { peer.fence_client(world_.scheduler.get_time()); });
+        link->update_peer(
+            [&](Peer& peer) { peer.fence_client(ResetReason::peer_fenced, world_.scheduler.get_time()); });
       }
     });
   }

@@ -3,6 +3,7 @@
 
 #include "common/client_id.h"
 #include "map/blocklist_operations.h"
+#include "map/map_store.h"
 
 namespace seqlink::map {
 namespace {
@@ -97,14 +98,52 @@ TEST(BlocklistTest, SubscriberAtAnyEpochGetsExactlyWhatItLacks) {
   EXPECT_TRUE(monitor.make_update({1}, UpdateFormat::compact).is_whole_blocklist());
 }
 
+TEST(BlocklistTest, SubscriberLearnsOfAnEntryThatHasBegunAndEndedAlsoFromARestartedMonitor) {
+  MapStore monitor;
+  std::map<std::string, std::string> store;
+  const auto commit_change = [&](std::uint64_t number, Duration duration) {
+    proto::MapMessage body;
+    proto::MapUpdate& update = *body.mutable_update();
+    update.set_base_epoch(monitor.get_map().get_epoch().value);
+    update.set_epoch(update.base_epoch() + 1);
+    update.add_blocklist_records(
+        encode_blocklist_record({make_client_id("client.0", number), duration, {update.epoch()}}));
+    for (const StoreWrite& write : monitor.apply_command(encode_map_message(body).payload.get_text()))
+      write.value ? void(store[write.key] = *write.value) : void(store.erase(write.key));
+    return monitor.get_map();
+  };
+  const auto list_missed_fences = [&](const DaemonMap& map) {
+    const proto::MapUpdate update = monitor.get_map().make_update(map.get_epoch(), UpdateFormat::compact);
+    return map.get_blocklist().list_missed_fences(update, map.get_epoch()).value();
+  };
+  const DaemonMap earlier_subscriber = commit_change(1, 1h);
+  const DaemonMap later_subscriber = commit_change(2, 1h);
+  commit_change(2, 0s);
+  commit_change(1, 0s);
+  EXPECT_EQ(list_missed_fences(earlier_subscriber).client_ids, std::vector{make_client_id("client.0", 2)});
+  EXPECT_FALSE(list_missed_fences(earlier_subscriber).has_unknown_clients);
+  EXPECT_TRUE(list_missed_fences(later_subscriber).client_ids.empty());
+
+  ASSERT_TRUE(monitor.load_map([&](const StoreVisitor& visit) -> Result<void> {
+    for (const auto& [key, value] : store) visit(key, value);
+    return {};
+  }));
+  EXPECT_TRUE(list_missed_fences(earlier_subscriber).has_unknown_clients);
+  EXPECT_FALSE(list_missed_fences(later_subscriber).has_unknown_clients);
+  EXPECT_FALSE(list_missed_fences(DaemonMap()).has_unknown_clients);
+}
+
 TEST(ClientIdTest, FollowsFromEachPeerNameOfTheClient) {
   const ClientId id = make_client_id("client.0", 0xabc);
   EXPECT_EQ(id, "client.0@0000000000000abc");
   EXPECT_EQ(get_client_id(make_client_peer_name("client.0", 0xabc, 1)), id);
   EXPECT_TRUE(make_client_peer_name("client.0", 0xabc, 2).starts_with(get_peer_name_prefix(id)));
-  for (const std::string& name : {make_client_peer_name("client.0", 0, 0xabc), std::string("daemon.0"),
-                                  std::string("client.0#"), std::string("client.0#abc.1")})
-    EXPECT_EQ(get_client_id(name), "") << name;
+  EXPECT_EQ(get_client_id("daemon.0"), "");
+  for (const std::string& name :
+       {make_client_peer_name("client.0", 0, 0xabc), std::string("client.0#abc.1")}) {
+    EXPECT_EQ(get_client_id(name), "client.0@0000000000000000") << name;
+    EXPECT_TRUE(name.starts_with(get_peer_name_prefix(get_client_id(name)))) << name;
+  }
   for (const char* invalid_id :
        {"", "client.0", "@0000000000000abc", "client.0@abc", "client.0@0000000000000ABC"})
     EXPECT_FALSE(validate_client_id(invalid_id)) << invalid_id;
