@@ -301,7 +301,7 @@ bool seqlink_is_fenced(const seqlink_session* session);
 seqlink_status seqlink_send_message(const seqlink_session* session, const seqlink_message* message,
                                     uint64_t* sequence);
 // Any thread. Sends a request, and runs `callback` exactly once. It has the errors of seqlink_send_message.
-// Unless `call` is NULL, free *call with seqlink_free_call.
+// Unless `call` is NULL, *call is set before the callback runs. Free it with seqlink_free_call.
 seqlink_status seqlink_start_call(const seqlink_session* session, const seqlink_message* request,
                                   uint64_t timeout_ms, seqlink_call_callback callback, void* user_data,
                                   seqlink_call** call);

@@ -3,6 +3,7 @@
 // The handle of a payload, a session or a call is the address of the C++ object, so a callback borrows one
 // without an allocation.
 #include <deque>
+#include <mutex>
 
 #include "c_api/context.h"
 #include "c_api/handlers.h"
@@ -132,10 +133,18 @@ CallCallback make_call_callback(seqlink_call_callback callback, void* user_data)
   };
 }
 
-Expected<void, ErrorCode> store_call_handle(const CallHandle& handle, seqlink_call** call) {
-  if (!handle) return tl::unexpected(handle.error());
-  if (call != nullptr) *call = reinterpret_cast<seqlink_call*>(new CallHandle(handle));
-  return {};
+// Runs start_call(CallCallback), which returns a CallHandle, and stores that in *call unless `call` is null.
+CallHandle start_call_with_handle(CallCallback callback, seqlink_call** call, const auto& start_call) {
+  if (call == nullptr) return start_call(std::move(callback));
+  // The callback can be due on another thread at once, and may use *call or free the memory that holds it.
+  const auto output_mutex = std::make_shared<std::mutex>();
+  const std::lock_guard lock(*output_mutex);
+  CallHandle handle = start_call([output_mutex, callback = std::move(callback)](CallResult& result) {
+    std::unique_lock(*output_mutex).unlock();
+    callback(result);
+  });
+  if (handle) *call = reinterpret_cast<seqlink_call*>(new CallHandle(handle));
+  return handle;
 }
 
 void report_reset(const seqlink_options& options, const Session& session, const ResetNotice& notice) {
@@ -260,9 +269,10 @@ seqlink_status seqlink_start_call(const seqlink_session* session, const seqlink_
                                   uint64_t timeout_ms, seqlink_call_callback callback, void* user_data,
                                   seqlink_call** call) {
   return run_function(__func__, [&] {
-    return store_call_handle(require_session(session).call(read_message(request), to_duration(timeout_ms),
-                                                           make_call_callback(callback, user_data)),
-                             call);
+    return start_call_with_handle(make_call_callback(callback, user_data), call, [&](CallCallback on_result) {
+      return require_session(session).call(read_message(request), to_duration(timeout_ms),
+                                           std::move(on_result));
+    });
   });
 }
 
@@ -324,10 +334,11 @@ seqlink_status seqlink_call_or_defer(const seqlink_delivery* delivery, const seq
                                      const seqlink_message* request, uint64_t timeout_ms,
                                      seqlink_call_callback callback, void* user_data, seqlink_call** call) {
   return run_function(__func__, [&] {
-    return store_call_handle(require_delivery(delivery).context->call_or_defer(
-                                 require_session(target, "target"), read_message(request),
-                                 to_duration(timeout_ms), make_call_callback(callback, user_data)),
-                             call);
+    return start_call_with_handle(make_call_callback(callback, user_data), call, [&](CallCallback on_result) {
+      return require_delivery(delivery).context->call_or_defer(require_session(target, "target"),
+                                                               read_message(request), to_duration(timeout_ms),
+                                                               std::move(on_result));
+    });
   });
 }
 

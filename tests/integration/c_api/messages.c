@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <stdatomic.h>
 #include <string.h>
+#include <time.h>
 
 #include "support.h"
 
@@ -44,6 +45,41 @@ static void check_echoed_parts(void* user_data, seqlink_status status, const seq
   CHECK(result->reply->peer_incarnation > 0 && !result->reply->is_call);
 }
 
+enum { expiring_call_count = 200 };
+
+typedef struct {
+  seqlink_session* session;
+  seqlink_call* call;
+  atomic_int ended_count;
+} ExpiringCalls;
+
+static void free_own_call(void* user_data, seqlink_status status, const seqlink_call_result* result) {
+  ExpiringCalls* calls = user_data;
+  CHECK(status == SEQLINK_TIMED_OUT && result->reply == NULL && calls->call != NULL);
+  seqlink_free_call(calls->call);
+  calls->call = NULL;
+  ++calls->ended_count;
+}
+
+static void* start_expiring_calls(void* user_data) {
+  ExpiringCalls* calls = user_data;
+  const seqlink_message request = make_request("i", "");
+  for (int index = 0; index < expiring_call_count; ++index) {
+    CHECK_OK(seqlink_start_call(calls->session, &request, 0, free_own_call, calls, &calls->call));
+    while (calls->ended_count == index) nanosleep(&(struct timespec){.tv_nsec = 100000}, NULL);
+  }
+  return NULL;
+}
+
+// Each callback is due on the loop before the thread that starts its call has returned.
+static void test_callback_frees_its_call(Process* process, seqlink_session* session) {
+  ExpiringCalls calls = {.session = session};
+  pthread_t thread;
+  CHECK(pthread_create(&thread, NULL, start_expiring_calls, &calls) == 0);
+  WAIT_UNTIL(process, calls.ended_count == expiring_call_count);
+  pthread_join(thread, NULL);
+}
+
 void test_calls(const char* config_path) {
   Outcome reset = {0};
   Process process = open_process(
@@ -73,6 +109,7 @@ void test_calls(const char* config_path) {
   CHECK(seqlink_cancel_call(call));
   CHECK(wait_for_outcome(&process, &outcome) == SEQLINK_CANCELLED && !seqlink_cancel_call(call));
   seqlink_free_call(call);
+  test_callback_frees_its_call(&process, session);
 
   seqlink_session* second_session = open_session(&process, "daemon.1");
   request = make_request("a", "abandoned");
