@@ -329,3 +329,11 @@ The monitors' logs were not collected in any of these runs.
 ### The question for 500 machines, again
 
 More than 500 machines were still not available. Do 5,928 daemons keep P3 through the power loss, now that bug 420 is fixed?
+
+**The run (ea9e486b, seed 8001, 494 machines, 173 core-hours) failed, through one machine.** It had 3,610 `stalled`, 4,868 `slow_operation`, 1,825 `slow_reconnect`, one false mark-down
+and 103 refused writes of 5.3 million. Nothing was lost, duplicated or reordered. The median machine was 31% busy. Host 217 was 100% busy from before the load to its end, while each of its 12 daemons
+got at most 0.02 cores, and its files could be fetched only at the second attempt. Its writes waited up to 73 s, and its daemons alternated between `stalled` and `up`.
+
+With that host listed as cut off for the whole run, the report has no violation. That is weaker than a pass, because an external fault in every second also empties the `healthy_*` figures.
+It does answer the question: the longest other reconnect took 7.7 s, against 13.1 s before the fix, and surviving writes waited 0.59 s in the power loss, against 2.6 s. The other hosts had 262 false verdicts.
+The power loss came at 29 s instead of 38, by a mistake in the schedule.
