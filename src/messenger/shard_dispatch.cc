@@ -62,7 +62,7 @@ void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer) {
        !backlogged_.empty() && (std::exchange(has_old_backlog, false) || now < deadline) && !is_stopping_;)
     now = dispatch_turn(backlogged_.pop_front(), Turn::backlog, now);
   turn_allocator_.end_round(now);
-  transmit_queue_.flush_links(round_work_);
+  transmit_queue_.flush_present_links(round_work_);
   ++dispatch_phase_;
   if (stall_timer != nullptr) stall_timer->end_phase();
 }
@@ -95,7 +95,7 @@ TimePoint Shard::flush_output_if_due(TimePoint now) {
 }
 
 TimePoint Shard::flush_output() {
-  transmit_queue_.flush_links(round_work_);
+  transmit_queue_.flush_present_links(round_work_);
   const TimePoint now = Clock::now();
   flushed_at_.store(now, std::memory_order_relaxed);
   return now;

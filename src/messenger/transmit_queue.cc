@@ -8,14 +8,13 @@ namespace seqlink::detail {
 bool TransmitQueue::add_link(std::shared_ptr<Transmitter> link) {
   const MutexLock lock(mutex_);
   links_.push_back(std::move(link));
-  has_links_.store(true, std::memory_order_relaxed);
+  link_count_.store(links_.size(), std::memory_order_relaxed);
   return links_.size() == 1;
 }
 
-void TransmitQueue::flush_links(std::size_t& iteration_work) {
-  if (!has_links()) return;
+void TransmitQueue::flush_first_links(std::size_t max_link_count, std::size_t& iteration_work) {
   const MutexLock lock(mutex_);
-  while (!links_.empty() && active_thread_count_ == 0) {
+  for (; max_link_count > 0 && !links_.empty() && active_thread_count_ == 0; --max_link_count) {
     if (iteration_work + links_.size() > kMaxWorkPerThread && activate_thread()) return;
     iteration_work += transmit_first_link(false);
   }
@@ -37,14 +36,14 @@ void TransmitQueue::transmit_next_link() {
 
 std::size_t TransmitQueue::transmit_first_link(bool is_io_thread) {
   std::shared_ptr<Transmitter> link = links_.pop_front();
-  has_links_.store(!links_.empty(), std::memory_order_relaxed);
+  link_count_.store(links_.size(), std::memory_order_relaxed);
   mutex_.unlock();
   const Transmitter::Outcome outcome = link->transmit_queued(is_io_thread);
   if (!outcome.should_requeue) link.reset();
   mutex_.lock();
   if (link) {
     links_.push_back(std::move(link));
-    has_links_.store(true, std::memory_order_relaxed);
+    link_count_.store(links_.size(), std::memory_order_relaxed);
   }
   return 1 + outcome.sent_bytes / kBytesPerWork;
 }
@@ -117,7 +116,7 @@ void TransmitQueue::stop_threads() {
   RingQueue<std::shared_ptr<Transmitter>> links;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
   std::swap(links, links_);
-  has_links_.store(false, std::memory_order_relaxed);
+  link_count_.store(links_.size(), std::memory_order_relaxed);
 }
 
 }  // namespace seqlink::detail

@@ -44,19 +44,27 @@ class TransmitQueue {
   bool add_link(std::shared_ptr<Transmitter> link) ABSL_LOCKS_EXCLUDED(mutex_);
   // Sends on the calling thread until the queue is empty or I/O threads are responsible for it.
   // `iteration_work` accumulates the caller's work; the caller resets it in each iteration of its loop.
-  void flush_links(std::size_t& iteration_work) ABSL_LOCKS_EXCLUDED(mutex_);
+  void flush_links(std::size_t& iteration_work) ABSL_LOCKS_EXCLUDED(mutex_) {
+    if (has_links()) flush_first_links(SIZE_MAX, iteration_work);
+  }
+  // The same, but a link that is added meanwhile stays queued, where it collects more messages for its send.
+  // Other shards can add links as fast as one thread sends. The caller must check has_links before it sleeps.
+  void flush_present_links(std::size_t& iteration_work) ABSL_LOCKS_EXCLUDED(mutex_) {
+    if (has_links()) flush_first_links(link_count_.load(std::memory_order_relaxed), iteration_work);
+  }
   // For another thread than the loop's, after add_link. The loop may be in a handler or waiting for a CPU.
   void activate_thread_if_behind(bool is_loop_delayed) ABSL_LOCKS_EXCLUDED(mutex_);
   // Sends for one link, if there is one. For a thread that would otherwise sleep.
   void transmit_next_link() ABSL_LOCKS_EXCLUDED(mutex_);
   [[nodiscard]] bool can_start_threads() const { return max_thread_count_ > 0; }
-  [[nodiscard]] bool has_links() const { return has_links_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool has_links() const { return link_count_.load(std::memory_order_relaxed) > 0; }
   // Joins the I/O threads and releases the queued links. No thread starts afterwards.
   void stop_threads() ABSL_LOCKS_EXCLUDED(mutex_);
 
  private:
   using Threads = std::list<std::thread>;
 
+  void flush_first_links(std::size_t max_link_count, std::size_t& iteration_work) ABSL_LOCKS_EXCLUDED(mutex_);
   // Releases mutex_ during the send. Returns the work done.
   std::size_t transmit_first_link(bool is_io_thread) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Wakes or starts an I/O thread, and can release mutex_. Returns false at a limit on threads.
@@ -65,7 +73,7 @@ class TransmitQueue {
   void run_io_thread(Threads::iterator own_thread) ABSL_LOCKS_EXCLUDED(mutex_);
 
   const std::size_t max_thread_count_;
-  std::atomic<bool> has_links_ = false;
+  std::atomic<std::size_t> link_count_ = 0;  // The size of links_.
   std::condition_variable_any activation_condition_;
 
   Mutex mutex_;

@@ -16,10 +16,12 @@ struct FakeLink final : detail::Transmitter {
   Outcome transmit_queued(bool is_io_thread) override {
     ++(is_io_thread ? io_thread_send_count : inline_send_count);
     if (is_io_thread) gate.wait_for_open();
+    if (on_send) on_send();
     return {sent_bytes, is_io_thread && requeue_count-- > 0};
   }
 
   Gate gate;
+  std::function<void()> on_send;
   std::size_t sent_bytes = 100;
   std::atomic<int> requeue_count = 0;
   std::atomic<std::size_t> inline_send_count = 0;
@@ -42,6 +44,20 @@ TEST_F(TransmitQueueTest, LoopThatKeepsUpStartsNoThread) {
   for (int iteration = 0; iteration < 100; ++iteration) run_iteration(queue, kMaxWork);
   EXPECT_EQ(link->inline_send_count, 100 * kMaxWork);
   EXPECT_THAT(list_thread_statuses("seqlink-io"), testing::IsEmpty());
+}
+
+TEST_F(TransmitQueueTest, LinkThatIsAddedDuringAFlushWaitsForTheNextOne) {
+  TransmitQueue queue(0);
+  link->on_send = [&] {
+    if (link->inline_send_count < 100) queue.add_link(link);
+  };
+  for (int index = 0; index < 3; ++index) queue.add_link(link);
+  std::size_t iteration_work = 0;
+  queue.flush_present_links(iteration_work);
+  EXPECT_EQ(link->inline_send_count, 3);
+  EXPECT_TRUE(queue.has_links());
+  queue.flush_links(iteration_work);
+  EXPECT_FALSE(queue.has_links());
 }
 
 TEST_F(TransmitQueueTest, BacklogGoesToThreadsThatExitWhenIdleAndRestart) {
