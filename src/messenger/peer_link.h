@@ -158,6 +158,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   TimePoint get_running_time(TimePoint now) const override;
   Duration get_send_idle_time() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   session::SendPosition get_send_position() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Duration get_round_trip_time() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_frames(session::ConnectionId id, wire::Bytes frames) override
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_graceful_close(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {

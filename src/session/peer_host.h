@@ -61,6 +61,8 @@ class PeerHost : public Dialer, public flow::WakeupHandler {
   [[nodiscard]] virtual Duration get_send_idle_time() { return {}; }
   // Of the active connection.
   [[nodiscard]] virtual SendPosition get_send_position() { return {}; }
+  // TCP's smoothed estimate for the active connection, or 0. Also called from inside Peer::write_frames.
+  [[nodiscard]] virtual Duration get_round_trip_time() { return {}; }
   // While this is false, no session starts on a spare connection. The host calls set_dial_enabled after a
   // change.
   [[nodiscard]] virtual bool may_connect() const { return true; }

@@ -26,6 +26,7 @@ class LoadLink final : public PeerHost {
 
   std::shared_ptr<SessionState> create_session() override { return std::make_shared<SessionState>(); }
   [[nodiscard]] TimePoint get_time() const override;
+  [[nodiscard]] Duration get_round_trip_time() override;
   void send_frames(ConnectionId connection, wire::Bytes frames) override;
   void schedule_wakeup() override;
   // The cluster makes each connection once, and none fails.
@@ -111,7 +112,7 @@ class LoadProcess final : public SocketOwner {
     needs_round_ = true;
     if (std::exchange(is_busy_, true)) return;
     ++cluster.busy_process_count_;
-    continue_loop([this] { read_records(); });
+    start_round();
   }
 
   LoadCluster& cluster;
@@ -122,6 +123,7 @@ class LoadProcess final : public SocketOwner {
   PeerSettings settings;
   std::deque<Source> sources;
   Duration handler_cost = cluster.options_.handler_cost;
+  Duration scheduling_delay{};
   TimePoint paused_until;
   TimePoint blocked_until;
   bool has_sender_threads = false;
@@ -152,6 +154,11 @@ class LoadProcess final : public SocketOwner {
     const auto thread_count = std::max(core_count, static_cast<Duration::rep>(cluster.busy_process_count_));
     const Duration delay = std::exchange(used_cpu_time_, {}) * thread_count / core_count;
     cluster.scheduler_.schedule_at(std::max(paused_until, get_time() + delay), std::move(step));
+  }
+
+  void start_round() {
+    paused_until = std::max(paused_until, get_time() + scheduling_delay);
+    continue_loop([this] { read_records(); });
   }
 
   void read_records() {
@@ -195,7 +202,7 @@ class LoadProcess final : public SocketOwner {
       needs_round_ |= can_dispatch_event(link);
     }
     continue_loop([this] {
-      if (needs_round_) return read_records();
+      if (needs_round_) return scheduling_delay > Duration::zero() ? start_round() : read_records();
       is_busy_ = false;
       --cluster.busy_process_count_;
     });
@@ -402,6 +409,10 @@ LoadLink::LoadLink(LoadProcess& process, const std::string& peer_name)
 
 TimePoint LoadLink::get_time() const { return owner.get_time(); }
 
+Duration LoadLink::get_round_trip_time() {
+  return owner.cluster.network_.get_socket(peer.get_active_connection()).round_trip_time;
+}
+
 void LoadLink::send_frames(ConnectionId connection, wire::Bytes frames) {
   Network& network = owner.cluster.network_;
   network.send_record(network.get_socket(connection), frames);
@@ -457,6 +468,10 @@ void LoadCluster::block_handlers(std::size_t process_index, Duration duration) {
 
 void LoadCluster::set_handler_cost(std::size_t process_index, Duration cost) {
   processes_[process_index]->handler_cost = cost;
+}
+
+void LoadCluster::set_scheduling_delay(std::size_t process_index, Duration delay) {
+  processes_[process_index]->scheduling_delay = delay;
 }
 
 void LoadCluster::set_tenant_limits(std::size_t process_index, TenantLimitTable table) {

@@ -69,6 +69,9 @@ class LoadCluster {
   // The process still reads and ticks, as the messenger's standby thread does.
   void block_handlers(std::size_t process_index, Duration duration);
   void set_handler_cost(std::size_t process_index, Duration cost);
+  void set_round_trip_time(Duration time) { network_.set_added_latency(time / 2); }
+  // Each round of that loop waits this long for a CPU, however little work it has.
+  void set_scheduling_delay(std::size_t process_index, Duration delay);
   void set_worker_time(Duration time) { options_.worker_time = time; }
   void set_tenant_limits(std::size_t process_index, TenantLimitTable table);
   // No worker finishes a request of that tenant.

@@ -112,7 +112,12 @@ void Network::transmit_record(Socket& target, std::uint64_t end_offset, Duration
   const Duration latency =
       draw_latency() + enqueue_on_link(source_index, target_index, record->frames.size());
   record->arrival_time = now + latency;
-  scheduler_.schedule_step(latency, [this, &target] { deliver_records(target); });
+  scheduler_.schedule_step(latency, [this, &target, latency] {
+    const Duration sample = latency + added_latency_ + options_.latency / 2;
+    Duration& smoothed = target.remote->round_trip_time;
+    smoothed = smoothed == Duration::zero() ? sample : smoothed + (sample - smoothed) / 8;
+    deliver_records(target);
+  });
   if (find_link_idle_time(source_index, target_index) == nullptr) return;
   constexpr Duration kMinPartialRecordTime = 200ms;
   if (get_transmit_time(source_index, record->frames.size()) < kMinPartialRecordTime) return;

@@ -54,6 +54,7 @@ struct Socket {
   std::uint32_t segment_count = 0;          // A record is one segment.
   std::uint32_t retransmission_count = 0;
   Duration min_round_trip_time{};  // Over the connection's lifetime, without queueing delay.
+  Duration round_trip_time{};      // Smoothed as in RFC 6298, over the records that have arrived.
   std::uint64_t received_bytes = 0;
   std::deque<Ack> acks;                 // On their way to the remote end.
   std::size_t records_until_fault = 0;  // Counts the records that this end writes. 0 means never.

@@ -252,7 +252,18 @@ void Link::check_urgency() {
   }
 }
 
-TimePoint Link::get_time() const { return owner.world.scheduler.get_time(); }
+// A grant can make memory short, and the withdrawals that this causes can end that within the same step. Each
+// withdrawal reads the clock before it releases its memory.
+TimePoint Link::get_time() const {
+  const TimePoint now = owner.world.scheduler.get_time();
+  if (owner.is_memory_short()) owner.memory_short_at = now;
+  return now;
+}
+
+Duration Link::get_round_trip_time() {
+  return active_connection_.value == 0 ? Duration::zero()
+                                       : owner.world.network.get_socket(active_connection_).round_trip_time;
+}
 
 Duration Link::get_send_idle_time() {
   const Socket& socket = owner.world.network.get_socket(active_connection_);

@@ -61,6 +61,7 @@ class Link final : public PeerHost, public LinkRecord {
   [[nodiscard]] TimePoint get_time() const override;
   Duration get_send_idle_time() override;
   SendPosition get_send_position() override;
+  Duration get_round_trip_time() override;
   void send_frames(ConnectionId connection, wire::Bytes frames) override;
   void close_connection(ConnectionId connection) override;
   void set_active_connection(ConnectionId connection) override {

@@ -95,6 +95,9 @@ TEST(SessionRegressionTest, ReconnectChecksAllowDocumentedDelays) {
 // Only a lost Resume reported a partial message, which the receiver then dropped.
 TEST(SessionRegressionTest, LostResumeDoesNotRestartSessionTimeout) { EXPECT_NO_THROW(run_seed(430813)); }
 
+// A grant made memory short, and the withdrawals that followed ended the shortage within the same step.
+TEST(SessionRegressionTest, ShortageWithinOneStepExplainsAWithdrawal) { EXPECT_NO_THROW(run_seed(3073913)); }
+
 TEST(SessionDeterminismTest, SeedReproducesItsTrace) {
   const auto capture_trace = [](std::uint64_t seed) {
     testing::internal::CaptureStdout();
