@@ -143,7 +143,8 @@ class DaemonProcess final : public AgentHost {
     Duration backlog{};        // Of a path with too little bandwidth.
     std::uint64_t confirmed_count = 0;
     std::uint64_t handshake_count = 0;
-    Duration closed_wait{};  // Of the closed sessions since the last confirmation.
+    // The progress_time of the first session that was closed since the last confirmation.
+    std::optional<Duration> closed_progress_time;
     std::optional<ResetReason> last_reset_reason;
     TimePoint reopen_time = TimePoint::max();
     bool is_dial_refused = false;

@@ -32,8 +32,9 @@ Duration DaemonProcess::get_unconfirmed_age(std::size_t peer_index) const {
 Duration DaemonProcess::get_message_wait(std::size_t peer_index) const {
   if (!is_running() || !is_joined_) return {};
   const Peer& peer = peers_[peer_index];
-  return std::min(peer.closed_wait + (peer.is_open ? get_unconfirmed_age(peer_index) : Duration()),
-                  get_local_time() - last_pause_end_);
+  const Duration wait = peer.closed_progress_time ? running_time_ - *peer.closed_progress_time
+                                                  : get_unconfirmed_age(peer_index);
+  return std::min(wait, get_local_time() - last_pause_end_);
 }
 
 Duration DaemonProcess::get_keepalive_interval(std::size_t peer_index) const {
@@ -163,7 +164,7 @@ void DaemonProcess::receive_frame(std::size_t peer_index) {
   const Duration elapsed = running_time_ - std::exchange(peer.progress_time, running_time_);
   const bool is_slow = environment_.has_fault(PathFault::bandwidth, slot_.machine, machine);
   peer.backlog = is_slow ? peer.backlog + elapsed / 2 : Duration();
-  peer.closed_wait = {};
+  peer.closed_progress_time.reset();
   peer.confirmed_count += has_traffic(peer_index) ? 1 : 0;
 }
 
@@ -312,7 +313,7 @@ void DaemonProcess::open_session(std::size_t peer_index) {
   reset_session(peer_index);
   Peer& peer = peers_[peer_index];
   peer.is_open = true;
-  peer.closed_wait = previous.closed_wait;
+  peer.closed_progress_time = previous.closed_progress_time;
   peer.last_reset_reason = previous.last_reset_reason;
   peer.reopen_time = TimePoint::max();
 }
@@ -320,10 +321,10 @@ void DaemonProcess::open_session(std::size_t peer_index) {
 void DaemonProcess::close_or_reopen_session(std::size_t peer_index) {
   Peer& peer = peers_[peer_index];
   if (peer.is_open && is_joined_ && get_unconfirmed_age(peer_index) >= slot_.close_timeout) {
-    const Duration wait = peer.closed_wait + running_time_ - peer.progress_time;
+    const Duration progress_time = peer.closed_progress_time.value_or(peer.progress_time);
     reset_session(peer_index);
     peer.is_open = false;
-    peer.closed_wait = wait + slot_.reopen_delay;
+    peer.closed_progress_time = progress_time;
     peer.last_reset_reason = ResetReason::local_close;
     peer.reopen_time = environment_.get_time() + slot_.reopen_delay;
     // A model of an application that requests no confirmation, which is the harder case.

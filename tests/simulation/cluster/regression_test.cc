@@ -259,6 +259,18 @@ TEST_P(ClusterScenarioTest, HostWhoseProbesAllFailedIsHealthySoonAfterTheRepair)
   }
 }
 
+// Seeds 72114 and 73766. The World counted a whole reopen_delay at each close, so it saw waits of 15 s early.
+TEST_P(ClusterScenarioTest, MessageWaitAcrossClosedSessionsIsTheElapsedTime) {
+  start_cluster({.daemons_per_host = 1});
+  world->add_host_fault({.other_hosts = {1}}, 1min);
+  world->get_slot(0).close_timeout = 3s;
+  world->get_slot(0).reopen_delay = 20s;
+  world->run_for(8s);
+  const Duration wait = world->get_slot(0).processes.back()->get_message_wait(1);
+  EXPECT_GE(wait, 8s);
+  EXPECT_LE(wait, 8s + map::kKeepaliveInterval + kStep);
+}
+
 // Seed 602.
 TEST_P(ClusterScenarioTest, TwoHostsWithASmallMtuDoNotMarkTheirCommonPeerDown) {
   for (const bool is_idle_between_them : {false, true}) {
