@@ -49,6 +49,13 @@ TEST(NetworkModelTest, RateLimitCoversAllDestinationsOfOneHostAndDropsAtAFullQue
   EXPECT_EQ(model.schedule_packet(kStartTime + 1ms, 0, 1).value(), kStartTime + 11ms);
 }
 
+TEST(NetworkModelTest, EveryFourthHostHasTheSlowRateLimit) {
+  NetworkModel model(
+      {.packets_per_second = 1000, .slow_host_fraction = 0.25, .slow_host_packets_per_second = 100}, 1, 0);
+  for (std::uint32_t host = 0; host < 12; ++host)
+    EXPECT_EQ(model.schedule_packet(kStartTime, host, 99).value() - kStartTime, host % 4 == 3 ? 10ms : 1ms);
+}
+
 TEST(NetworkModelTest, SpikesHoldBothDirectionsForTheirShareOfTheTime) {
   const NetworkSpec spec{.spike_duration = 50ms, .spike_period = 1s};
   NetworkModel first_model(spec, 1, 0);

@@ -162,6 +162,7 @@ TEST(WorkloadTest, ErrorsNameFileLineAndKey) {
       {"",
        fault + "kind = \"partition\"\ntarget = \"hosts\"\ncount = 2\nduration_s = 1\nbetween_targets = true",
        "test.toml:17: fault.between_targets: needs count = 2, and a cluster with"},
+      {"", "[network]\nslow_host_fraction = 0.1", "test.toml:12: network.slow_host_fraction: and slow_host_"},
       {"", "[network]\nspike_ms = 600\nspike_period_s = 1", "test.toml:12: network.spike_ms: exceeds half"},
       {"daemons = 8", "daemons = 8\nzones = 2", "test.toml:5: cluster.zones: 2 is out of range 1 to 1"},
       {"daemons = 8", "daemons = \"8\"", "test.toml:4: cluster.daemons: expected integer, found string"},

@@ -1,5 +1,7 @@
 #include "bench/run/network_model.h"
 
+#include <cmath>
+
 namespace seqlink::bench {
 namespace {
 
@@ -20,9 +22,9 @@ Expected<TimePoint, DropCause> NetworkModel::schedule_packet(TimePoint now, std:
   std::deque<TimePoint>& queue = sender.departure_times;
   while (!queue.empty() && queue.front() <= now) queue.pop_front();
   TimePoint departure_time = skip_spike(source_host, queue.empty() ? now : queue.back());
-  if (spec_.packets_per_second > 0) {
+  if (const double rate = get_packets_per_second(source_host); rate > 0) {
     if (queue.size() >= spec_.queue_packet_count) return tl::make_unexpected(DropCause::rate_limit);
-    departure_time += to_duration(1 / spec_.packets_per_second);
+    departure_time += to_duration(1 / rate);
     queue.push_back(departure_time);
   }
   const TimePoint arrival_time =
@@ -30,6 +32,13 @@ Expected<TimePoint, DropCause> NetworkModel::schedule_packet(TimePoint now, std:
   TimePoint& last_arrival_time = sender.last_arrival_times[destination_host];
   last_arrival_time = std::max(last_arrival_time, skip_spike(destination_host, arrival_time));
   return last_arrival_time;
+}
+
+// The slow hosts are evenly spaced, so that every seed has as many.
+double NetworkModel::get_packets_per_second(std::uint32_t host) const {
+  const bool is_slow =
+      std::floor((host + 1) * spec_.slow_host_fraction) > std::floor(host * spec_.slow_host_fraction);
+  return is_slow ? spec_.slow_host_packets_per_second : spec_.packets_per_second;
 }
 
 // Each period has one spike, at a random offset, of 0.5 to 1.5 times spike_duration.

@@ -33,6 +33,7 @@ class NetworkModel {
     std::unordered_map<std::uint32_t, TimePoint> last_arrival_times;  // By destination host.
   };
 
+  [[nodiscard]] double get_packets_per_second(std::uint32_t host) const;
   // Returns `time`, or the end of the host's spike that contains it.
   [[nodiscard]] TimePoint skip_spike(std::uint32_t host, TimePoint time) const;
 

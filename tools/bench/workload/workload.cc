@@ -95,6 +95,8 @@ NetworkSpec read_network(const TomlTable& table) {
       .jitter = read_delay(table, "jitter_ms", base.jitter),
       .loss_percent = table.get_number("loss_percent", 0, 50).value_or(base.loss_percent),
       .packets_per_second = table.get_number("packets_per_s", 1, kMaxRate).value_or(base.packets_per_second),
+      .slow_host_fraction = table.get_number("slow_host_fraction", 0, 1).value_or(0),
+      .slow_host_packets_per_second = table.get_number("slow_host_packets_per_s", 1, kMaxRate).value_or(0),
       .queue_packet_count = read_count(table, "queue_packets", 1, 100000, base.queue_packet_count),
       .spike_duration = read_delay(table, "spike_ms", base.spike_duration),
       .spike_period = read_seconds(table, "spike_period_s", 1e-3, kMaxSeconds, to_seconds(base.spike_period)),
@@ -102,6 +104,8 @@ NetworkSpec read_network(const TomlTable& table) {
   };
   if (2 * network.spike_duration > network.spike_period)
     table.report_error("spike_ms", "exceeds half of spike_period_s");
+  if ((network.slow_host_fraction > 0) != (network.slow_host_packets_per_second > 0))
+    table.report_error("slow_host_fraction", "and slow_host_packets_per_s must be set together");
   return network;
 }
 

@@ -42,6 +42,8 @@ struct NetworkSpec {
   Duration jitter{};
   double loss_percent = 0;
   double packets_per_second = 0;  // That one host can send. 0: no limit.
+  double slow_host_fraction = 0;  // These hosts have the next limit instead.
+  double slow_host_packets_per_second = 0;
   std::uint32_t queue_packet_count = 1000;
   Duration spike_duration{};
   Duration spike_period = std::chrono::seconds(20);
