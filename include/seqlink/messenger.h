@@ -153,8 +153,8 @@ class Session {
   [[nodiscard]] bool is_fenced() const;
   // The role that the peer's certificate proves.
   [[nodiscard]] PeerRole get_peer_role() const;
-  // The key_fingerprint of each certificate in the chain of the peer's latest connection, also after that has
-  // closed. Empty before the first connection.
+  // The key_fingerprint of each certificate in the chain of this session's latest connection, also after that
+  // has closed. Empty before the first connection.
   [[nodiscard]] std::vector<std::string> get_peer_key_fingerprints() const;
   // Precondition: the Messenger exists, as it does in each of its handlers.
   [[nodiscard]] Messenger& get_messenger() const;

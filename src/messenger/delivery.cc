@@ -181,7 +181,7 @@ Expected<void, ErrorCode> DeliveryContext::reject(ErrorCode error, std::string_v
 
 bool DeliveryContext::is_call() const { return state_->call_id.value != 0; }
 
-bool DeliveryContext::is_fenced() const { return state_->handle->link->is_fenced(); }
+bool DeliveryContext::is_fenced() const { return state_->handle->link->is_fenced(*state_->handle); }
 
 TimePoint DeliveryContext::get_deadline() const { return state_->deadline; }
 

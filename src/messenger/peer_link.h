@@ -107,12 +107,14 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
     const PeerLock lock(mutex_);
     return peer_.take_response_sample();
   }
-  [[nodiscard]] std::vector<std::string> get_peer_key_fingerprints() const {
+  [[nodiscard]] std::vector<std::string> get_peer_key_fingerprints(const SessionHandle& session) const {
     const PeerLock lock(mutex_);
-    return peer_key_fingerprints_;
+    return session.key_fingerprints;
   }
 
-  [[nodiscard]] bool is_fenced() const { return is_blocklisted_ || is_revoked_; }
+  [[nodiscard]] bool is_fenced(const SessionHandle& session) const {
+    return is_blocklisted_ || session.has_revoked_key;
+  }
 
   // For SendBatch.
   void transmit_batch();
@@ -166,6 +168,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   }
   void close_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_active_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void handle_session_resumed() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool may_connect() const override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return may_connect_ && !is_shutting_down_;
   }
@@ -212,7 +215,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   const std::shared_ptr<Runtime> runtime_;
   Shard& shard_;
   std::atomic<bool> is_blocklisted_ = false;  // Permanent: a client has one link for each session.
-  std::atomic<bool> is_revoked_ = false;      // One of peer_key_fingerprints_ is.
 
   // A submission changes only these two, so they have cache lines of their own.
   alignas(64) bool is_transmit_queued_ ABSL_GUARDED_BY(mutex_) = false;
@@ -237,7 +239,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
 
   LinkConnections connections_ ABSL_GUARDED_BY(mutex_);
   session::ConnectionId last_connection_id_ ABSL_GUARDED_BY(mutex_);
-  std::vector<std::string> peer_key_fingerprints_ ABSL_GUARDED_BY(mutex_);  // Of the last active connection.
+  // Those that have had a connection. A worker can hold a request of one that has ended.
+  std::vector<std::weak_ptr<SessionHandle>> sessions_ ABSL_GUARDED_BY(mutex_);
   // The last connection before a rebind, until a later dialed one is established.
   std::optional<session::ConnectionId> rebound_after_ ABSL_GUARDED_BY(mutex_);
   session::ConnectionId replaced_connection_

@@ -195,10 +195,6 @@ void PeerLink::set_active_connection(session::ConnectionId id) {
   active_ = id.value != 0 ? find_connection(id) : nullptr;
   if (active_ == nullptr) return;
   active_->closes_gracefully = false;
-  is_revoked_ = has_revoked_key(active_->connection);
-  peer_key_fingerprints_.clear();
-  for (const CertificateInfo& certificate : active_->connection.get_peer_chain())
-    peer_key_fingerprints_.push_back(certificate.key_fingerprint);
   if (shard_.is_standby_active()) ++stalled_handshake_count_;
   runtime_->handle_session_opened(get_name());
 }

@@ -92,11 +92,34 @@ bool PeerLink::has_revoked_key(const transport::Connection& connection) const {
   });
 }
 
+// apply_revocations has either closed a connection with a revoked key, or has yet to run.
+void PeerLink::handle_session_resumed() {
+  auto& session = static_cast<SessionHandle&>(*peer_.get_current_session());
+  if (session.key_fingerprints.empty()) {
+    std::erase_if(sessions_, [](const auto& other) { return other.expired(); });
+    sessions_.push_back(session.weak_from_this());
+  }
+  session.has_revoked_key = false;
+  session.key_fingerprints.clear();
+  for (const CertificateInfo& certificate : active_->connection.get_peer_chain())
+    session.key_fingerprints.push_back(certificate.key_fingerprint);
+}
+
 void PeerLink::apply_revocations() {
+  std::vector<std::shared_ptr<SessionHandle>> sessions;  // It can get the last reference to one.
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    const bool is_revoked = std::ranges::any_of(
-        peer_key_fingerprints_, [&](const std::string& key) { return runtime_->is_key_revoked(key); });
-    if (is_revoked && !is_revoked_.exchange(true)) peer.revoke_connection(Clock::now());
+    for (const auto& weak_session : sessions_) {
+      SessionHandle* session = sessions.emplace_back(weak_session.lock()).get();
+      const auto is_revoked = [&](const std::string& key) { return runtime_->is_key_revoked(key); };
+      if (session == nullptr || std::ranges::none_of(session->key_fingerprints, is_revoked) ||
+          session->has_revoked_key.exchange(true))
+        continue;
+      if (session->reset_reason) {
+        peer.close_session(*session, ResetReason::local_close, Clock::now());  // Discards its messages.
+      } else {
+        peer.revoke_connection(Clock::now());
+      }
+    }
     // Their sockets are shut down, but can still have unread messages.
     std::vector<session::ConnectionId> revoked_ids;
     for (const auto& connection : connections_) {

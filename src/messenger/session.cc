@@ -98,13 +98,13 @@ const std::string& Session::get_peer_name() const { return handle_->link->get_na
 
 ClientId Session::get_peer_client_id() const { return get_client_id(get_peer_name()); }
 
-bool Session::is_fenced() const { return handle_->link->is_fenced(); }
+bool Session::is_fenced() const { return handle_->link->is_fenced(*handle_); }
 
 PeerRole Session::get_peer_role() const { return seqlink::get_peer_role(get_peer_name()); }
 
 std::vector<std::string> Session::get_peer_key_fingerprints() const {
   if (is_in_child(handle_)) return {};
-  return handle_->link->get_peer_key_fingerprints();
+  return handle_->link->get_peer_key_fingerprints(*handle_);
 }
 
 Messenger& Session::get_messenger() const { return handle_->link->get_runtime().get_messenger(); }

@@ -46,6 +46,8 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
   std::shared_ptr<PeerLink> link;
   std::uint64_t id = 0;
   const ForkDetector fork_detector;
+  std::atomic<bool> has_revoked_key = false;  // Among key_fingerprints.
+  std::vector<std::string> key_fingerprints;  // Of the chain of its latest connection.
   ConfirmationHold::List confirmation_holds;  // Of the messages that this session has received.
 
  private:

@@ -324,6 +324,7 @@ Result<void> ConnectionManager::handle_resume(const wire::Resume& resume, TimePo
   if (std::exchange(last_established_connection_, active_.id) != active_.id) ++context_.counters.handshakes;
   context_.counters.max_handshake_duration = std::max(
       context_.counters.max_handshake_duration, context_.host.get_running_time(now) - active_.started_at);
+  context_.host.handle_session_resumed();
   stream_.start_streaming(resume, now);
   return {};
 }

@@ -81,6 +81,8 @@ class PeerHost : public Dialer, public flow::WakeupHandler {
   virtual void close_connection(ConnectionId connection) = 0;
   // 0 if none is active. The host keeps reading the one that was, which can be activated again.
   virtual void set_active_connection(ConnectionId connection) = 0;
+  // The active connection now carries the current session. Until then, it could lead to another process.
+  virtual void handle_session_resumed() {}
   // The peer claims to know `reported`, which supersedes `own`. If the host trusts that peer, it calls
   // change_identity on every Peer later. A client may also know when the process of `reported` started.
   virtual void handle_superseded(Incarnation own, Incarnation reported,

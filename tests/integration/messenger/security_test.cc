@@ -108,6 +108,32 @@ TEST_F(SecurityTest, RevocationClosesAnOpenConnectionUntilThePeerHasANewKey) {
   expect_clean_delivery(peer, session, node, 2);
 }
 
+// A worker can still hold a request of the first process.
+TEST_F(SecurityTest, SessionOfARevokedKeyStaysFencedBesideASuccessorWithAnotherKey) {
+  for (const bool is_revoked_first : {true, false}) {
+    SCOPED_TRACE(is_revoked_first);
+    const TestNode node(make_config(1));
+    std::optional<TestNode> peer(std::in_place, make_config(2));
+    const Session leaked_session = establish_session(node, *peer);
+    const std::string leaked_key = (*peer)->list_certificates().at(0).key_fingerprint;
+    if (is_revoked_first) {
+      node->set_revoked_keys({leaked_key});
+    } else {
+      leaked_session.abort_connection();
+    }
+    peer.emplace(make_config(2));
+    // The old session's first flight can go to the successor.
+    node.connect_to(*peer);
+    std::ignore = leaked_session.send({});
+    std::ignore = node.wait_for_reset();
+    const Session successor_session = establish_session(node, *peer);
+    node->set_revoked_keys({leaked_key});
+    EXPECT_TRUE(leaked_session.is_fenced());
+    EXPECT_THAT(leaked_session.get_peer_key_fingerprints(), testing::Contains(leaked_key));
+    EXPECT_FALSE(successor_session.is_fenced());
+  }
+}
+
 TEST_F(SecurityTest, RemovingAnAuthorityClosesAnOpenConnection) {
   const TestNode node(make_config(1));
   const TestNode peer(make_config(2));
