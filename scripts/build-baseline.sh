@@ -26,6 +26,7 @@ cp -r "$source_directory/benchmarks/datapath" benchmarks/
 cp -r "$source_directory/tools/bench" "$source_directory/tools/check" tools/
 echo "add_subdirectory(../../benchmarks/datapath datapath)" >>tools/bench/CMakeLists.txt
 cp "$source_directory/include/seqlink/retry_budget.h" include/seqlink/
+cp "$source_directory/src/common/crc32c.h" src/common/
 # Release 0.4.0 has the memory limits in src/session.
 [[ -d src/flow ]] || sed -i 's|"flow/|"session/|; s|flow::|session::|' tools/bench/workload/workload.cc
 cmake --preset release --log-level WARNING -DSEQLINK_BUILD_TESTS=OFF -DSEQLINK_BUILD_PYTHON=OFF

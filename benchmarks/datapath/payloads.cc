@@ -1,10 +1,9 @@
 #include "payloads.h"
 
-#include <isa-l/crc.h>
-
 #include <random>
 
 #include "common/assert.h"
+#include "common/crc32c.h"
 
 namespace seqlink::datapath {
 namespace {
@@ -18,10 +17,7 @@ std::mt19937_64& get_random_engine() {
   return engine;
 }
 
-std::uint32_t compute_checksum(Bytes bytes) {
-  auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-  return crc32_iscsi(data, static_cast<int>(bytes.size()), ~0U);
-}
+std::uint32_t compute_checksum(Bytes bytes) { return extend_crc32c(~0U, bytes); }
 
 SourcePayload make_random_payload(std::size_t size) {
   PayloadBuffer buffer(size);

@@ -1,8 +1,8 @@
 #include "transport/record_codec.h"
 
-#include <isa-l/crc.h>
-
 #include <cstring>
+
+#include "common/crc32c.h"
 
 namespace seqlink::transport {
 namespace {
@@ -45,9 +45,7 @@ AesGcm::Nonce RecordCodec::take_nonce() {
 }
 
 std::uint32_t RecordCodec::take_checksum(wire::MutableBytes bytes) {
-  const std::uint32_t crc =
-      ~crc32_iscsi(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(bytes.size()), ~0U);
-  return crc ^ static_cast<std::uint32_t>(record_number_++);
+  return ~extend_crc32c(~0U, bytes) ^ static_cast<std::uint32_t>(record_number_++);
 }
 
 wire::Bytes RecordCodec::seal_record(wire::MutableBytes buffer, std::size_t frame_size,

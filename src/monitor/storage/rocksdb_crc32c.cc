@@ -3,11 +3,11 @@
 // A portable build of RocksDB 7, such as Debian's, uses tables, which dominates the CPU time of a large read:
 // see journal/monitor-performance.md. The dynamic linker prefers a program's own definition. If the library
 // binds its own or renames it, this one is merely unused.
-#include <isa-l/crc.h>
-
 #include <algorithm>
 #include <climits>
 #include <cstdint>
+
+#include "common/crc32c.h"
 
 namespace rocksdb::crc32c {
 
@@ -16,8 +16,8 @@ namespace rocksdb::crc32c {
                                                     std::size_t byte_count) {
   std::uint32_t crc = ~initial_crc;
   for (std::size_t offset = 0; offset < byte_count; offset += INT_MAX) {
-    crc = crc32_iscsi(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes + offset)),
-                      static_cast<int>(std::min<std::size_t>(byte_count - offset, INT_MAX)), crc);
+    const std::span part(bytes + offset, std::min<std::size_t>(byte_count - offset, INT_MAX));
+    crc = seqlink::extend_crc32c(crc, std::as_bytes(part));
   }
   return ~crc;
 }

@@ -2,13 +2,13 @@
 
 #include <fmt/core.h>
 #include <google/protobuf/io/coded_stream.h>
-#include <isa-l/crc.h>
 #include <rocksdb/file_system.h>
 #include <rocksdb/sst_file_reader.h>
 
 #include <algorithm>
 #include <bit>
 
+#include "common/crc32c.h"
 #include "common/result.h"
 #include "monitor/storage/uncached_file.h"
 
@@ -44,8 +44,7 @@ Integer load_little_endian(std::string_view bytes, std::size_t offset) {
 
 // Whether `record` holds the CRC32C of `bytes` at `crc_offset`, in RocksDB's masked form.
 bool has_crc(std::string_view record, std::size_t crc_offset, std::string_view bytes) {
-  const std::uint32_t crc = ~crc32_iscsi(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())),
-                                         static_cast<int>(bytes.size()), UINT32_MAX);
+  const std::uint32_t crc = ~extend_crc32c(UINT32_MAX, std::as_bytes(std::span(bytes)));
   return load_little_endian<std::uint32_t>(record, crc_offset) == std::rotr(crc, 15) + 0xa282ead8;
 }
 
