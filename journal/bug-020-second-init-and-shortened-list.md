@@ -50,3 +50,6 @@ The second case was undecidable only because `init` accepted an ID. In 0.5.0, `i
 `test_no_command_forms_a_second_cluster_under_an_existing_id` replaces the expected failure.
 
 One exception remains. The machines of `seqlink bench` derive their disposable cluster's ID from its authority without any message, so `init` accepts an ID that starts with `bench-`. No drawn ID does.
+
+A disk from `init` or `restore` without `--monitor` took its list from the configuration file, so a kept copy of it could form a second cluster under a shorter list. Both commands now need `--monitor`, except under such a disposable ID.
+The test is `test_first_disk_needs_a_member_list`.

@@ -56,4 +56,21 @@ while the entry is up at another address (`ProcessThatWasBrieflyCutOffDoesNotRet
 The second remainder is a limit. A new leader gets the boot of a process that started long ago, and no status from the entry's process. That one may be a later replacement that is paused, or a predecessor that
 lost power. The leader has the same map and messages in both cases, because ages from different terms share no clock. In the second case the boot must succeed.
 
-[A review](limits-0.5.0.md) refuted that argument, so this remainder is open.
+[A review](limits-0.5.0.md) refuted that argument.
+
+## A new leader compares wall clocks
+
+| Option | Verdict |
+| --- | --- |
+| Each follower notes when it applies a boot | Not built. A monitor that has restarted or lags has no such time, and a replay would make every boot look recent |
+| Wait for the entry's process whenever the order is unknown | Not built. After a power loss, every daemon with a new port would wait for its predecessor's retirement |
+| The entry stores the boot's start on the leader's wall clock | Kept |
+
+A boot that began before the term, at another address, and before that stored time, waits until the entry's process is heard or has ended. Statuses then decide, so a wrong clock refuses nobody. If the new leader's clock is behind, a successor
+can wait for its predecessor's retirement, or until it restarts.
+
+**The limit.** The older process still wins if the new leader's clock is ahead by more than the time between the two starts, and the replacement is silent. Assume that clocks are arbitrary, and that all monitors may have rebooted. Run 1: A starts and is cut off,
+B starts and boots, the monitors reboot, B is paused, and A's boot arrives with age d. Run 2: B starts and boots, loses power, the monitors stop, A starts, and they reboot d later, on clocks that are behind by the difference. The monitors read the same
+disks, clocks and messages. A must boot in run 2. Waiting for B's retirement in both runs is the second option above, and A then still takes the name of a B that stays paused.
+
+Tests: `NewLeaderKeepsASilentReplacementOfAProcessThatWasCutOff`, and one each for a clock that is ahead and behind.

@@ -14,4 +14,6 @@ clients use to detect a rollback. The test is `test_archive_outlasts_an_undetect
 **Rejected.** Requiring the archive's very last entry would keep an archive permanently whenever a leader has discarded an unconfirmed entry, which is ordinary. Comparing terms fails
 once the live log is trimmed, and a rollback can repeat a term.
 
-**What remains.** A write that the archived log does not show as committed looks like such a discarded entry. If the undetected rollback loses only writes of that kind, the archive goes.
+**The rest.** A write that the archived log did not show as committed still let the archive go, and so did a change of the map, and an archived store without a readable log. An archive now stays unless the live store has
+its last client write, committed or not, and any later map command among its 500 epochs. The cost is the one that was rejected above: an archive whose log ends with a discarded write waits for an operator.
+That needs damage on a deposed leader, and costs only disk space. The test has a second case for it.

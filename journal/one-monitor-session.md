@@ -23,5 +23,5 @@ Administrators keep all their sessions. They are few, they report revocations to
 
 - A light client's request takes one more round trip between monitors.
 - If its own monitor hangs, it waits 600 ms. Before, only a hung leader delayed it.
-- A light client no longer hears from every monitor. If its monitor belongs to a majority that runs on stale disks, it learns of the newer member list only from its saved directory or from another monitor that it reaches later.
+- A light client no longer hears from every monitor. If its monitor belongs to a majority that runs on stale disks, it [asks the members that this one has not heard](bug-531-one-session-misses-a-later-list.md).
 - The leader counted a tenant's watches by session. It now counts them by client ID, and a follower tells it when a client's session ends.

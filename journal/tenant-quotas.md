@@ -13,16 +13,15 @@ One record in the access policy holds all limits of a name. Each is resolved sep
 | The limit applies to each client | Not built. A leak of clients passes it |
 | Each client reports its count to the leader | Kept. The count travels with its probes and watch requests, and a close sends one more request |
 
-Clients do not report to a new leader unprompted, because 16,000 of them would load it at the worst moment.
 The first version relied on the probe that follows a failover. A client whose follower forwards for it need not send one, and 6 of 90 test runs lost a count.
-A client that sends requests now also reports every 2 s.
+The second also reported every 2 s while the client sent requests, which missed [idle clients](bug-530-watches-uncounted-after-failover.md).
 
 ## Stored results
 
 They have an allowance of their own. In the quota of the keys, a put would fail for results that the tenant cannot delete. Results of up to 256 bytes are free, so locks work at the limit.
 A result used to end with its page of 32 requests, so one sequential client kept up to 32 MiB. It now ends with the client's next write.
 
-Retry records, of about 100 bytes for each write of the last 10 minutes, remain uncounted.
+Retry records have [a third allowance](bug-532-uncounted-retry-records.md).
 
 ## Sessions
 

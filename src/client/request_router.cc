@@ -24,7 +24,6 @@ constexpr auto kProbeInterval = milliseconds(100);
 // Replaces kProbeInterval while only watches are pending, which is permanent for an idle watcher.
 constexpr auto kWatchProbeInterval = milliseconds(1500);
 constexpr auto kWatchRetryDelay = milliseconds(250);
-constexpr auto kWatchCountReportInterval = milliseconds(2000);  // Only while the client sends other requests.
 constexpr MonitorSelector::Timeouts kSelectorTimeouts{.silence = milliseconds(300),
                                                       .retry_delay = milliseconds(10)};
 
@@ -210,10 +209,11 @@ std::map<std::string, Address> RequestRouter::get_monitor_addresses() const {
   return directory_.get_monitors();
 }
 
-void RequestRouter::schedule_watch_count_report() {
-  constexpr auto kReportDelay = milliseconds(50);  // Watches that close together share a report.
+void RequestRouter::schedule_watch_count_report(Duration window) {
+  constexpr auto kMinReportDelay = milliseconds(50);  // Watches that close together share a report.
   if (is_watch_count_report_due_.exchange(true)) return;
-  schedule_task(Clock::now() + kReportDelay, [this] {
+  const Duration random_delay = window * static_cast<unsigned char>(client_id_[2]) / 256;
+  schedule_task(Clock::now() + kMinReportDelay + random_delay, [this] {
     is_watch_count_report_due_ = false;
     proto::Request request;
     request.mutable_find_leader();
@@ -290,11 +290,6 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   if (pending.request.has_watch()) {
     ++watch_count_;
   } else {
-    // A new leader lacks the count, and a client whose own monitor stays may notice no failover.
-    if (open_watch_count_ > 0 && now >= next_watch_count_report_time_ && !pending.request.has_find_leader()) {
-      next_watch_count_report_time_ = now + kWatchCountReportInterval;
-      schedule_watch_count_report();
-    }
     next_probe_time_ = std::min(next_probe_time_, now + kProbeInterval);
   }
   deadlines_.emplace_hint(deadlines_.end(), pending.deadline, number);
@@ -310,13 +305,15 @@ void RequestRouter::handle_message(const Delivery& delivery) {
   if (type == MessageType::watch_progress) return handle_watch_progress(delivery.message);
   if (type == MessageType::directory) {
     // Both features are of release 0.5.0.
-    if (proto::Directory received; decode_message(delivery.message, MessageType::directory, received))
+    proto::Directory received;
+    if (decode_message(delivery.message, MessageType::directory, received))
       monitors_.at(name).lacks_transactions = !received.accepts_revoked_keys();
     const Result<bool> has_changed = directory_.apply_message(name, delivery.message);
     if (!has_changed) SEQLINK_LOG(warning, "message from {} ignored: {}", name, has_changed.error().message);
     monitors_.at(name).serves_local_reads = has_changed && !monitors_.at(name).lacks_transactions;
     has_directory_ = has_directory_ || has_changed.has_value();
     if (has_changed.value_or(false)) apply_directory();
+    if (has_changed) request_unconfirmed_lists(received);
     if (!reported_keys_.empty()) report_revoked_keys(delivery);
     schedule_session_update();
     return;

@@ -105,8 +105,8 @@ class RequestRouter {
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
   // The number of Watch objects, which maintain it themselves.
   [[nodiscard]] std::atomic<std::size_t>& get_open_watch_count() { return open_watch_count_; }
-  // Tells the leader this count soon. Never runs a completion.
-  void schedule_watch_count_report();
+  // Tells the leader this count at a random time within `window`. Never runs a completion.
+  void schedule_watch_count_report(Duration window = {});
   // Whether the calling thread is running a completion.
   [[nodiscard]] static bool is_in_completion();
 
@@ -165,6 +165,7 @@ class RequestRouter {
   // Sessions (request_router_sessions.cc).
   void open_session(const std::string& name);
   void forget_session(const std::string& name);
+  void request_unconfirmed_lists(const proto::Directory& directory);
   void schedule_session_update();
   void update_sessions();
   [[nodiscard]] bool prefers_forwarding(TimePoint now) const;
@@ -214,6 +215,7 @@ class RequestRouter {
   std::set<std::string> reported_keys_;
   std::filesystem::path config_directory_;  // Constant after create.
   bool has_directory_ = false;              // A monitor of the cluster has sent its member list.
+  bool has_requested_lists_ = false;        // See request_unconfirmed_lists.
   TimePoint quorum_time_;                   // Of the last OK from a leader.
   TimePoint next_tick_time_ = TimePoint::max();
   TimePoint next_probe_time_;
@@ -240,7 +242,6 @@ class RequestRouter {
   // The causes of the requests that the next tick fails with `unavailable`, by request number.
   std::map<std::uint64_t, std::string> deferred_failures_;
   std::size_t watch_count_ = 0;
-  TimePoint next_watch_count_report_time_;
   std::size_t pending_bytes_ = 0;
   std::vector<std::pair<Completion, Result<proto::Response>>> finished_requests_;
   std::unique_ptr<Messenger> messenger_;

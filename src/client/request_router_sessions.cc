@@ -9,6 +9,7 @@ constexpr Duration kSessionUpdateInterval = std::chrono::milliseconds(500);
 // A client that is not busy waits this long for its target to learn of a leader. An election usually ends
 // sooner, and a search would cost each client a handshake with every monitor.
 constexpr Duration kMaxRefusalDuration = std::chrono::milliseconds(500);
+constexpr Duration kListRequestTimeout = std::chrono::seconds(3);
 constexpr Duration kRefusedProbeDelay = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -31,6 +32,20 @@ void RequestRouter::forget_session(const std::string& name) {
   link = {.address = link.address, .is_held = link.is_held};
   if (name == selector_.get_target()) is_target_leader_ = false;
   selector_.handle_connection_change(name, false, Clock::now());
+}
+
+// A majority on stale disks serves only while it has not heard the members that have a later list. Each of
+// those sends its own list on a new session. Once is enough, because later lists are pushed to this client.
+void RequestRouter::request_unconfirmed_lists(const proto::Directory& directory) {
+  if (!policy_ || !directory.has_log_id() || std::exchange(has_requested_lists_, true)) return;
+  for (const std::string& name : directory.unconfirmed_names()) {
+    proto::Request request;
+    request.mutable_get_status();
+    add_request({.request = std::move(request),
+                 .deadline = Clock::now() + kListRequestTimeout,
+                 .completion = [](Result<proto::Response>&&) {},
+                 .monitor_name = name});
+  }
 }
 
 void RequestRouter::schedule_session_update() {

@@ -19,6 +19,7 @@ using client::proto::Request;
 using client::proto::Response;
 
 constexpr std::size_t kMaxBufferedBytes = std::size_t{1} << 20;
+constexpr Duration kPausedReportInterval = std::chrono::seconds(1);
 
 std::size_t get_charged_bytes(const KeyChange& change) {
   return sizeof(change) + change.key.size() + (change.value ? change.value->size() : 0);
@@ -166,6 +167,23 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
     if (std::exchange(is_subscribed_, is_subscribed) == is_subscribed) return;
     if (is_subscribed) return stream_->add_subscriber(prefix_, *this);
     stream_->remove_subscriber(prefix_, *this);
+    if (is_full()) schedule_paused_report();
+  }
+
+  // A watch with a full buffer has neither a stream nor a request, so nothing else tells a new leader of it.
+  void schedule_paused_report() {
+    if (std::exchange(is_paused_report_scheduled_, true)) return;
+    router_.schedule_task(Clock::now() + kPausedReportInterval, [weak_state = weak_from_this()] {
+      if (const auto state = weak_state.lock()) state->report_if_paused();
+    });
+  }
+
+  void report_if_paused() {
+    const std::unique_lock lock = stream_->acquire_mutex();
+    is_paused_report_scheduled_ = false;
+    if (is_subscribed_ || error_) return;
+    router_.schedule_watch_count_report();
+    schedule_paused_report();
   }
 
   // Precondition: `entries` include every change above received_version_ and through `index`.
@@ -233,6 +251,7 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
   std::uint64_t next_change_version_ = 0;  // Of the last change that was found and not fetched.
   bool is_subscribed_ = false;
   bool is_polling_ = false;
+  bool is_paused_report_scheduled_ = false;
   bool is_new_ = false;  // No monitor has checked it against the quota yet.
   std::optional<Error> error_;
   std::optional<Error> outage_;  // Why the latest request has timed out.

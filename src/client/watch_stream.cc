@@ -109,7 +109,12 @@ void WatchStream::apply_events(const WatchEvents& events, std::size_t size_bytes
   if (!stream_->is_confirmed) return;
   if (kind == WatchEvents::CHANGES) return deliver_changes(events, size_bytes);
   if (kind != WatchEvents::HEARTBEAT && kind != WatchEvents::PROGRESS) return;
-  if (kind == WatchEvents::HEARTBEAT) stream_->heartbeat_deadline = Clock::now() + kHeartbeatTimeout;
+  if (kind == WatchEvents::HEARTBEAT) {
+    stream_->heartbeat_deadline = Clock::now() + kHeartbeatTimeout;
+    // Also at the first heartbeat, because the leader may have changed since this client's last request.
+    if (std::exchange(stream_->count_generation, events.count_generation()) != events.count_generation())
+      router_->schedule_watch_count_report(std::chrono::milliseconds(events.report_window_ms()));
+  }
   for (const auto& [prefix, topic] : topics_) {
     if (!topic.resume_version) continue;
     for (Subscriber* subscriber : topic.subscribers)

@@ -72,8 +72,9 @@ class WatchStream final : public StreamListener, public std::enable_shared_from_
     TimePoint open_time;
     TimePoint heartbeat_deadline;
     TaskHandle timeout_task;
-    bool is_confirmed = false;  // Until then, the session's messages belong to an earlier stream.
-    bool has_failed = false;    // A request was not sent.
+    bool is_confirmed = false;           // Until then, the session's messages belong to an earlier stream.
+    bool has_failed = false;             // A request was not sent.
+    std::uint64_t count_generation = 0;  // Of the last heartbeat.
     std::uint64_t received_bytes = 0;
     std::uint64_t acknowledged_bytes = 0;
     std::map<std::uint64_t, Topics::iterator> unanswered_topics;  // By subscription ID.

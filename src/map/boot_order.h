@@ -1,5 +1,8 @@
 // Orders the boots of two processes of one name by their ages, on the leader's clock, so that a process which
 // was cut off during its start does not displace a later one. Owned by the leader's thread.
+//
+// Between terms, only the monitors' wall clocks compare two starts. They may be wrong, so they refuse no
+// boot. They only make it wait until the entry's process is heard or has ended.
 #pragma once
 
 #include <algorithm>
@@ -8,6 +11,7 @@
 #include <vector>
 
 #include "map/daemon_map.h"
+#include "map/daemon_requests.h"
 #include "map/timing.h"
 
 namespace seqlink::map {
@@ -24,7 +28,16 @@ class BootOrder {
   // `now` is the start of the leader's term.
   explicit BootOrder(TimePoint now) : term_start_time_(now) {}
 
-  [[nodiscard]] Rank record_status(const DaemonMap& map, const proto::DaemonStatus& status, TimePoint now) {
+  // On the wall clock. 0 if that or the age is unknown.
+  [[nodiscard]] static std::int64_t estimate_start_time_us(const proto::DaemonStatus& status,
+                                                           std::int64_t wall_time_us) {
+    if (wall_time_us == 0 || !status.has_boot_age_ms()) return 0;
+    return wall_time_us - 1000 * static_cast<std::int64_t>(std::min(status.boot_age_ms(), kMaxAgeMs));
+  }
+
+  // `start_time_us` is from estimate_start_time_us.
+  [[nodiscard]] Rank record_status(const DaemonMap& map, const proto::DaemonStatus& status, TimePoint now,
+                                   std::int64_t start_time_us) {
     const MapEntry* entry = map.find_entry(status.name());
     const bool is_of_entry = entry != nullptr && is_status_of_entry(status, *entry);
     // A monitor's notice of a closed connection has no age.
@@ -36,9 +49,14 @@ class BootOrder {
 
     const auto current = std::ranges::find(boots, entry->boot_nonce + entry->incarnation.value, &Boot::id);
     // A process that has the entry's address has ended the entry's process.
-    const bool may_run = entry->state == DaemonState::up &&
-                         (status.ip() != entry->address.ip || status.port() != entry->address.port);
+    const bool has_other_address = status.ip() != entry->address.ip || status.port() != entry->address.port;
+    const bool may_run = entry->state == DaemonState::up && has_other_address;
     if (current == boots.end()) {  // The entry is from an earlier term.
+      const bool has_started_earlier =
+          start_time < term_start_time_ && start_time_us != 0 && start_time_us < entry->boot_start_time_us;
+      if (has_started_earlier && has_other_address && entry->state != DaemonState::retired &&
+          !has_process_ended(*entry))
+        return Rank::undecided;
       const bool may_be_older = start_time + kMaxEchoAge < term_start_time_;
       return may_run && may_be_older && now - term_start_time_ < kReportCollectionTime ? Rank::undecided
                                                                                        : Rank::not_older;
@@ -59,6 +77,7 @@ class BootOrder {
  private:
   // On its way to a follower, and from there to the leader.
   static constexpr Duration kMaxTimelyStatusAge = 2 * kMaxEchoAge;
+  static constexpr std::uint64_t kMaxAgeMs = std::uint64_t{1} << 40;
 
   struct Boot {
     std::uint64_t id = 0;  // As in DaemonRecord.superseded_boots.
@@ -73,7 +92,6 @@ class BootOrder {
   static TimePoint record_boot(std::vector<Boot>& boots, const proto::DaemonStatus& status,
                                const MapEntry* entry, TimePoint now) {
     constexpr std::size_t kMaxBootCount = 8;
-    constexpr std::uint64_t kMaxAgeMs = std::uint64_t{1} << 40;
     const std::uint64_t id = status.boot_nonce() + status.incarnation();
     auto boot = std::ranges::find(boots, id, &Boot::id);
     if (boot == boots.end()) {

@@ -22,12 +22,6 @@ void add_superseded_boot(MapEntry& entry, std::uint64_t boot_nonce, Incarnation 
     entry.superseded_boots.erase(entry.superseded_boots.begin());
 }
 
-// No process runs that an older one could displace, and no administrator has retired the name.
-bool has_process_ended(const MapEntry& entry) {
-  return entry.cause == StateCause::crash || entry.cause == StateCause::shutdown ||
-         entry.cause == StateCause::down_timeout;
-}
-
 std::optional<MapEntry> make_boot_entry(const DaemonMap& map, const DaemonStatus& status) {
   const std::uint64_t floor = map.get_boot_floor(status.name()).value;
   if (status.incarnation() <= floor ||
@@ -42,6 +36,7 @@ std::optional<MapEntry> make_boot_entry(const DaemonMap& map, const DaemonStatus
                  status.boot_nonce(),
                  epoch};
   apply_metadata(status.metadata(), entry);
+  entry.boot_start_time_us = status.boot_start_time_us();
   entry.supports_flags = status.supports_flags();
   if (entry.supports_flags && status.is_connecting()) set_unresponsive(entry, UnresponsiveCause::connecting);
   const MapEntry* previous = map.find_entry(status.name());
@@ -108,6 +103,11 @@ MapEntry change_state(MapEntry entry, DaemonState state, StateCause cause, MapEp
   entry.is_slow &= state == DaemonState::up;
   entry.changed_epoch = epoch;
   return entry;
+}
+
+bool has_process_ended(const MapEntry& entry) {
+  return entry.cause == StateCause::crash || entry.cause == StateCause::shutdown ||
+         entry.cause == StateCause::down_timeout;
 }
 
 bool has_superseded_boot(const MapEntry& entry, std::uint64_t boot_nonce, Incarnation incarnation) {

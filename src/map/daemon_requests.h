@@ -23,6 +23,9 @@ void set_unresponsive(MapEntry& entry, std::optional<UnresponsiveCause> cause);
 // Whether the failure detector, and not the daemon's request alone, decides when `entry` is marked up.
 [[nodiscard]] bool is_suspected(const MapEntry& entry);
 
+// No process runs that an older one could displace, and no administrator has retired the name.
+[[nodiscard]] bool has_process_ended(const MapEntry& entry);
+
 // Whether another process has replaced that boot, or began its own later. The entry lists only the latest
 // ones.
 [[nodiscard]] bool has_superseded_boot(const MapEntry& entry, std::uint64_t boot_nonce,

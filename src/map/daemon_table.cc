@@ -103,6 +103,7 @@ std::vector<MapEntry> decode_rows(std::vector<const DaemonRow*> rows) {
 DaemonRow DaemonTable::make_row(const MapEntry& entry) {
   MapEntry shared_entry = set_row_fields(entry, {.name = "-", .port = 1, .client_port = 1});
   shared_entry.boot_nonce = 0;
+  shared_entry.boot_start_time_us = 0;
   shared_entry.superseded_boots.clear();
   std::string record = encode_record(shared_entry);
   const auto known = fields_by_record_.find(record);

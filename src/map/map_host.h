@@ -62,6 +62,8 @@ class MapHost {
     std::exchange(done, nullptr)();
   }
 
+  // Since 1970, or 0 if the host has no wall clock.
+  [[nodiscard]] virtual std::int64_t get_wall_time_us() const { return 0; }
   // On the leader, true from the moment that the revocation is proposed.
   [[nodiscard]] virtual bool is_key_revoked(const std::string& /*key_fingerprint*/) const { return false; }
   // Whether the committed feature version includes DaemonInfo::is_unresponsive.

@@ -76,10 +76,12 @@ void MapLeader::handle_status(proto::DaemonStatus message, TimePoint now) {
   unresponsive_detector_.record_status(shared_status);
   has_urgent_status_ |= is_urgent_status(status);
   has_refusal_ |= !status.refusing_peers().empty();
-  const BootOrder::Rank rank = boot_order_.record_status(map_, status, now);
+  const std::int64_t start_time_us = BootOrder::estimate_start_time_us(status, host_.get_wall_time_us());
+  const BootOrder::Rank rank = boot_order_.record_status(map_, status, now, start_time_us);
   if (rank == BootOrder::Rank::undecided || !make_requested_entry(map_, status)) return;
   proto::DaemonStatus request = status;
   request.set_is_older_boot(rank == BootOrder::Rank::older);
+  request.set_boot_start_time_us(status.is_late() ? 0 : start_time_us);
   // A monitor of release 0.4.0 would drop the flags from the records that it encodes.
   if (!host_.are_daemon_flags_enabled()) {
     request.clear_supports_flags();

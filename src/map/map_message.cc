@@ -159,6 +159,7 @@ std::string encode_record(const MapEntry& entry) {
   record.set_port(entry.address.port);
   record.set_incarnation(entry.incarnation.value);
   record.set_boot_nonce(entry.boot_nonce);
+  record.set_boot_start_time_us(entry.boot_start_time_us);
   record.mutable_superseded_boots()->Add(entry.superseded_boots.begin(), entry.superseded_boots.end());
   record.set_state(static_cast<proto::DaemonState>(entry.state));
   record.set_cause(static_cast<proto::StateCause>(entry.cause));
@@ -205,6 +206,7 @@ Result<MapEntry> decode_record(std::string_view encoded) {
   entry.superseded_boots.assign(record.superseded_boots().begin(), record.superseded_boots().end());
   entry.supports_flags = record.supports_flags();
   entry.is_removed = record.is_removed();
+  entry.boot_start_time_us = record.boot_start_time_us();
   apply_metadata(record.metadata(), entry);
   return entry;
 }

@@ -65,6 +65,7 @@ struct MapEntry : DaemonInfo {
   std::vector<std::uint64_t> superseded_boots;  // See has_superseded_boot.
   bool supports_flags = false;                  // A precondition of is_unresponsive. See proto::DaemonRecord.
   bool is_removed = false;                      // See proto::DaemonRecord.
+  std::int64_t boot_start_time_us = 0;          // Likewise.
 
   friend bool operator==(const MapEntry&, const MapEntry&) = default;
 };

@@ -187,6 +187,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
     backups_.handle_request(client_name, client_keys, request, handled_status_.leader.has_value());
   }
   [[nodiscard]] std::uint64_t get_directory_version() const override;
+  [[nodiscard]] std::int64_t get_wall_time_us() const override {
+    return environment_.get_wall_time().time_since_epoch().count();
+  }
 
   // Sync and the cross-check (node_sync.cc).
   [[nodiscard]] std::optional<std::string> get_refusal_reason() const override;

@@ -41,8 +41,10 @@ std::string draw_cluster_id() {
 }
 
 // The machines of `seqlink bench` derive the ID of their disposable cluster without a message.
+bool is_disposable_cluster(const std::string& cluster_id) { return cluster_id.starts_with("bench-"); }
+
 std::string check_given_cluster_id(const std::string& cluster_id) {
-  if (cluster_id.starts_with("bench-")) return "";
+  if (is_disposable_cluster(cluster_id)) return "";
   return "the command draws a new ID. Run it for one monitor, put the cluster_id that it prints into every "
          "configuration file, and start the other monitors on empty data directories";
 }
@@ -109,7 +111,6 @@ Result<void> run_monitor(const Arguments& arguments) {
   return (*server)->stop_server();
 }
 
-// Empty without --monitor.
 Result<consensus::Membership> parse_membership(const Arguments& arguments) {
   const std::string& own_name = arguments.owner.monitor_name;
   SEQLINK_RETURN_IF_ERROR(validate_name(own_name));
@@ -125,11 +126,12 @@ Result<consensus::Membership> parse_membership(const Arguments& arguments) {
     SEQLINK_RETURN_IF_ERROR(address);
     addresses[name] = to_string(*address);
   }
-  if (addresses.empty()) return consensus::Membership{};
+  // A copy of a disk without a list could start a second cluster, under a shorter configured list.
+  if (addresses.empty() && is_disposable_cluster(arguments.owner.cluster_id)) return consensus::Membership{};
   if (!addresses.contains(own_name) || addresses.size() > consensus::kMaxMonitors) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        fmt::format("--monitor must list {} and at most {} monitors", own_name, consensus::kMaxMonitors));
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("--monitor NAME=HOST:PORT must list each member: {} and at most {} in all",
+                                  own_name, consensus::kMaxMonitors));
   }
   return consensus::make_initial_membership(addresses);
 }
@@ -303,9 +305,7 @@ void add_commands(CLI::App& app, Arguments& arguments, Result<void>& result) {
   }
   for (CLI::App* command : {init, restore}) {
     command->add_option("--cluster-id", arguments.owner.cluster_id)->group("")->check(check_given_cluster_id);
-    command->add_option(
-        "--monitor", arguments.monitors,
-        "NAME=HOST:PORT of each member (default: the configured list, once all monitors agree on it)");
+    command->add_option("--monitor", arguments.monitors, "NAME=HOST:PORT of each member (required)");
     command->add_option("--name", arguments.owner.monitor_name, "The monitor's name")->required();
   }
   dump->add_flag("--summary", arguments.is_summary, "Omit the entries")

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/result.h"
+#include "map/map_store.h"
 #include "monitor/repair/log_repair.h"
 #include "monitor/state/command.h"
 #include "monitor/state/log_replay.h"
@@ -40,42 +41,68 @@ Result<consensus::Position> read_last_position(LogStorage& log) {
   });
 }
 
-Result<void> record_committed_write(LogStorage& log, proto::Archive& archive) {
+// An entry that the log does not show as committed may have been confirmed too.
+Result<void> record_last_changes(LogStorage& log, proto::Archive& archive) {
   const Result<consensus::LogMetadata> metadata = log.read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
-  const LogDamage damage = log.get_damage().value_or(LogDamage{});
   ClientCommand command;
-  const auto record_writes = [&](const std::vector<consensus::Entry>& entries) -> Result<void> {
+  const auto record_changes = [&](const std::vector<consensus::Entry>& entries) -> Result<void> {
     for (const consensus::Entry& entry : entries) {
-      const auto contains_entry = [&entry](consensus::IndexRange range) {
-        return range.first <= entry.index && entry.index <= range.last;
-      };
-      if (entry.index > metadata->settled_index ||
-          std::ranges::any_of(damage.unverified_ranges, contains_entry) ||
-          consensus::get_history_id(entry.term) != consensus::get_history_id({archive.last_term()})) {
-        continue;
-      }
+      if (consensus::get_history_id(entry.term) != consensus::get_history_id({archive.last_term()})) continue;
+      if (const auto map_command = match_command(entry, CommandKind::map))
+        archive.set_map_command_checksum(compute_checksum(*map_command));
       if (!decode_client_command(entry, command).value_or(false) || !command.request.has_proposal()) continue;
-      archive.set_committed_write_index(entry.index.value);
-      archive.set_committed_write_leadership_id(command.request.proposal().leadership_id());
+      archive.set_last_write_index(entry.index.value);
+      archive.set_last_write_leadership_id(command.request.proposal().leadership_id());
+      archive.clear_map_command_checksum();
     }
     return {};
   };
   for (const consensus::IndexRange& range : list_readable_ranges(log, *metadata))
-    SEQLINK_RETURN_IF_ERROR(visit_log(log, range, record_writes));
+    SEQLINK_RETURN_IF_ERROR(visit_log(log, range, record_changes));
   return {};
 }
 
-bool has_committed_past(const Snapshot& store, const StoreState& state, const proto::Archive& archive) {
-  if (archive.history() != describe_history(state.log_id, state.applied.term) ||
-      state.applied < consensus::Position{{archive.last_term()}, {archive.last_index()}}) {
+// Of the retained epochs, in ascending order. Damage shortens the list.
+std::vector<std::uint64_t> list_epoch_checksums(const Snapshot& store) {
+  std::vector<std::uint64_t> checksums;
+  std::ignore = scan_prefix(store, Family::map, map::kEpochKeyPrefix, "",
+                            [&](std::string_view, std::string_view command) {
+                              checksums.push_back(compute_checksum(command));
+                              return true;
+                            });
+  return checksums;
+}
+
+bool contains_map_command(const Snapshot& store, std::uint64_t checksum) {
+  return std::ranges::count(list_epoch_checksums(store), checksum) > 0;
+}
+
+bool has_committed_past(const StoreState& state, const proto::Archive& archive) {
+  return archive.history() == describe_history(state.log_id, state.applied.term) &&
+         state.applied >= consensus::Position{{archive.last_term()}, {archive.last_index()}};
+}
+
+// Beyond the fault budget, a rollback that no monitor can detect loses changes without a new history.
+bool contains_archived_log(const Snapshot& store, const StoreState& state, const proto::Archive& archive) {
+  if (archive.has_map_command_checksum() && !contains_map_command(store, archive.map_command_checksum()))
     return false;
-  }
-  if (archive.committed_write_index() == 0) return true;
-  // Beyond the fault budget, a rollback that no monitor can detect loses writes without a new history.
-  const std::uint64_t version =
-      state.get_version() - state.applied.index.value + archive.committed_write_index();
-  return contains_write(store, {archive.committed_write_leadership_id(), {version}}).value_or(false);
+  if (archive.last_write_index() == 0) return true;
+  const std::uint64_t version = state.version_offset + archive.last_write_index();
+  return contains_write(store, {archive.last_write_leadership_id(), {version}}).value_or(false);
+}
+
+// Whether `store` has the last readable write of the archived store `id`, and any later change of its map.
+Result<bool> contains_archived_store(const Snapshot& store, Disk& disk, DatabaseId id) {
+  const auto database = disk.open_database(id, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(database);
+  const std::shared_ptr<const Snapshot> archived = (*database)->create_snapshot();
+  const WritePosition write = read_last_write_position(*archived).value_or(WritePosition{});
+  const StoreState state = read_store_state(*archived).value_or(StoreState{});
+  if (!contains_write(store, write).value_or(false)) return false;
+  if (write.index.value > state.get_map_change_bound() + state.version_offset) return true;
+  const std::vector<std::uint64_t> checksums = list_epoch_checksums(*archived);
+  return checksums.empty() || contains_map_command(store, checksums.back());
 }
 
 }  // namespace
@@ -145,7 +172,7 @@ Result<proto::Archive> describe_archive(LogStorage* log, const std::optional<con
   archive.set_last_index(last.index.value);
   if (last != consensus::Position{} || (log == nullptr && !store))
     archive.set_history(*log_id ? describe_history(**log_id, last.term) : kUnknownHistory);
-  if (log != nullptr) SEQLINK_RETURN_IF_ERROR(record_committed_write(*log, archive));
+  if (log != nullptr) SEQLINK_RETURN_IF_ERROR(record_last_changes(*log, archive));
   return archive;
 }
 
@@ -166,7 +193,9 @@ Result<proto::Archive> make_archive(Disk& disk, const std::vector<DatabaseId>& i
 Result<bool> is_archive_superseded(Disk& disk, const proto::Archive& archive, const Snapshot& store,
                                    const StoreState& state) {
   const std::vector<DatabaseId> ids = list_archived_databases(archive);
-  if (!archive.history().empty() && !has_committed_past(store, state, archive)) {
+  // If only a store was archived, the record describes the log that has stayed in use.
+  const bool lacks_change = archive.log_database() != 0 && !contains_archived_log(store, state, archive);
+  if (!archive.history().empty() && (lacks_change || !has_committed_past(state, archive))) {
     return disk.list_databases().map([&](const std::vector<DatabaseId>& existing_ids) {
       return std::ranges::find_first_of(ids, existing_ids) == ids.end();
     });
@@ -181,7 +210,10 @@ Result<bool> is_archive_superseded(Disk& disk, const proto::Archive& archive, co
     // A trimmed log of format 5 does not hold its ID, which the record has from the store.
     if (part->history() == kUnknownHistory && id.value == archive.log_database())
       part->set_history(archive.history());
-    if (!has_committed_past(store, state, *part)) return false;
+    if (!has_committed_past(state, *part) || !contains_archived_log(store, state, *part)) return false;
+    if (!readable->store) continue;
+    Result<bool> is_contained = contains_archived_store(store, disk, id);
+    if (!is_contained.value_or(false)) return is_contained;
   }
   return true;
 }

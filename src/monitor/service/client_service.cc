@@ -9,6 +9,7 @@
 #include "common/result.h"
 #include "monitor/offline/overlay_database.h"
 #include "monitor/state/event_log.h"
+#include "monitor/state/stored_bytes.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
@@ -482,6 +483,16 @@ void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entr
 void ClientService::confirm_write(const PendingWrite& write, const Result<WriteResult>& result) {
   write_quota_.release_request(write.client_name, write.size_bytes);
   if (!result) return send_error(write.client_name, write.identity, result.error());
+  if (result->exceeds_page_quota) {
+    const std::string_view name = get_certificate_name(write.client_name);
+    const std::uint64_t max_bytes = quotas_.get_limits(name).max_bytes.value_or(0);
+    Response response = client::make_response(write.identity);
+    client::set_quota_refusal(
+        response,
+        fmt::format("the retry record of a write beside {} recent ones", get_max_retry_page_count(max_bytes)),
+        name, "max_bytes", max_bytes);
+    return send_response(write.client_name, response);
+  }
   if (result->has_details) return reads_.add_result_read(write.client_name, write.identity, *result);
   if (write.identity.has_change_access() && result->is_applied) {
     environment_.write_log(LogLevel::warning,
@@ -597,7 +608,7 @@ void ClientService::fail_pending_requests() {
   std::string leader_name = host_.get_followed_leader();
   if (host_.get_feature_gate().get_peer_version(leader_name) < kReadIndexFeatureVersion) leader_name.clear();
   read_indexes_.set_followed_leader(std::move(leader_name));
-  streams_.handle_role_change();
+  streams_.handle_leader_change();
   forwarder_.expire_requests(TimePoint::max());
 }
 

@@ -85,8 +85,11 @@ class ClientService final : ReadQueueHost {
     forwarder_.handle_leader_message(leader_name, std::move(forwarded));
   }
   void handle_leader_transfer() { forwarder_.handle_backlog(); }
-  // The responses to forwarded requests may be lost.
-  void handle_leader_reset() { forwarder_.expire_requests(TimePoint::max()); }
+  // The responses to forwarded requests may be lost, and the leader drops the forwarded watch counts.
+  void handle_leader_reset() {
+    forwarder_.expire_requests(TimePoint::max());
+    streams_.handle_leader_change();
+  }
   void handle_tick();
   void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed);
   void handle_read_index_request(const std::string& follower_name, const proto::ReadIndex& request) {

@@ -1,8 +1,8 @@
 // The limits on watches. Owned by the node's thread.
 //
 // The watches themselves are spread over all monitors, so each client reports its own count to the leader.
-// After a failover, a client's watches count again from its next request. What a client that reports nothing
-// can hold is bounded on each monitor by its WatchQuota.
+// After a failover, the heartbeats of the streams ask for those counts again. What a client that reports
+// nothing can hold is bounded on each monitor by its WatchQuota.
 #pragma once
 
 #include <map>

@@ -150,10 +150,21 @@ void WatchStreams::queue_progress(WatchEvents::Kind kind) {
   log_bytes_since_progress_ = 0;
   WatchEvents events;
   events.set_index(version_);
+  if (kind == WatchEvents::HEARTBEAT) {
+    constexpr std::size_t kReportsPerMillisecond = 4;  // From each monitor's clients, to a new leader.
+    events.set_count_generation(count_generation_);
+    events.set_report_window_ms(static_cast<std::uint32_t>(streams_.size() / kReportsPerMillisecond));
+  }
   const Message message = encode_events(kind, std::move(events));
   for (const auto& [name, stream] : streams_) {
     if (!stream->prefixes.empty()) output_.push_back({stream, message});
   }
+}
+
+void WatchStreams::handle_leader_change() {
+  heartbeat_.reset();
+  next_heartbeat_time_ = {};
+  ++count_generation_;
 }
 
 void WatchStreams::handle_confirmed_reads(const consensus::ConfirmedReads& confirmed) {

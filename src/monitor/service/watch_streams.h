@@ -50,7 +50,9 @@ class WatchStreams {
   void handle_applied_entry(const AppliedEntry& entry, WritePosition position);
   void handle_policy_change() { ++policy_number_; }
   void handle_confirmed_reads(const consensus::ConfirmedReads& confirmed);
-  void handle_role_change() { heartbeat_.reset(); }
+  // Call when the role, the term or the leader's session changes. The next heartbeat is due at once, and asks
+  // the clients for their watch counts.
+  void handle_leader_change();
   // Call after each batch of inputs.
   void send_messages();
   // Sends everything through the applied version now. Returns the names of the recipients.
@@ -129,6 +131,7 @@ class WatchStreams {
   std::uint64_t log_bytes_since_progress_ = 0;
   std::optional<Heartbeat> heartbeat_;
   TimePoint next_heartbeat_time_;
+  std::uint64_t count_generation_ = 1;
 };
 
 }  // namespace seqlink::monitor

@@ -116,8 +116,9 @@ Result<void> delete_pages(StoreTransaction& transaction, std::string_view client
   for (const std::uint64_t page : pages) {
     SEQLINK_RETURN_IF_ERROR(
         delete_details(transaction, client_id, std::max(first_number, page * kResultsPerPage), UINT64_MAX));
-    SEQLINK_RETURN_IF_ERROR(
-        transaction.write_value(Family::retry, make_page_key(client_id, page), std::nullopt));
+    const std::string page_key = make_page_key(client_id, page);
+    SEQLINK_RETURN_IF_ERROR(release_retry_page(transaction, page_key));
+    SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::retry, page_key, std::nullopt));
   }
   return {};
 }
@@ -125,7 +126,7 @@ Result<void> delete_pages(StoreTransaction& transaction, std::string_view client
 }  // namespace
 
 Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdentity& identity,
-                               consensus::LogIndex index,
+                               const client::proto::Proposal& proposal, consensus::LogIndex index,
                                const std::function<Result<WriteResult>()>& apply_write) {
   const std::string client_key = make_client_key(identity.client_id);
   Result<ClientRecord> record = read_record(transaction, client_key).map(decode_client);
@@ -159,6 +160,11 @@ Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdent
     return make_error(ErrorCode::would_block,
                       fmt::format("the client has {} pages of unfinished requests", kMaxPagesPerClient));
   }
+  if (page->empty() && first_live == pages.begin()) {
+    const Result<bool> can_add_page = can_add_retry_page(transaction, proposal);
+    SEQLINK_RETURN_IF_ERROR(can_add_page);
+    if (!*can_add_page) return WriteResult{.index = index, .exceeds_page_quota = true};
+  }
   SEQLINK_RETURN_IF_ERROR(
       delete_pages(transaction, identity.client_id, {pages.begin(), first_live}, old_first_number));
   const std::uint64_t first_number = record->first_pending_number;
@@ -166,7 +172,10 @@ Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdent
       start < first_number)
     SEQLINK_RETURN_IF_ERROR(delete_details(transaction, identity.client_id, start, first_number - 1));
   pages.erase(pages.begin(), first_live);
-  if (page->empty()) pages.insert(std::ranges::lower_bound(pages, page_number), page_number);
+  if (page->empty()) {
+    pages.insert(std::ranges::lower_bound(pages, page_number), page_number);
+    SEQLINK_RETURN_IF_ERROR(charge_retry_page(transaction, proposal, page_key));
+  }
   record->last_write_index = index.value;
 
   Result<WriteResult> result = apply_write();

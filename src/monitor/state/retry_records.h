@@ -21,7 +21,8 @@ struct WriteResult {
   consensus::LogIndex index;  // Of the entry that first carried the write.
   bool is_applied = false;
   std::uint64_t previous_version = 0;
-  bool has_details = false;  // write_result_details has stored them.
+  bool has_details = false;         // write_result_details has stored them.
+  bool exceeds_page_quota = false;  // The write was refused, and nothing is stored for it.
 
   friend bool operator==(const WriteResult&, const WriteResult&) = default;
 };
@@ -36,7 +37,8 @@ struct RequestIdentity {
 inline constexpr std::uint64_t kResultsPerPage = 32;
 inline constexpr std::size_t kMaxPagesPerClient = 4096;
 
-// Returns the stored result of the request, or calls `apply_write` and stores its result.
+// Returns the stored result of the request, or calls `apply_write` and stores its result. A write that would
+// add a page beyond the quota of `proposal` gets neither.
 // Errors that are not storage errors, for which `apply_write` is not called: outcome_unknown (the client has
 // declared the request finished), would_block (the client has kMaxPagesPerClient pages), timed_out
 // (first_seen_index is below the expiry floor).
@@ -44,6 +46,7 @@ inline constexpr std::size_t kMaxPagesPerClient = 4096;
 // deleted without its first_pending_number being stored. Every release does that, so a change would diverge
 // the stores.
 [[nodiscard]] Result<WriteResult> apply_once(StoreTransaction& transaction, const RequestIdentity& identity,
+                                             const client::proto::Proposal& proposal,
                                              consensus::LogIndex index,
                                              const std::function<Result<WriteResult>()>& apply_write);
 

@@ -89,7 +89,8 @@ Result<WriteResult> apply_request(StoreTransaction& transaction, const ClientCom
     return request.has_change_access() ? change_access(transaction, request, index, applied)
                                        : write_keys(transaction, command, identity, index, applied);
   };
-  Result<WriteResult> result = apply_once(transaction, identity, index, std::cref(execute_request));
+  Result<WriteResult> result =
+      apply_once(transaction, identity, request.proposal(), index, std::cref(execute_request));
   // The stored result of a retried write may precede a fork.
   if (const VersionRanges& ranges = transaction.get_state().version_ranges; result) {
     result->index = {get_current_version(ranges, result->index.value)};

@@ -17,8 +17,14 @@ constexpr std::string_view kTotalPrefix = "n";
 // Then the key of a stored result. The value is its size and a certificate name.
 constexpr std::string_view kResultPrefix = "r";
 constexpr std::string_view kResultTotalPrefix =
-    "s";                                          // Then a certificate name. The value is a number of bytes.
-constexpr std::size_t kMaxFreeResultBytes = 256;  // A part of the store's format.
+    "s";  // Then a certificate name. The value is a number of bytes.
+constexpr std::string_view kPagePrefix =
+    "p";  // Then the key of a retry page. The value is a certificate name.
+constexpr std::string_view kPageCountPrefix = "q";  // Then a certificate name.
+// These three are a part of the store's format.
+constexpr std::size_t kMaxFreeResultBytes = 256;
+constexpr std::uint64_t kChargedPageBytes = 512;
+constexpr std::uint64_t kMinPageCount = 32768;
 
 std::size_t compute_result_charge(const client::proto::Proposal& proposal,
                                   const client::proto::TransactionResult& result) {
@@ -112,6 +118,33 @@ Result<void> release_result(StoreTransaction& store, std::string_view result_key
   const auto byte_count = static_cast<std::int64_t>(consume_integer<std::uint64_t>(name).value_or(0));
   SEQLINK_RETURN_IF_ERROR(
       store.add_to_integer(Family::quota, concatenate(kResultTotalPrefix, name), -byte_count));
+  return store.write_value(Family::quota, key, std::nullopt);
+}
+
+std::uint64_t get_max_retry_page_count(std::uint64_t quota_bytes) {
+  return std::max(quota_bytes / kChargedPageBytes, kMinPageCount);
+}
+
+Result<bool> can_add_retry_page(StoreTransaction& store, const client::proto::Proposal& proposal) {
+  if (!proposal.has_quota_bytes()) return true;
+  return store.read_integer(Family::quota, concatenate(kPageCountPrefix, proposal.certificate_name()))
+      .map([&](std::uint64_t count) { return count < get_max_retry_page_count(proposal.quota_bytes()); });
+}
+
+Result<void> charge_retry_page(StoreTransaction& store, const client::proto::Proposal& proposal,
+                               std::string_view page_key) {
+  if (!proposal.has_quota_bytes()) return {};
+  const std::string& name = proposal.certificate_name();
+  SEQLINK_RETURN_IF_ERROR(store.write_value(Family::quota, concatenate(kPagePrefix, page_key), name));
+  return store.add_to_integer(Family::quota, concatenate(kPageCountPrefix, name), 1);
+}
+
+Result<void> release_retry_page(StoreTransaction& store, std::string_view page_key) {
+  const std::string key = concatenate(kPagePrefix, page_key);
+  const auto name = store.read_value(Family::quota, key);
+  SEQLINK_RETURN_IF_ERROR(name);
+  if (!**name) return {};
+  SEQLINK_RETURN_IF_ERROR(store.add_to_integer(Family::quota, concatenate(kPageCountPrefix, ***name), -1));
   return store.write_value(Family::quota, key, std::nullopt);
 }
 

@@ -5,7 +5,7 @@
 // which is an administrator's or precedes kQuotaFeatureVersion, charges no one. So an upgrade needs no scan.
 //
 // Invariant: the total of a name is the sum over the keys whose writer record names it, and its result
-// total is the sum of its result records.
+// total is the sum of its result records, and its page count is the number of its page records.
 #pragma once
 
 #include "client/protocol.pb.h"
@@ -46,6 +46,16 @@ class StoredBytesUpdate {
                                          const client::proto::TransactionResult& result);
 // Has no effect on a result that is not charged.
 [[nodiscard]] Result<void> release_result(StoreTransaction& store, std::string_view result_key);
+
+// The pages of retry records have a third allowance. A client has one while it writes sequentially, until its
+// records expire, so this bounds the number of a tenant's recent clients.
+[[nodiscard]] std::uint64_t get_max_retry_page_count(std::uint64_t quota_bytes);
+[[nodiscard]] Result<bool> can_add_retry_page(StoreTransaction& store,
+                                              const client::proto::Proposal& proposal);
+[[nodiscard]] Result<void> charge_retry_page(StoreTransaction& store, const client::proto::Proposal& proposal,
+                                             std::string_view page_key);
+// Has no effect on a page that is not charged.
+[[nodiscard]] Result<void> release_retry_page(StoreTransaction& store, std::string_view page_key);
 
 // Adds the quotas, and the usage of each name. For any other than an administrator, it adds only its own
 // usage. `watch_counts` is by certificate name.

@@ -116,11 +116,13 @@ TEST_F(QuotaTest, LeasesAndWatchesOfAllClientsOfATenantCountTogether) {
   EXPECT_EQ(get_usage(*second).lease_count, 1);
 
   std::vector<Watch> watches;
-  // A failover would empty the counts, and each client's next request restores its own.
+  // The clients of the tenant send no request for this.
   const auto wait_for_watch_count = [&](std::uint64_t count) {
     wait_until("the watches are counted", [&] {
-      std::ignore = first->get_value("client.a/key");
-      return get_usage(second ? *second : *first).watch_count == count;
+      const QuotaList list = unwrap_result(get_client().list_quotas());
+      const auto usage =
+          std::ranges::find_if(list.usages, [](const QuotaUsage& item) { return item.name == "client.a"; });
+      return usage != list.usages.end() && usage->watch_count == count;
     });
   };
   for (MonitorClient* client : {first.get(), second.get(), first.get()})
@@ -132,8 +134,13 @@ TEST_F(QuotaTest, LeasesAndWatchesOfAllClientsOfATenantCountTogether) {
     return !watch;
   });
   unwrap_result(create_client("client.b")->watch_prefix("client.b/"));
-  kill_process(wait_for_leader());
-  wait_for_watch_count(3);
+  // Of two monitors that fail in turn, at least one is not the monitor of a given client.
+  for (int round = 0; round < 2; ++round) {
+    const std::string leader_name = wait_for_leader();
+    kill_process(leader_name);
+    wait_for_watch_count(3);
+    start_process(leader_name);
+  }
   watches.pop_back();
   wait_for_watch_count(2);
   second.reset();

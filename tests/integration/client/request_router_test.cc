@@ -405,6 +405,46 @@ TEST_F(RequestRouterTest, SlowRequestGoesThroughOnlyOneFollower) {
   });
 }
 
+// monitor.0 serves from a stale disk, and has not heard monitor.1, whose later list has a third member.
+TEST_F(RequestRouterTest, ClientWithOneSessionLearnsTheLaterListOfAMemberThatItsMonitorHasNotHeard) {
+  create_cluster({.monitor_count = 3});
+  std::ignore = create_client("client.0");  // Issues the certificate.
+  ProcessConfig config = load_config("client.0");
+  config.path.clear();
+  config.messenger.data_directory.clear();
+  client::proto::Directory directory;
+  directory.set_cluster_id(config.cluster_id);
+  directory.set_log_id(1);
+  const auto start_monitor = [&](const std::string& name) {
+    const auto handle_message = [&, name](Delivery& delivery) {
+      Request request;
+      ASSERT_TRUE(client::decode_message(delivery.message, MessageType::request, request));
+      client::proto::Directory own_directory = directory;
+      own_directory.set_member_list_version(name == "monitor.0" ? 2 : 3);
+      if (name == "monitor.0") own_directory.add_unconfirmed_names("monitor.1");
+      if (name != "monitor.0") (*own_directory.mutable_addresses())["monitor.2"] = get_loopback_ip() + ":1";
+      std::ignore = delivery.session.send(client::encode_message(MessageType::directory, own_directory));
+      if (name == "monitor.0") send_response(delivery.session, client::make_response(request));
+    };
+    return unwrap_result(Messenger::create({.name = name,
+                                            .credentials = load_config(name).messenger.credentials,
+                                            .data_directory = get_temporary_directory() / ("mock-" + name),
+                                            .listen_address = {get_loopback_ip(), 0}},
+                                           {.on_message = handle_message}));
+  };
+  const auto stale_monitor = start_monitor("monitor.0");
+  const auto current_monitor = start_monitor("monitor.1");
+  for (const Messenger* monitor : {stale_monitor.get(), current_monitor.get()})
+    (*directory.mutable_addresses())[monitor->get_name()] = to_string(monitor->get_listen_address());
+  config.messenger.peer_addresses = {{"monitor.0", stale_monitor->get_listen_address()}};
+  const auto client = unwrap_result(MonitorClient::create(config, {.request_timeout = 1s}));
+  wait_until("the stale monitor is refused", [&] {
+    const auto result = client->get_value("client.0/key");
+    std::this_thread::sleep_for(200ms);  // A busy client would open further sessions.
+    return !result && result.error().message.find("precedes the known one") != std::string::npos;
+  });
+}
+
 TEST_F(RequestRouterTest, ListLimitAboveThePageLimitIsRefused) {
   start_cluster({.monitor_count = 1});
   EXPECT_TRUE(get_client().list_keys({.limit = kMaxListEntries}));

@@ -24,6 +24,9 @@ def replace_disk(directory, index, *arguments):
     data_directory = directory / f"monitor.{index}/data"
     shutil.rmtree(data_directory, ignore_errors=True)
     command = [SEQLINK_MONITOR, *arguments, f"--name=monitor.{index}", "--data-directory", data_directory]
+    config_text = (directory / "admin.0/seqlink.toml").read_text()
+    for name, address in re.findall(r'name = "(monitor.*)"\naddress = "(.*)"', config_text):
+        command.append(f"--monitor={name}={address}")
     return subprocess.run(command, capture_output=True, text=True)
 
 
@@ -54,6 +57,16 @@ def test_no_command_forms_a_second_cluster_under_an_existing_id(process_group, d
         monitor = start_monitor(process_group, directory, 1)
         monitor.assert_exit_status(1)
         assert cluster_id in monitor.read_errors()
+
+
+# A kept copy of such a disk would take its list from the configuration file, and could form a second cluster.
+def test_first_disk_needs_a_member_list(tmp_path, backup_path):
+    for arguments in [["init"], ["restore", "--input", backup_path]]:
+        command = [SEQLINK_MONITOR, *arguments, "--name=monitor.0", "--data-directory", tmp_path / "data"]
+        refusal = subprocess.run(command, capture_output=True, text=True)
+        assert refusal.returncode != 0
+        assert "--monitor NAME=HOST:PORT must list each member" in refusal.stderr
+        assert not (tmp_path / "data").exists()
 
 
 def test_one_restored_disk_starts_the_configured_monitors(process_group, directory, backup_path):

@@ -18,7 +18,7 @@ def read_error(*arguments):
 
 
 def make_restore_command(data_directory, input_path):
-    options = ["--name=monitor.0", "--data-directory", data_directory]
+    options = ["--name=monitor.0", "--monitor=monitor.0=127.0.0.1:7100", "--data-directory", data_directory]
     return [SEQLINK_MONITOR, "restore", *options, "--input", input_path]
 
 

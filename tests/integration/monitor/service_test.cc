@@ -72,8 +72,9 @@ TEST_F(MonitorServiceTest, OfflineCommandsRefuseRunningMonitorAndExistingDisk) {
   start_monitors(1);
   EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("in use by another process"));
   stop_process("monitor.0");
-  const deploy::ProgramResult result = run_monitor_program(
-      {"init", "--data-directory", get_layout().get_data_directory("monitor.0"), "--name", "monitor.0"});
+  const deploy::ProgramResult result =
+      run_monitor_program({"init", "--data-directory", get_layout().get_data_directory("monitor.0"), "--name",
+                           "monitor.0", "--monitor=monitor.0=127.0.0.1:7100"});
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("already holds"));
 }

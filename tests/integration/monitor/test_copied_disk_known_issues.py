@@ -1,13 +1,12 @@
 """Expected failures for copied and reverted data directories: open issues, and limits of the fault model."""
 
-import re
 import shutil
 import signal
 import subprocess
 
 import pytest
 from known_issues import check_promise, known_issue, proven_limit
-from processes import SEQLINK, find_free_address, run_program
+from processes import SEQLINK, find_free_address
 from test_disk_faults import SEQLINK_MONITOR, Cluster, extract_released_disks, read_files
 from volumes import remove_write_marker
 
@@ -77,34 +76,6 @@ def test_copy_of_a_running_monitor_changes_nothing_after_its_kill(cluster, tmp_p
     shutil.copytree(tmp_path / "copy", cluster.data_directory, dirs_exist_ok=True)
     contents = b"".join(read_files(cluster.data_directory).values())
     check_promise(b"confirmed-key" in contents, "no file holds a confirmed write")
-
-
-# Without --monitor, `init` leaves the member list to the configuration file.
-@known_issue
-def test_kept_seed_without_a_member_list_forms_no_second_cluster(process_group, tmp_path):
-    directory = tmp_path / "cluster"
-    data_directory = directory / "monitor.0/data"
-    run_program(SEQLINK, "cluster", "init", "--monitors=3", "--daemons=0", "--directory", directory)
-    shutil.rmtree(data_directory)
-    output = run_program(SEQLINK_MONITOR, "init", "--name=monitor.0", "--data-directory", data_directory)
-    cluster_id = re.search("^cluster_id (.*)", output, re.MULTILINE)[1]
-    shutil.copytree(data_directory, tmp_path / "copy")
-    for path in directory.glob("*/seqlink.toml"):
-        path.write_text(re.sub("cluster_id = .*", f'cluster_id = "{cluster_id}"', path.read_text()))
-    for path in directory.glob("monitor.*/seqlink.toml"):
-        process_group.start_program(SEQLINK_MONITOR, "run", "--config", path)
-    assert run_as_new_client(directory, "kv", "put", "first", "value").returncode == 0
-    process_group.kill_processes()
-
-    for path in directory.glob("*/seqlink.toml"):
-        path.write_text(
-            re.sub(r'\[\[monitors]]\nname = "monitor.[12]"\naddress = .*\n', "", path.read_text())
-        )
-    remove_write_marker(data_directory)
-    revert_directory(data_directory, tmp_path / "copy")
-    process_group.start_program(SEQLINK_MONITOR, "run", "--config", directory / "monitor.0/seqlink.toml")
-    result = run_as_new_client(directory, "kv", "put", "other", "value")
-    check_promise(result.returncode != 0, "a second cluster with the same ID has confirmed the write")
 
 
 # No disk that release 0.1.0 has written equals this mix: its store has the tables of two database IDs.

@@ -229,7 +229,11 @@ def test_lost_end_of_the_log_is_quarantined_until_the_operator_accepts_it(cluste
 
 @pytest.mark.parametrize("damage_file", END_DAMAGES)
 def test_lost_end_of_the_log_costs_nothing_if_the_store_holds_it(cluster, damage_file):
-    cluster.write_in_one_run("first")
+    cluster.start_monitor()
+    cluster.put_value("first")
+    # Otherwise that entry can follow the second put, and be logged but not applied at the stop.
+    wait_until(lambda: cluster.run_json("status", "--wait=100")["feature_version"] > 1)
+    cluster.stop_monitor()
     cluster.write_in_one_run("second")
     damage_file(cluster.list_segments()[-1])
     cluster.assert_quarantines("LAST_WRITE")
@@ -293,7 +297,9 @@ def test_killed_run_of_root_leaves_only_files_of_the_owner(cluster, tmp_path):
 def test_directory_that_root_creates_belongs_to_the_owner_of_its_parent(cluster):
     shutil.rmtree(cluster.data_directory)
     os.chown(cluster.data_directory.parent, 4321, 4322)
-    assert cluster.run_offline("init", "--name=monitor.0").returncode == 0
+    assert (
+        cluster.run_offline("init", "--name=monitor.0", "--monitor=monitor.0=127.0.0.1:7100").returncode == 0
+    )
     paths = [cluster.data_directory, *cluster.data_directory.rglob("*")]
     assert {(path.stat().st_uid, path.stat().st_gid) for path in paths} == {(4321, 4322)}
 

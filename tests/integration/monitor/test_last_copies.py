@@ -3,19 +3,22 @@
 import shutil
 import signal
 
+import pytest
 from known_issues import check_promise, known_issue
 from processes import SEQLINK, run_program, wait_until
 from test_damaged_files import SEGMENT_PATTERN, SEQLINK_MONITOR, Cluster, flip_bit
 from volumes import remove_write_marker
 
 
-def test_archive_outlasts_an_undetected_rollback_of_another_disk(process_group, tmp_path):
+# The log shows "archived-key" as committed only if two further writes follow it.
+@pytest.mark.parametrize("following_keys", [["next-key", "last-key"], ["last-key"]])
+def test_archive_outlasts_an_undetected_rollback_of_another_disk(process_group, tmp_path, following_keys):
     cluster = Cluster(process_group, tmp_path / "cluster", 3)
     cluster.stop_monitors()
     data_directory = cluster.get_volume(1).parent
     shutil.copytree(data_directory, tmp_path / "copy")
     cluster.start_monitors([0, 1])
-    for key in ("first-key", "archived-key", "next-key", "last-key"):
+    for key in ("first-key", "archived-key", *following_keys):
         cluster.put_value(key)
     cluster.stop_monitors(signal_number=signal.SIGKILL)
     shutil.rmtree(data_directory)

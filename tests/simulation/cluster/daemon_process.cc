@@ -210,6 +210,7 @@ Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& 
     map::MapEntry expected = committed.second;
     if (expected.name != slot_.name) {
       expected.boot_nonce = received.second.boot_nonce;
+      expected.boot_start_time_us = received.second.boot_start_time_us;
       expected.superseded_boots = received.second.superseded_boots;
     }
     return received.second == expected;

@@ -48,6 +48,12 @@ bool SimulatedMonitor::send_map_update(const std::string& peer_name, const Messa
   return true;
 }
 
+// The monitors' clocks differ by up to 0.4 s.
+std::int64_t SimulatedMonitor::get_wall_time_us() const {
+  return (group.environment_.get_time().time_since_epoch() + 24h + static_cast<int>(machine % 5) * 100ms) /
+         1us;
+}
+
 void SimulatedMonitor::propose_map_command(std::string command) {
   if (group.leader_ != machine) return;
   if (is_dropping_proposals) return;

@@ -103,6 +103,9 @@ class Checker {
   void require_stable_versions() { are_versions_stable_ = true; }
 
   [[nodiscard]] std::uint64_t get_committed_history_id() const { return get_history_id(committed_.term); }
+  [[nodiscard]] bool is_committed(consensus::Position position) const {
+    return contains_position(committed_, position);
+  }
   [[nodiscard]] bool is_loss_allowed() const { return is_loss_allowed_; }
   [[nodiscard]] bool has_given_up_entries() const { return !given_up_.empty(); }
   [[nodiscard]] const consensus::Forks& get_committed_forks() const { return forks_; }

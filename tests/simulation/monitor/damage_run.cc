@@ -77,7 +77,17 @@ class DamageRun {
 
   bool has_archive() {
     return std::ranges::any_of(ids_, [this](MonitorId id) {
-      return !archive_keepers_[id] && get_disk(id).list_databases()->size() > 2;
+      if (archive_keepers_[id]) return false;
+      std::size_t expected_count = 2;
+      const auto superblock = monitor::Volume::read_owned_superblock(get_disk(id), std::nullopt);
+      if (!superblock) return true;
+      // A monitor cannot tell an entry that a leader has discarded from one that a rollback has lost.
+      for (const monitor::proto::Archive& archive : superblock->archives()) {
+        if (archive.log_database() != 0 &&
+            !cluster_.checker.is_committed({{archive.last_term()}, {archive.last_index()}}))
+          expected_count += 1 + static_cast<std::size_t>(archive.store_databases_size());
+      }
+      return get_disk(id).list_databases()->size() > expected_count;
     });
   }
 

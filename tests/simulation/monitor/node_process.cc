@@ -331,6 +331,12 @@ void NodeProcess::check_stored_bytes(const monitor::Snapshot& snapshot, const Ke
       totals[key] = monitor::consume_integer<std::uint64_t>(value).value();
     } else if (record_key.starts_with('s')) {
       totals["results of " + key] = monitor::consume_integer<std::uint64_t>(value).value();
+    } else if (record_key.starts_with('q')) {
+      totals["pages of " + key] = monitor::consume_integer<std::uint64_t>(value).value();
+    } else if (record_key.starts_with('p')) {
+      ++expected_totals["pages of " + std::string(value)];
+      has_dangling_record |=
+          !snapshot.read_value(monitor::make_store_key(monitor::Family::retry, key)).value();
     } else if (record_key.starts_with('r')) {
       const std::uint64_t byte_count = monitor::consume_integer<std::uint64_t>(value).value();
       expected_totals["results of " + std::string(value)] += byte_count;

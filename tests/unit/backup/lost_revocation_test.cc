@@ -1,4 +1,7 @@
 // Revocations that the log lacks, as after a forced recovery or a restore.
+#include <gtest/gtest-spi.h>
+
+#include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
 namespace seqlink::monitor {
@@ -61,6 +64,31 @@ TEST_F(LostRevocationTest, ReportNeedsAValidAdministrator) {
   report_key(leader, valid_key, saved_key);
   EXPECT_TRUE(can_write(valid_key));
   EXPECT_FALSE(is_committed(valid_key));
+}
+
+using RevokedMonitorKnownIssueTest = LostRevocationTest;
+
+// The follower has missed the revocation of the third monitor's key, so its transport admits that peer.
+TEST_F(RevokedMonitorKnownIssueTest, RevokedMonitorRevokesNobodyThroughAnIsolatedMonitor) {
+  const std::size_t revoked_id = (leader + 2) % 3;
+  proto::RevokedKeys forged_keys;
+  forged_keys.add_key_fingerprints(valid_key);
+  cluster.filter_packet = [&](NodeCluster::Packet& packet) {
+    if (packet.sender == leader || packet.recipient == leader) return false;
+    if (packet.sender == revoked_id && packet.has_kind(PeerMessageKind::announcement)) {
+      auto announcement = parse_proto<proto::Announcement>(packet.message.payload.get_text()).value();
+      announcement.set_revoked_keys_digest(1);
+      packet.message.payload = Payload::adopt_string(announcement.SerializeAsString());
+    }
+    if (packet.sender == revoked_id && packet.has_kind(PeerMessageKind::revoked_keys))
+      packet.message.payload = Payload::adopt_string(forged_keys.SerializeAsString());
+    return !packet.has_kind(PeerMessageKind::consensus);
+  };
+  cluster.run_for(3s);
+  cluster.stop_monitor(revoked_id);
+  cluster.filter_packet = nullptr;
+  cluster.wait_for_leader();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed(valid_key)), "is_committed");
 }
 
 TEST_F(LostRevocationTest, RevokedAdministratorRevokesNobodyThroughAnIsolatedMonitor) {

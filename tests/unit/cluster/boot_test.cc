@@ -1,6 +1,5 @@
 // Boots of several processes of one name, whose statuses and maps arrive late.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/agent.h"
 #include "map/boot_order.h"
@@ -97,7 +96,10 @@ class BootTest : public testing::Test {
   }
 
   void handle_status(map::proto::DaemonStatus status) {
-    const map::BootOrder::Rank rank = boot_order.record_status(leader_map, status, now);
+    const std::int64_t start_time_us = map::BootOrder::estimate_start_time_us(
+        status, (now.time_since_epoch() + wall_clock_offset) / std::chrono::microseconds(1));
+    const map::BootOrder::Rank rank = boot_order.record_status(leader_map, status, now, start_time_us);
+    status.set_boot_start_time_us(status.is_late() ? 0 : start_time_us);
     if (rank == map::BootOrder::Rank::undecided) return;
     status.set_is_older_boot(rank == map::BootOrder::Rank::older);
     if (const auto entry = map::make_requested_entry(leader_map, status)) commit_entry(*entry);
@@ -134,6 +136,7 @@ class BootTest : public testing::Test {
   [[nodiscard]] const map::MapEntry& get_entry() const { return *leader_map.find_entry(kName); }
 
   TimePoint now;
+  Duration wall_clock_offset = std::chrono::hours(24);  // The leader's.
   map::DaemonMap leader_map;
   map::BootOrder boot_order{now};
   Process old_process{1000, 1, now};
@@ -295,11 +298,12 @@ TEST_F(BootTest, OlderBootWaitsForATimelyStatusOfALaterOneWhoseRequestWasLate) {
   expect_owner(3);
 }
 
-TEST_F(BootTest, NewLeaderWaitsForTheStatusOfTheLaterProcessAndNoLonger) {
+TEST_F(BootTest, NewLeaderWhoseClockIsAheadWaitsForTheStatusOfTheLaterProcessAndNoLonger) {
   now += std::chrono::seconds(7);
   Process replacement(2000, 3, now, 7001);
   exchange_statuses(replacement);
   boot_order = map::BootOrder(now);
+  wall_clock_offset += std::chrono::hours(1);
   old_process.receive_map(leader_map);
   handle_status(take_boot_request(old_process));
   expect_owner(3);
@@ -307,18 +311,37 @@ TEST_F(BootTest, NewLeaderWaitsForTheStatusOfTheLaterProcessAndNoLonger) {
   expect_owner(1);
 }
 
-using BootKnownIssueTest = BootTest;
-
-// As a follower, the new leader has seen the replacement's boot commit a minute after the other's start.
-TEST_F(BootKnownIssueTest, NewLeaderKeepsASilentReplacementOfAProcessThatWasCutOff) {
-  now += std::chrono::minutes(1);
+TEST_F(BootTest, NewLeaderKeepsASilentReplacementOfAProcessThatWasCutOff) {
+  now += std::chrono::seconds(1);
   Process replacement(2000, 3, now, 7001);
   exchange_statuses(replacement);
-  expect_owner(3);
   boot_order = map::BootOrder(now);
-  now += map::kReportCollectionTime;
+  now += std::chrono::minutes(1);
   exchange_statuses(old_process);
-  EXPECT_NONFATAL_FAILURE(expect_owner(3), "boot_nonce");
+  expect_owner(3);
+  exchange_statuses(replacement);
+  exchange_statuses(old_process);
+  expect_owner(3);
+  EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::boot));
+}
+
+TEST_F(BootTest, NewLeaderWhoseClockIsBehindDelaysASuccessorOnlyUntilTheRetirementOrItsRestart) {
+  exchange_statuses(old_process);
+  Process successor(2000, 3, now, 7001);
+  now += std::chrono::seconds(1);
+  boot_order = map::BootOrder(now);
+  wall_clock_offset -= std::chrono::hours(1);
+  exchange_statuses(successor);
+  expect_owner(1);
+  retire_daemon(StateCause::down_timeout);
+  exchange_statuses(successor);
+  expect_owner(3);
+
+  wall_clock_offset -= std::chrono::hours(1);
+  boot_order = map::BootOrder(now);
+  Process restarted(3000, 4, now, 7002);
+  exchange_statuses(restarted);
+  expect_owner(4);
 }
 
 TEST_F(BootTest, StepOfTheClockBeforeTheStartMakesNoBootOld) {

@@ -4,6 +4,8 @@
 #include "map/map_store.h"
 #include "monitor/offline/backup.h"
 #include "monitor/offline/offline.h"
+#include "monitor/state/stored_bytes.h"
+#include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
 namespace seqlink::monitor {
@@ -80,6 +82,39 @@ class TransactionStateTest : public testing::Test {
   std::uint64_t last_index = 0;
   std::uint64_t number = 0;
 };
+
+TEST_F(TransactionStateTest, RetryRecordsOfEverNewClientsCountForTheirTenantUntilTheyExpire) {
+  const auto queue_write = [&](const std::string& name, std::uint64_t client_index,
+                               std::uint64_t request_number = 1) {
+    Request request = make_write(request_number, "key", "value");
+    request.set_client_id(fmt::format("{:016}", client_index));
+    request.set_first_seen_index(last_index);
+    request.mutable_proposal()->set_certificate_name(name);
+    request.mutable_proposal()->set_quota_bytes(1024);
+    queue_request(request);
+  };
+  const std::uint64_t max_count = get_max_retry_page_count(1024);
+  for (std::uint64_t index = 0; index < max_count; ++index) queue_write("client.a", index);
+  EXPECT_TRUE(apply_queue().back().result->is_applied);
+  const std::uint64_t key_count = require_value(read_store_state(*store->create_snapshot())).digest.key_count;
+  queue_write("client.a", max_count);
+  queue_write("client.a", max_count + 1);
+  const AppliedEntry refused = apply_queue().back();
+  EXPECT_TRUE(refused.result->exceeds_page_quota);
+  EXPECT_THAT(refused.changed_keys, testing::IsEmpty());
+  EXPECT_EQ(refused.state.digest.key_count, key_count + 1);  // The bitmap of the writes without a change.
+
+  queue_write("client.a", 0);  // A retry.
+  queue_write("client.a", 1, kResultsPerPage);
+  queue_write("client.b", max_count + 2);
+  for (const AppliedEntry& entry : apply_queue()) EXPECT_TRUE(entry.result->is_applied);
+  queue.push_back(
+      {{{1},
+        {++last_index},
+        encode_command(CommandKind::expire, encode_integer(std::uint64_t{1}) + fmt::format("{:016}", 0))}});
+  queue_write("client.a", max_count);
+  EXPECT_TRUE(apply_queue().back().result->is_applied);
+}
 
 TEST_F(TransactionStateTest, MapEpochIsThatAtTheEntrysPositionInTheBatch) {
   for (std::uint64_t epoch = 0; epoch <= 2; ++epoch) {
