@@ -123,8 +123,9 @@ Result<Lock> MonitorClient::acquire_lock(std::string key, std::string value, con
     Lease lease(std::move(*state));
     const PutValue holder{key, value, lease.get_id()};
     const Result<ListPage> queue = list_keys({.prefix = queue_prefix, .limit = 1, .keys_only = true});
-    SEQLINK_RETURN_IF_ERROR(queue);
-    if (queue->entries.empty()) {
+    // Without a read grant, the write is refused too, and its error names the grant that a lock needs.
+    if (!queue && queue.error().code != ErrorCode::permission_denied) SEQLINK_RETURN_IF_ERROR(queue);
+    if (!queue || queue->entries.empty()) {
       const auto result =
           lease.state_->commit_grant({.conditions = {KeyVersionEquals{key, 0}}, .operations = {holder}});
       SEQLINK_RETURN_IF_ERROR(result);

@@ -98,6 +98,16 @@ bool is_process_ready(const ClusterStatus& status, const std::string& name,
          (old_entry == old_incarnations.end() || daemon->incarnation > old_entry->second);
 }
 
+// The leader enables a feature version in a commit of its own, shortly after it has heard from every member.
+bool is_feature_version_pending(const ClusterStatus& status) {
+  std::uint64_t enabled_version = 0;
+  for (const MonitorStatus& monitor : status.monitors)
+    enabled_version = std::max(enabled_version, monitor.feature_version);
+  return std::ranges::all_of(status.monitors, [&](const MonitorStatus& monitor) {
+    return monitor.max_feature_version > enabled_version;
+  });
+}
+
 // Starts the monitors and then the daemons, and waits for each group.
 class ClusterStarter {
  public:
@@ -167,7 +177,9 @@ class ClusterStarter {
       std::vector<std::string> waiting_names = names;
       std::erase_if(waiting_names,
                     [&](const auto& name) { return is_process_ready(*status, name, old_incarnations); });
-      if (status->daemons && waiting_names.empty()) return status;
+      if (status->daemons && waiting_names.empty() &&
+          (!is_feature_version_pending(*status) || Clock::now() >= deadline_))
+        return status;
       if (Clock::now() >= deadline_) {
         return make_error(
             ErrorCode::unavailable,

@@ -12,6 +12,7 @@
 #include "common/address.h"
 #include "common/result.h"
 #include "config/config_loader.h"
+#include "transport/source_selector.h"
 
 namespace seqlink::cli {
 namespace {
@@ -29,7 +30,7 @@ struct FileArguments {
   std::string name;
   std::string role;
   std::vector<std::string> names;
-  std::string address = "0.0.0.0:0";
+  std::string address;
   std::string host;
   std::string metrics_address;
   int validity_days = 3650;
@@ -117,19 +118,39 @@ Result<void> validate_role(const std::string& name, const std::string& requested
                         name));
 }
 
+// A daemon of a local cluster listens only on loopback and is a host of its own, like those of `cluster
+// init`.
+Result<deploy::ProcessSpec> make_process_spec(const ClusterLayout& layout, const FileArguments& arguments) {
+  deploy::ProcessSpec process{.name = arguments.name, .address = {"0.0.0.0", 0}, .host = arguments.host};
+  if (!arguments.address.empty()) {
+    const auto address = parse_host_port(arguments.address);
+    SEQLINK_RETURN_IF_ERROR(address);
+    process.address = *address;
+    return process;
+  }
+  const auto config = config::read_config_file(layout.get_config_path(deploy::kAdminName));
+  SEQLINK_RETURN_IF_ERROR(config);
+  const std::map<std::string, Address>& monitors = config->messenger.peer_addresses;
+  if (std::ranges::all_of(monitors,
+                          [](const auto& entry) { return transport::is_loopback_ip(entry.second.ip); })) {
+    process.address.ip = monitors.begin()->second.ip;
+    if (process.host.empty()) process.host = process.name;
+  }
+  return process;
+}
+
 Result<Report> run_issue(const FileArguments& arguments) {
   SEQLINK_RETURN_IF_ERROR(validate_role(arguments.name, arguments.role));
   const auto layout = open_cluster_layout(arguments.directory);
   SEQLINK_RETURN_IF_ERROR(layout);
-  const auto address = parse_host_port(arguments.address);
-  SEQLINK_RETURN_IF_ERROR(address);
-  deploy::ProcessSpec process{.name = arguments.name, .address = *address, .host = arguments.host};
+  auto process = make_process_spec(*layout, arguments);
+  SEQLINK_RETURN_IF_ERROR(process);
   if (!arguments.metrics_address.empty()) {
     const auto metrics_address = parse_host_port(arguments.metrics_address);
     SEQLINK_RETURN_IF_ERROR(metrics_address);
-    process.metrics_address = *metrics_address;
+    process->metrics_address = *metrics_address;
   }
-  SEQLINK_RETURN_IF_ERROR(deploy::add_process(*layout, process));
+  SEQLINK_RETURN_IF_ERROR(deploy::add_process(*layout, *process));
   return make_files_report(*layout, {arguments.name}, "created " + arguments.name);
 }
 
@@ -231,10 +252,12 @@ void add_cluster_file_commands(CLI::App& parent, int& exit_status) {
   issue.add_option("NAME", arguments->name, "The new name")->required();
   issue.add_option("--role", arguments->role, "Required for a daemon whose name does not start with daemon.")
       ->check(CLI::IsMember({"daemon", "client", "admin", "monitor"}));
-  issue.add_option("--address", arguments->address,
-                   "Where a monitor or daemon listens (a daemon's default: 0.0.0.0:0)");
-  issue.add_option("--host", arguments->host,
-                   "A daemon's failure domain (default: its IP address or host name)");
+  issue.add_option(
+      "--address", arguments->address,
+      "Where a monitor or daemon listens (a daemon's default: 0.0.0.0:0, or loopback in a local cluster)");
+  issue.add_option(
+      "--host", arguments->host,
+      "A daemon's failure domain (default: its IP address or host name, or NAME in a local cluster)");
   issue.add_option("--metrics-address", arguments->metrics_address,
                    "Where a monitor or daemon serves Prometheus metrics");
 

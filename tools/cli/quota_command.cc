@@ -74,7 +74,7 @@ Report make_list_report(const QuotaList& list) {
 void add_limit_option(CLI::App& command, const QuotaField& field, std::optional<std::uint64_t>& limit) {
   const std::string help =
       fmt::format("{} (default: {})", field.description,
-                  field.default_value ? format_limit(field, *field.default_value) : "no limit");
+                  field.default_value ? format_limit(field, *field.default_value) : "a fair share");
   const double unit = is_byte_limit(field) ? kBytesPerMebibyte : 1;
   CLI::Option& option = *command.add_option_function<double>(
       get_option_name(field),

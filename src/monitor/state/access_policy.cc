@@ -200,14 +200,16 @@ Result<void> GrantTable::check_access(std::string_view certificate_name, const R
   if (request.has_list()) return check_prefix(certificate_name, request.list().prefix(), /*is_write=*/false);
   if (request.has_watch())
     return check_prefix(certificate_name, request.watch().prefix(), /*is_write=*/false);
-  for (const auto& condition : request.transaction().conditions()) {
-    if (client::has_key(condition))
-      SEQLINK_RETURN_IF_ERROR(check_prefix(certificate_name, condition.key(), /*is_write=*/false));
-  }
+  // The operations go first, because the write grant that their error names usually covers the conditions
+  // too.
   for (const auto& operation : request.transaction().operations()) {
     if (!client::has_key(operation)) continue;  // The state machine checks the owner of a lease.
     const bool is_write = operation.kind() != client::proto::Transaction::Operation::GET;
     SEQLINK_RETURN_IF_ERROR(check_prefix(certificate_name, operation.key(), is_write));
+  }
+  for (const auto& condition : request.transaction().conditions()) {
+    if (client::has_key(condition))
+      SEQLINK_RETURN_IF_ERROR(check_prefix(certificate_name, condition.key(), /*is_write=*/false));
   }
   return {};
 }

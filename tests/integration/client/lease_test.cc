@@ -51,7 +51,10 @@ TEST_F(LeaseTest, LeaseBelongsToItsCertificateNameAndNeedsGrantsForKeys) {
   const LeaseId id = lease.get_id();
   unwrap_result(put_leased_key(*owner, "client.owner/key", id));
   EXPECT_EQ(put_leased_key(*owner, "client.other/key", id).error().code, ErrorCode::permission_denied);
-  EXPECT_EQ(other->acquire_lock("client.owner/lock").error().code, ErrorCode::permission_denied);
+  const Error error = other->acquire_lock("client.owner/lock").error();
+  EXPECT_EQ(error.code, ErrorCode::permission_denied);
+  EXPECT_NE(error.message.find("no write grant that covers \"client.owner/lock\""), std::string::npos)
+      << error.message;
 
   EXPECT_EQ(put_leased_key(*other, "client.other/key", id).error().code, ErrorCode::not_found);
   EXPECT_EQ(other->renew_lease(id).error().code, ErrorCode::not_found);

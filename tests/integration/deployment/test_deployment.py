@@ -66,6 +66,17 @@ def test_issue_needs_an_explicit_role(tmp_path):
     run_json(tmp_path, "cluster", "issue", "client.tenant1")
 
 
+def test_issued_daemon_listens_on_loopback_only_in_a_local_cluster(tmp_path):
+    run_json(tmp_path / "local", "cluster", "init", "--monitors=1", "--daemons=0")
+    run_json(tmp_path / "deployment", "cluster", "init", "--monitor=192.0.2.1:7100")
+    for name in ("local", "deployment"):
+        run_json(tmp_path / name, "cluster", "issue", "daemon.a")
+    assert (
+        'host = "daemon.a"\nlisten_address = "127.' in (tmp_path / "local/daemon.a/seqlink.toml").read_text()
+    )
+    assert 'listen_address = "0.0.0.0:0"' in (tmp_path / "deployment/daemon.a/seqlink.toml").read_text()
+
+
 def test_empty_option_value_never_takes_the_next_argument(process_group, tmp_path):
     directory = init_cluster(tmp_path / "cluster")
     start_monitors(process_group, directory)
