@@ -52,6 +52,10 @@ class Lease {
   // Returns true once is_valid is false, or false after `timeout`. Errors: called_in_handler,
   // used_after_fork.
   [[nodiscard]] Result<bool> wait_until_invalid(Duration timeout) const;
+  // The same for an event loop. `callback` runs exactly once: with true when is_valid becomes false, or with
+  // false when revoke or the destructor comes first. It runs on the client's thread or on the caller's, and
+  // must not block. After the client's shutdown, only those two run it.
+  void wait_until_invalid_async(std::function<void(bool is_invalid)> callback) const;
 
   // Stops the renewals, and waits until the lease and its keys are deleted. Succeeds if it has already ended.
   // After an error, the lease expires.
@@ -85,6 +89,9 @@ class Lock {
   [[nodiscard]] bool is_held() const { return lease_.is_valid(); }
   [[nodiscard]] Result<bool> wait_until_lost(Duration timeout) const {
     return lease_.wait_until_invalid(timeout);
+  }
+  void wait_until_lost_async(std::function<void(bool is_lost)> callback) const {
+    lease_.wait_until_invalid_async(std::move(callback));
   }
   // Never affects a later holder.
   [[nodiscard]] Result<void> release() const { return lease_.revoke(); }

@@ -313,6 +313,9 @@ class MonitorClient {
   // watch's end.
   [[nodiscard]] Result<Watch> watch_prefix_async(std::string prefix, std::uint64_t after_version,
                                                  std::function<void()> on_ready);
+  // Runs `task` soon, under the rules for a Callback, unless the client shuts down first. Many calls cost
+  // less CPU time from there than from another thread.
+  void post_task(std::function<void()> task);
 
   // A lease ends when it is revoked, or has not been renewed for `ttl`. Only its own certificate name and
   // admin.* can use it; for any other it does not exist. These fail as commit_transaction does during an

@@ -76,7 +76,7 @@ typedef struct seqlink_bytes {
   size_t size;
 } seqlink_bytes;
 
-typedef struct seqlink_context seqlink_context;  // One process of a cluster: a daemon or a client.
+typedef struct seqlink_context seqlink_context;  // One process: a daemon or a client.
 typedef struct seqlink_loop seqlink_loop;
 typedef struct seqlink_session seqlink_session;
 typedef struct seqlink_payload seqlink_payload;  // Immutable, reference-counted bytes.
@@ -84,6 +84,8 @@ typedef struct seqlink_call seqlink_call;
 typedef struct seqlink_watch seqlink_watch;
 typedef struct seqlink_lease seqlink_lease;
 typedef struct seqlink_lock seqlink_lock;
+typedef struct seqlink_wait seqlink_wait;  // For a lock or a leader.
+typedef struct seqlink_retry_budget seqlink_retry_budget;
 
 // The library no longer uses the caller's memory. It runs exactly once, on a loop thread or on a thread of
 // the library, so it must be thread-safe.
@@ -186,7 +188,22 @@ typedef struct seqlink_buffer_region {
   size_t min_payload_bytes;  // A smaller payload does not take one of these buffers.
 } seqlink_buffer_region;
 
-// Only struct_size and config_path are required.
+// A process without monitors. It has sessions, but no map and no keys. The members are those of
+// MessengerConfig in config.h, and 0 or NULL stands for the default.
+typedef struct seqlink_standalone_config {
+  size_t struct_size;
+  const char* name;
+  const char*
+      credentials_directory;   // With ca.crt, NAME.crt and NAME.key, as `seqlink credentials` writes it.
+  const char* data_directory;  // Required unless is_client is set.
+  const char* listen_address;  // HOST:PORT.
+  bool is_client;
+  size_t send_queue_limit_bytes;
+  size_t inbox_limit_bytes;
+  uint64_t session_timeout_ms;
+} seqlink_standalone_config;
+
+// Only struct_size is required, and either config_path or standalone_config.
 typedef struct seqlink_options {
   size_t struct_size;
   const char* config_path;  // A seqlink.toml. Its name decides whether the process is a daemon or a client.
@@ -210,6 +227,13 @@ typedef struct seqlink_options {
   const seqlink_buffer_region* receive_regions;
   size_t receive_region_count;
   seqlink_release_callback on_regions_release;
+
+  const seqlink_standalone_config* standalone_config;
+  // Reports the latest state. The session outlives its connections, so it needs no reaction.
+  void (*on_connection_change)(void* user_data, const seqlink_session* session, bool is_connected);
+  // Returns the shard of a new peer, modulo shard_count. It runs on any thread, and must neither block nor
+  // call the library. Without it, the shards take turns.
+  size_t (*choose_shard)(void* user_data, const char* peer_name);
 } seqlink_options;
 
 // Any thread. Reads the configuration and starts to connect. Free *context with seqlink_close_context.
@@ -225,6 +249,12 @@ seqlink_status seqlink_wait_until_ready(seqlink_context* context, uint64_t timeo
 const char* seqlink_get_client_id(const seqlink_context* context);
 // Any thread. Starts a new incarnation of a retired daemon.
 seqlink_status seqlink_boot_again(seqlink_context* context);
+// Any thread. Tells a standalone context where to dial a peer. `address` is IP:PORT, or HOST:PORT.
+seqlink_status seqlink_set_peer_address(seqlink_context* context, const char* peer_name, const char* address);
+// Any thread. The port on which a daemon listens.
+uint16_t seqlink_get_listen_port(const seqlink_context* context);
+// Any thread. The largest payload that `channel` carries, or 0 if there is no such channel.
+size_t seqlink_get_max_message_bytes(const seqlink_context* context, uint32_t channel);
 
 // Makes the calling thread the loop thread of one shard. Free *loop with seqlink_detach_loop.
 seqlink_status seqlink_attach_loop(seqlink_context* context, size_t shard_index, seqlink_loop** loop);
@@ -271,6 +301,23 @@ typedef struct seqlink_call_result {
   seqlink_bytes rejection_reason;  // The peer's text. It may be empty.
 } seqlink_call_result;
 
+// The members are those of SessionStatus in status.h.
+typedef struct seqlink_session_status {
+  bool is_connected;
+  bool is_reset;
+  // Why the latest connection or attempt has ended, or SEQLINK_OK and "". If calls time out, look here: a
+  // peer that refuses the session gives PERMISSION_DENIED or RESOURCE_EXHAUSTED, and the library keeps
+  // dialing.
+  seqlink_status connection_error;
+  const char* connection_error_message;
+  uint64_t peer_incarnation;
+  uint64_t connection_count;
+  uint64_t queued_messages;
+  uint64_t queued_bytes;
+  uint64_t inbox_bytes;
+  uint64_t round_trip_time_us;
+} seqlink_session_status;
+
 typedef void (*seqlink_call_callback)(void* user_data, seqlink_status status,
                                       const seqlink_call_result* result);
 
@@ -288,6 +335,13 @@ void seqlink_close_session(const seqlink_session* session);
 const char* seqlink_get_peer_name(const seqlink_session* session);
 // Any thread. Unique within the process, and equal for all handles of one session.
 uint64_t seqlink_get_session_id(const seqlink_session* session);
+// Any thread. The role that the peer's certificate proves: "daemon", "monitor", "admin" or "client".
+const char* seqlink_get_peer_role(const seqlink_session* session);
+// Any thread. The shard that runs the session's callbacks.
+size_t seqlink_get_shard_index(const seqlink_session* session);
+// Any thread. Free *status with seqlink_free_session_status.
+seqlink_status seqlink_copy_session_status(const seqlink_session* session, seqlink_session_status** status);
+void seqlink_free_session_status(seqlink_session_status* status);
 // Any thread. Writes the peer's client ID with a terminator, or "" if it has none. `client_id` must have room
 // for SEQLINK_CLIENT_ID_BYTES.
 seqlink_status seqlink_copy_peer_client_id(const seqlink_session* session, char* client_id,
@@ -326,6 +380,14 @@ seqlink_status seqlink_is_overloaded(const seqlink_session* session, uint32_t ch
 // with the session's last handle.
 seqlink_status seqlink_set_delivery_paused(const seqlink_session* session, uint32_t channel, bool is_paused);
 
+// Any thread. Limits retries to a share of the requests, such as 0.1, and min_retries_per_second besides, so
+// that they cannot multiply an overload. Free the result with seqlink_free_retry_budget.
+seqlink_retry_budget* seqlink_create_retry_budget(double retries_per_request, double min_retries_per_second);
+// Any thread. Call the first for each first attempt, and the second before each further one.
+void seqlink_record_request(seqlink_retry_budget* budget);
+bool seqlink_try_acquire_retry(seqlink_retry_budget* budget);
+void seqlink_free_retry_budget(seqlink_retry_budget* budget);
+
 // ---- Deliveries ----
 //
 // The first three send on behalf of `delivery`, on a channel above its own, and never fail with WOULD_BLOCK.
@@ -344,6 +406,9 @@ seqlink_status seqlink_call_or_defer(const seqlink_delivery* delivery, const seq
 // Any thread. Answers a call with the status `error`, and the first 200 bytes of `reason`, which may be NULL.
 seqlink_status seqlink_reject_delivery(const seqlink_delivery* delivery, seqlink_status error,
                                        const char* reason);
+// Any thread. The time until the caller's timeout expires, or SEQLINK_NO_TIMEOUT. At 0, nobody waits for a
+// reply.
+uint64_t seqlink_get_remaining_time_ms(const seqlink_delivery* delivery);
 // Only in the callback that has received `delivery`, and only once. *deferred keeps the message and its
 // session without a copy. Free it with one of the next two functions.
 seqlink_status seqlink_defer_delivery(const seqlink_delivery* delivery, seqlink_delivery** deferred);
@@ -354,6 +419,8 @@ seqlink_status seqlink_confirm_delivery(seqlink_delivery* deferred);
 seqlink_status seqlink_abandon_delivery(seqlink_delivery* deferred);
 
 // ---- The map ----
+//
+// From here on, a standalone context has an empty map, and its requests fail with INVALID_ARGUMENT.
 
 // Any thread. These read the process's own copy of the map. The epoch is 0 until that has arrived.
 uint64_t seqlink_get_map_epoch(const seqlink_context* context);
@@ -470,22 +537,40 @@ bool seqlink_is_lease_valid(const seqlink_lease* lease);
 // once.
 seqlink_status seqlink_revoke_lease(seqlink_context* context, const seqlink_lease* lease,
                                     seqlink_status_callback callback, void* user_data);
+// The callback runs exactly once: with SEQLINK_OK when seqlink_is_lease_valid becomes false, or with
+// CANCELLED if you revoke or free the lease, or close the context, before that. It needs no thread.
+seqlink_status seqlink_wait_for_lease_loss(seqlink_context* context, const seqlink_lease* lease,
+                                           seqlink_status_callback callback, void* user_data);
 // Starts a revocation, and frees the handle.
 void seqlink_free_lease(seqlink_lease* lease);
 
 // Waits behind all earlier callers until `key` does not exist, and sets it to `value`. The lock outlives a
-// stopped holder for ttl_ms. The callback can get TIMED_OUT, and CANCELLED when the context closes. Free the
-// lock with seqlink_free_lock.
+// stopped holder for ttl_ms. The callback can get TIMED_OUT, and CANCELLED after seqlink_cancel_wait or when
+// the context closes. Free the lock with seqlink_free_lock. Unless `wait` is NULL, free *wait with
+// seqlink_free_wait.
 seqlink_status seqlink_acquire_lock(seqlink_context* context, seqlink_bytes key, seqlink_bytes value,
                                     uint64_t ttl_ms, uint64_t timeout_ms, seqlink_lock_callback callback,
-                                    void* user_data);
+                                    void* user_data, seqlink_wait** wait);
 // The version of the lock's key. A transaction with that condition applies only while this lock is held.
 uint64_t seqlink_get_fencing_token(const seqlink_lock* lock);
-// These three are like those of a lease.
+// These four are like those of a lease.
 bool seqlink_is_lock_held(const seqlink_lock* lock);
 seqlink_status seqlink_release_lock(seqlink_context* context, const seqlink_lock* lock,
                                     seqlink_status_callback callback, void* user_data);
+seqlink_status seqlink_wait_for_lock_loss(seqlink_context* context, const seqlink_lock* lock,
+                                          seqlink_status_callback callback, void* user_data);
 void seqlink_free_lock(seqlink_lock* lock);
+
+// An election is a lock whose value names the leader. This waits for a holder with a fencing token above
+// `after_token`. The result's entry has that name as its value, and the token as its version. The errors and
+// `wait` are those of seqlink_acquire_lock.
+seqlink_status seqlink_wait_for_leader(seqlink_context* context, seqlink_bytes key, uint64_t after_token,
+                                       uint64_t timeout_ms, seqlink_store_callback callback, void* user_data,
+                                       seqlink_wait** wait);
+// The callback soon gets CANCELLED, unless the wait succeeds first. The handle stays valid.
+void seqlink_cancel_wait(const seqlink_wait* wait);
+// Frees the handle. The wait continues.
+void seqlink_free_wait(seqlink_wait* wait);
 
 typedef struct seqlink_map_value_change {
   size_t struct_size;
@@ -498,6 +583,14 @@ typedef struct seqlink_map_value_change {
 // It needs a write grant that covers "map:" followed by the key.
 seqlink_status seqlink_set_map_value(seqlink_context* context, const seqlink_map_value_change* change,
                                      seqlink_store_callback callback, void* user_data);
+
+// Gets one element for each epoch, with only what that has changed. With a failed status, there are none.
+typedef void (*seqlink_history_callback)(void* user_data, seqlink_status status,
+                                         const seqlink_map* const* changes, size_t change_count);
+// Reads every epoch after `after_epoch`, at least through seqlink_get_map_epoch. The callback gets NOT_FOUND
+// if the monitors no longer keep them all.
+seqlink_status seqlink_list_map_changes(seqlink_context* context, uint64_t after_epoch,
+                                        seqlink_history_callback callback, void* user_data);
 
 // Fences a client process for at least duration_ms, from the epoch in the result's `index`. These two need a
 // write grant that covers "blocklist:" followed by `client_id`. See docs/guides/fencing.md.

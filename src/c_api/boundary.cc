@@ -18,8 +18,16 @@ struct LastError {
 };
 constinit thread_local LastError last_error;
 
+void set_error_message(const char* function_name, std::string_view text) {
+  auto& message = last_error.message;
+  *fmt::format_to_n(message.data(), message.size() - 1, "{}: {}", function_name, text).out = '\0';
+  last_error.function_name = nullptr;
+}
+
+}  // namespace
+
 // A status is part of the ABI, and so must not follow the order of ErrorCode.
-constexpr seqlink_status to_status(ErrorCode code) {
+seqlink_status to_status(ErrorCode code) {
   switch (code) {
     case ErrorCode::would_block:
       return SEQLINK_WOULD_BLOCK;
@@ -66,14 +74,6 @@ constexpr seqlink_status to_status(ErrorCode code) {
   }
   return SEQLINK_OK;
 }
-
-void set_error_message(const char* function_name, std::string_view text) {
-  auto& message = last_error.message;
-  *fmt::format_to_n(message.data(), message.size() - 1, "{}: {}", function_name, text).out = '\0';
-  last_error.function_name = nullptr;
-}
-
-}  // namespace
 
 void throw_error(Error error) { throw FunctionError(std::move(error)); }
 

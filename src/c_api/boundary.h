@@ -58,6 +58,7 @@ seqlink_status run_function(const char* function_name, const Body& body) noexcep
   }
 }
 
+[[nodiscard]] seqlink_status to_status(ErrorCode code);
 [[nodiscard]] std::optional<ErrorCode> find_error_code(seqlink_status status);
 
 // The functions below throw, and `name` is that of the argument.

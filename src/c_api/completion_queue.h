@@ -2,13 +2,19 @@
 //
 // A messenger discards its tasks at shutdown, but each callback must run. So they wait here, and the last
 // ones run when the context closes.
+//
+// The requests that a long batch of results starts return to the store's thread as one batch. If the loop
+// built and sent them, two cores would share all their state, which doubles their CPU time. See
+// journal/c-api.md.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "common/mutex.h"
 #include "seqlink/messenger.h"
+#include "seqlink/monitor_client.h"
 
 namespace seqlink::c_api {
 
@@ -18,17 +24,33 @@ class CompletionQueue {
 
   // After close_queue, it discards `completion`.
   void add_completion(std::function<void()> completion);
+  // For a result that may never come. `completion` is added with the result of the first finish_pending, or
+  // with false by close_queue. Returns the ID for that call.
+  [[nodiscard]] std::uint64_t add_pending(std::function<void(bool)> completion);
+  void finish_pending(std::uint64_t id, bool result);
+  // Runs `start_request` at once, or soon on the thread of `store`, which must be the same in every call.
+  void submit_request(MonitorClient& store, std::function<void()> start_request);
+  // Runs those that still wait. Call it before the store shuts down.
+  void run_submissions();
   // Runs the remaining completions, and those that they add. Precondition: the messenger has shut down.
   void close_queue();
 
  private:
+  void queue_completion(std::function<void()> completion) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wake_loop() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void run_completions();
 
   Mutex mutex_;
   Messenger* messenger_ ABSL_GUARDED_BY(mutex_);  // Null once the queue is closed.
   std::vector<std::function<void()>> completions_ ABSL_GUARDED_BY(mutex_);
-  std::vector<std::function<void()>> running_completions_;  // Owned by the loop.
+  std::map<std::uint64_t, std::function<void(bool)>> pending_completions_ ABSL_GUARDED_BY(mutex_);
+  std::uint64_t last_pending_id_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::vector<std::function<void()>> submissions_ ABSL_GUARDED_BY(mutex_);
+
+  // Owned by the loop.
+  std::vector<std::function<void()>> running_completions_;
+  std::vector<std::function<void()>> batched_submissions_;
+  MonitorClient* batch_store_ = nullptr;
 };
 
 }  // namespace seqlink::c_api

@@ -2,6 +2,7 @@
 #include "c_api/context.h"
 
 #include "c_api/handlers.h"
+#include "common/address.h"
 #include "seqlink/application_loop.h"
 
 using namespace seqlink;
@@ -40,6 +41,24 @@ BufferPool create_buffer_pool(const seqlink_options& options, ReleaseCallback on
   return regions.empty() ? BufferPool() : take_or_throw(BufferPool::create(regions, std::move(on_release)));
 }
 
+ProcessConfig read_process_config(const seqlink_options& options) {
+  if (options.standalone_config == nullptr)
+    return take_or_throw(load_process_config(&require_pointer(options.config_path, "config_path")));
+  if (options.config_path != nullptr)
+    throw_invalid_argument("options sets both config_path and standalone_config");
+  const seqlink_standalone_config source = read_struct(options.standalone_config, "standalone_config");
+  MessengerConfig config{.name = &require_pointer(source.name, "name"), .is_client = source.is_client};
+  config.credentials = take_or_throw(
+      load_credentials(&require_pointer(source.credentials_directory, "credentials_directory"), config.name));
+  if (source.data_directory != nullptr) config.data_directory = source.data_directory;
+  if (source.listen_address != nullptr)
+    config.listen_address = take_or_throw(parse_address(source.listen_address));
+  if (source.send_queue_limit_bytes > 0) config.send_queue_limit_bytes = source.send_queue_limit_bytes;
+  if (source.inbox_limit_bytes > 0) config.inbox_limit_bytes = source.inbox_limit_bytes;
+  if (source.session_timeout_ms > 0) config.session_timeout = to_duration(source.session_timeout_ms);
+  return {.messenger = std::move(config)};
+}
+
 seqlink_context::Process create_process(const seqlink_options& options, ProcessConfig config,
                                         const BufferPool& receive_buffers,
                                         MonitorClientOptions store_options) {
@@ -47,7 +66,16 @@ seqlink_context::Process create_process(const seqlink_options& options, ProcessC
     messenger.application_loops = true;
     messenger.dispatch_threads = std::max<std::size_t>(options.shard_count, 1);
     messenger.receive_buffers = receive_buffers;
+    if (options.choose_shard == nullptr) return;
+    messenger.choose_shard = [options](std::string_view peer_name) {
+      return options.choose_shard(options.user_data, std::string(peer_name).c_str());
+    };
   };
+  if (options.standalone_config != nullptr) {
+    apply_options(config.messenger);
+    return std::make_unique<StandaloneProcess>(
+        take_or_throw(Messenger::create(std::move(config.messenger), make_session_handlers(options))));
+  }
   if (config.messenger.is_client) {
     apply_options(config.messenger);
     return take_or_throw(ClusterClient::create(config, make_session_handlers(options),
@@ -73,8 +101,7 @@ std::unique_ptr<seqlink_context> create_context(const seqlink_options& options) 
     throw_invalid_argument("request_timeout_ms is {}, expected at most {}", options.request_timeout_ms,
                            kMaxRequestTimeout / std::chrono::milliseconds(1));
   }
-  ProcessConfig config =
-      take_or_throw(load_process_config(&require_pointer(options.config_path, "config_path")));
+  ProcessConfig config = read_process_config(options);
   config.messenger.client_index = options.client_index;
   // A function that fails runs no callback.
   const auto on_release = std::make_shared<seqlink_release_callback>(nullptr);
@@ -97,6 +124,7 @@ seqlink_context::seqlink_context(Process process, ProcessConfig config, MonitorC
 seqlink_context::~seqlink_context() {
   is_closing_ = true;
   request_threads_.wait_for_threads();  // A cancelled wait for a lock needs the store to leave the queue.
+  completions_->run_submissions();
   visit_process([](auto& process) { process.shutdown(); });
   {
     const MutexLock lock(store_mutex_);
@@ -112,6 +140,7 @@ Messenger& seqlink_context::get_messenger() const {
 MonitorClient& seqlink_context::get_store() {
   take_or_throw(fork_detector.check_process("the context"));
   if (is_closing_) throw_error({ErrorCode::shutting_down, "the context is closing"});
+  if (is_standalone()) throw_error({ErrorCode::invalid_argument, kNoMonitorsMessage});
   if (const auto* client = std::get_if<std::unique_ptr<ClusterClient>>(&process_))
     return (*client)->get_monitor_client();
   const MutexLock lock(store_mutex_);
@@ -161,10 +190,31 @@ seqlink_status seqlink_boot_again(seqlink_context* context) {
       if constexpr (std::is_same_v<decltype(process), ClusterMember&>) {
         process.boot_again();
       } else {
-        throw_invalid_argument("context is a client, which does not boot");
+        throw_invalid_argument("context is a client or is standalone, so it does not boot");
       }
     });
   });
+}
+
+seqlink_status seqlink_set_peer_address(seqlink_context* context, const char* peer_name,
+                                        const char* address) {
+  return run_function(__func__, [&] {
+    if (!require_pointer(context, "context").is_standalone())
+      throw_invalid_argument("context is not standalone, so the map has its peers' addresses");
+    take_or_throw(context->fork_detector.check_process("the context"));
+    take_or_throw(validate_name(&require_pointer(peer_name, "peer_name")));
+    context->get_messenger().update_peer(
+        peer_name, {.address = take_or_throw(parse_host_port(&require_pointer(address, "address")))});
+  });
+}
+
+uint16_t seqlink_get_listen_port(const seqlink_context* context) {
+  return context == nullptr ? 0 : context->get_messenger().get_listen_address().port;
+}
+
+size_t seqlink_get_max_message_bytes(const seqlink_context* context, uint32_t channel) {
+  if (context == nullptr || channel >= kChannelCount) return 0;
+  return context->get_messenger().get_max_message_bytes(static_cast<Channel>(channel));
 }
 
 seqlink_status seqlink_attach_loop(seqlink_context* context, size_t shard_index, seqlink_loop** loop) {

@@ -1,4 +1,5 @@
-// Leases and locks. A request shares the object with its handle, which may therefore be freed meanwhile.
+// Leases, locks and elections. A request shares the object with its handle, which may therefore be freed
+// meanwhile.
 #include "c_api/context.h"
 
 using namespace seqlink;
@@ -10,6 +11,10 @@ struct seqlink_lease {
 
 struct seqlink_lock {
   std::shared_ptr<const Lock> object;
+};
+
+struct seqlink_wait {
+  std::shared_ptr<std::atomic<bool>> is_cancelled = std::make_shared<std::atomic<bool>>(false);
 };
 
 namespace {
@@ -43,6 +48,32 @@ void request_status(const char* function_name, seqlink_context* context, seqlink
           [=](const Result<void>& result) { callback(user_data, record_result(function_name, result)); });
 }
 
+// Calls start_request(should_continue). Unless `wait` is null, it first gets the handle that cancels the
+// request, because the callback can run on another thread before start_request returns, and free the memory
+// of *wait.
+void start_wait(seqlink_context* context, seqlink_wait** wait, const auto& start_request) {
+  const seqlink_wait handle;
+  seqlink_wait* const previous = wait != nullptr ? std::exchange(*wait, new seqlink_wait(handle)) : nullptr;
+  try {
+    start_request([context, handle] { return !context->is_closing() && !*handle.is_cancelled; });
+  } catch (const std::exception&) {
+    if (wait != nullptr) delete std::exchange(*wait, previous);
+    throw;
+  }
+}
+
+// Returns the callback for Lease::wait_until_invalid_async, which may run after the context has closed.
+std::function<void(bool)> make_loss_callback(const char* function_name, seqlink_context* context,
+                                             seqlink_status_callback callback, void* user_data) {
+  require_pointer(callback, "callback");
+  std::ignore =
+      require_pointer(context, "context").get_store();  // It throws unless the context can serve requests.
+  const std::uint64_t id = context->get_completions()->add_pending([=](bool is_lost) {
+    callback(user_data, is_lost ? SEQLINK_OK : record_error(function_name, ErrorCode::cancelled));
+  });
+  return std::bind_front(&CompletionQueue::finish_pending, context->get_completions(), id);
+}
+
 }  // namespace
 
 seqlink_status seqlink_grant_lease(seqlink_context* context, uint64_t ttl_ms, seqlink_lease_callback callback,
@@ -69,19 +100,28 @@ seqlink_status seqlink_revoke_lease(seqlink_context* context, const seqlink_leas
   });
 }
 
+seqlink_status seqlink_wait_for_lease_loss(seqlink_context* context, const seqlink_lease* lease,
+                                           seqlink_status_callback callback, void* user_data) {
+  return run_function(__func__, [&, function_name = __func__] {
+    const Lease& object = *require_pointer(lease, "lease").object;
+    object.wait_until_invalid_async(make_loss_callback(function_name, context, callback, user_data));
+  });
+}
+
 void seqlink_free_lease(seqlink_lease* lease) { delete lease; }
 
 seqlink_status seqlink_acquire_lock(seqlink_context* context, seqlink_bytes key, seqlink_bytes value,
                                     uint64_t ttl_ms, uint64_t timeout_ms, seqlink_lock_callback callback,
-                                    void* user_data) {
+                                    void* user_data, seqlink_wait** wait) {
   return run_function(__func__, [&, function_name = __func__] {
-    const LockOptions options{to_duration(ttl_ms), to_duration(timeout_ms),
-                              [context] { return !context->is_closing(); }};
-    request_handle(function_name, context, callback, user_data,
-                   [options, key_text = copy_bytes(key, "key", kMaxKeyBytes),
-                    value_text = copy_bytes(value, "value", kMaxLeasedValueBytes)](MonitorClient& store) {
-                     return store.acquire_lock(key_text, value_text, options);
-                   });
+    start_wait(context, wait, [&](const std::function<bool()>& should_continue) {
+      const LockOptions options{to_duration(ttl_ms), to_duration(timeout_ms), should_continue};
+      request_handle(function_name, context, callback, user_data,
+                     [options, key_text = copy_bytes(key, "key", kMaxKeyBytes),
+                      value_text = copy_bytes(value, "value", kMaxLeasedValueBytes)](MonitorClient& store) {
+                       return store.acquire_lock(key_text, value_text, options);
+                     });
+    });
   });
 }
 
@@ -99,4 +139,40 @@ seqlink_status seqlink_release_lock(seqlink_context* context, const seqlink_lock
   });
 }
 
+seqlink_status seqlink_wait_for_lock_loss(seqlink_context* context, const seqlink_lock* lock,
+                                          seqlink_status_callback callback, void* user_data) {
+  return run_function(__func__, [&, function_name = __func__] {
+    const Lock& object = *require_pointer(lock, "lock").object;
+    object.wait_until_lost_async(make_loss_callback(function_name, context, callback, user_data));
+  });
+}
+
 void seqlink_free_lock(seqlink_lock* lock) { delete lock; }
+
+seqlink_status seqlink_wait_for_leader(seqlink_context* context, seqlink_bytes key, uint64_t after_token,
+                                       uint64_t timeout_ms, seqlink_store_callback callback, void* user_data,
+                                       seqlink_wait** wait) {
+  return run_function(__func__, [&, function_name = __func__] {
+    require_pointer(callback, "callback");
+    const std::string key_text = copy_bytes(key, "key", kMaxKeyBytes);
+    const auto report_leader = [=](const Result<ElectedLeader>& leader) {
+      if (!leader) return callback(user_data, record_error(function_name, leader.error()), nullptr);
+      const seqlink_entry entry{view_bytes(key_text), view_bytes(leader->name), leader->fencing_token, true};
+      const seqlink_entry* const pointer = &entry;
+      const seqlink_store_result result{.index = entry.version, .entries = &pointer, .entry_count = 1};
+      callback(user_data, SEQLINK_OK, &result);
+    };
+    start_wait(context, wait, [&](const std::function<bool()>& should_continue) {
+      const auto find_leader = [=](MonitorClient& store) {
+        return store.wait_for_leader(key_text, after_token, to_duration(timeout_ms), should_continue);
+      };
+      require_pointer(context, "context").start_blocking_request(find_leader, report_leader);
+    });
+  });
+}
+
+void seqlink_cancel_wait(const seqlink_wait* wait) {
+  if (wait != nullptr) *wait->is_cancelled = true;
+}
+
+void seqlink_free_wait(seqlink_wait* wait) { delete wait; }

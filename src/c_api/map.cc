@@ -1,4 +1,4 @@
-// The process's copy of the map.
+// The process's copy of the map, and its history.
 #include <fmt/format.h>
 
 #include <deque>
@@ -153,6 +153,31 @@ seqlink_status seqlink_find_map_value(const seqlink_context* context, seqlink_by
 bool seqlink_is_blocklisted(const seqlink_context* context, const char* client_id) {
   return context != nullptr && client_id != nullptr &&
          context->visit_process([&](const auto& process) { return process.is_blocklisted(client_id); });
+}
+
+seqlink_status seqlink_list_map_changes(seqlink_context* context, uint64_t after_epoch,
+                                        seqlink_history_callback callback, void* user_data) {
+  return run_function(__func__, [&, function_name = __func__] {
+    require_pointer(callback, "callback");
+    const auto list_changes = [=](MonitorClient&) {
+      return context->visit_process([&](const auto& process) {
+        return process.list_map_changes({after_epoch}, context->get_request_timeout());
+      });
+    };
+    const auto report_changes = [=](Result<std::vector<MapChange>>& changes) {
+      if (!changes) return callback(user_data, record_error(function_name, changes.error()), nullptr, 0);
+      std::deque<MapView> views;
+      for (MapChange& change : *changes) {
+        views.emplace_back(DaemonList{.epoch = change.epoch,
+                                      .daemons = std::move(change.daemons),
+                                      .values = std::move(change.values),
+                                      .removed_daemons = std::move(change.removed_daemons),
+                                      .blocklist = std::move(change.blocklist)});
+      }
+      callback(user_data, SEQLINK_OK, list_pointers<seqlink_map>(views).data(), views.size());
+    };
+    require_pointer(context, "context").start_blocking_request(list_changes, report_changes);
+  });
 }
 
 void seqlink_free_map(seqlink_map* map) { delete static_cast<MapView*>(map); }

@@ -8,6 +8,7 @@
 #include "c_api/context.h"
 #include "c_api/handlers.h"
 #include "common/allocation.h"
+#include "seqlink/retry_budget.h"
 #include "seqlink/send_batch.h"
 
 using namespace seqlink;
@@ -15,6 +16,10 @@ using namespace seqlink::c_api;
 
 static_assert(SEQLINK_CHANNEL_COUNT == kChannelCount);
 static_assert(SEQLINK_MAX_HEADER_BYTES == MessageHeader::kMaxBytes);
+
+struct seqlink_retry_budget : RetryBudget {
+  using RetryBudget::RetryBudget;
+};
 
 namespace {
 
@@ -147,6 +152,26 @@ CallHandle start_call_with_handle(CallCallback callback, seqlink_call** call, co
   return handle;
 }
 
+struct SessionStatusView : seqlink_session_status {
+  explicit SessionStatusView(const Session& session) : source(session.get_status()) {
+    const std::optional<ErrorCode>& code = source.last_connection_error_code;
+    static_cast<seqlink_session_status&>(*this) = {
+        .is_connected = source.connection.state != ConnectionState::disconnected,
+        .is_reset = session.is_reset(),
+        .connection_error = code ? to_status(*code) : SEQLINK_OK,
+        .connection_error_message = source.last_connection_error.c_str(),
+        .peer_incarnation = source.peer_incarnation.value,
+        .connection_count = source.connection.connection_count,
+        .queued_messages = source.queued_messages,
+        .queued_bytes = source.queued_bytes,
+        .inbox_bytes = source.inbox_bytes,
+        .round_trip_time_us =
+            static_cast<std::uint64_t>(source.round_trip_time / std::chrono::microseconds(1))};
+  }
+
+  const SessionStatus source;
+};
+
 void report_reset(const seqlink_options& options, const Session& session, const ResetNotice& notice) {
   std::deque<seqlink_stored_message> messages;
   std::vector<seqlink_unconfirmed_message> entries;
@@ -178,6 +203,12 @@ Handlers c_api::make_session_handlers(const seqlink_options& options) {
   if (options.on_writable != nullptr) {
     handlers.on_writable = [options](const Session& session) {
       options.on_writable(options.user_data, to_handle(session));
+    };
+  }
+  if (options.on_connection_change != nullptr) {
+    handlers.on_connection_change = [options](const Session& session, const ConnectionChange& change) {
+      options.on_connection_change(options.user_data, to_handle(session),
+                                   change.state != ConnectionState::disconnected);
     };
   }
   return handlers;
@@ -240,6 +271,26 @@ const char* seqlink_get_peer_name(const seqlink_session* session) {
 
 uint64_t seqlink_get_session_id(const seqlink_session* session) {
   return session == nullptr ? 0 : to_object(session)->get_id();
+}
+
+const char* seqlink_get_peer_role(const seqlink_session* session) {
+  // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): it views a string literal.
+  return session == nullptr ? nullptr : to_string(to_object(session)->get_peer_role()).data();
+}
+
+size_t seqlink_get_shard_index(const seqlink_session* session) {
+  return session == nullptr ? 0 : to_object(session)->get_shard_index();
+}
+
+seqlink_status seqlink_copy_session_status(const seqlink_session* session, seqlink_session_status** status) {
+  return run_function(__func__, [&] {
+    seqlink_session_status*& output = require_pointer(status, "status");
+    output = new SessionStatusView(require_session(session));
+  });
+}
+
+void seqlink_free_session_status(seqlink_session_status* status) {
+  delete static_cast<SessionStatusView*>(status);
 }
 
 seqlink_status seqlink_copy_peer_client_id(const seqlink_session* session, char* client_id,
@@ -317,6 +368,20 @@ seqlink_status seqlink_set_delivery_paused(const seqlink_session* session, uint3
   });
 }
 
+seqlink_retry_budget* seqlink_create_retry_budget(double retries_per_request, double min_retries_per_second) {
+  return new seqlink_retry_budget(retries_per_request, min_retries_per_second);
+}
+
+void seqlink_record_request(seqlink_retry_budget* budget) {
+  if (budget != nullptr) budget->record_request();
+}
+
+bool seqlink_try_acquire_retry(seqlink_retry_budget* budget) {
+  return budget != nullptr && budget->try_acquire_retry();
+}
+
+void seqlink_free_retry_budget(seqlink_retry_budget* budget) { delete budget; }
+
 seqlink_status seqlink_reply_to_delivery(const seqlink_delivery* delivery, const seqlink_message* message) {
   return run_function(__func__,
                       [&] { return require_delivery(delivery).context->reply(read_message(message)); });
@@ -349,6 +414,14 @@ seqlink_status seqlink_reject_delivery(const seqlink_delivery* delivery, seqlink
     if (!code) throw_invalid_argument("error is {}, expected the status of a failure", error);
     return require_delivery(delivery).context->reject(*code, reason == nullptr ? "" : reason);
   });
+}
+
+uint64_t seqlink_get_remaining_time_ms(const seqlink_delivery* delivery) {
+  if (delivery == nullptr) return 0;
+  const TimePoint deadline = require_delivery(delivery).context->get_deadline();
+  if (deadline == TimePoint::max()) return SEQLINK_NO_TIMEOUT;
+  const Duration remaining_time = std::max(deadline - Clock::now(), Duration::zero());
+  return static_cast<std::uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(remaining_time).count());
 }
 
 seqlink_status seqlink_defer_delivery(const seqlink_delivery* delivery, seqlink_delivery** deferred) {

@@ -66,15 +66,22 @@ class ResultHandler {
   void* user_data_;
 };
 
-// Calls send_request(MonitorClient&, make_callback), which checks its arguments before it calls
-// make_callback().
+// Calls store.*function with the tuple from read_arguments(), which checks and copies the caller's input.
 template <typename T>
 seqlink_status start_request(const char* function_name, seqlink_context* context,
-                             seqlink_store_callback callback, void* user_data, const auto& send_request) {
+                             seqlink_store_callback callback, void* user_data, auto function,
+                             const auto& read_arguments) {
   return run_function(function_name, [&] {
     const ResultHandler handler(function_name, callback, user_data);
-    MonitorClient& store = require_pointer(context, "context").get_store();
-    send_request(store, [&] { return context->make_store_callback<T>(handler); });
+    require_pointer(context, "context")
+        .start_store_request<T>(
+            [function, arguments = read_arguments()](MonitorClient& store,
+                                                     MonitorClient::Callback<T> on_result) mutable {
+              std::apply(
+                  [&](auto&... values) { (store.*function)(std::move(values)..., std::move(on_result)); },
+                  arguments);
+            },
+            handler);
   });
 }
 
@@ -116,42 +123,33 @@ std::optional<MapEpoch> read_optional_epoch(const std::uint64_t* epoch) {
 
 seqlink_status seqlink_get_value(seqlink_context* context, seqlink_bytes key, seqlink_store_callback callback,
                                  void* user_data) {
-  return start_request<GetResult>(__func__, context, callback, user_data,
-                                  [&](MonitorClient& store, auto make_callback) {
-                                    std::string key_text = copy_key(key);
-                                    store.get_value_async(std::move(key_text), make_callback());
-                                  });
+  return start_request<GetResult>(__func__, context, callback, user_data, &MonitorClient::get_value_async,
+                                  [&] { return std::tuple{copy_key(key)}; });
 }
 
 seqlink_status seqlink_put_value(seqlink_context* context, seqlink_bytes key, seqlink_bytes value,
                                  seqlink_store_callback callback, void* user_data) {
   return start_request<WriteResult>(
-      __func__, context, callback, user_data, [&](MonitorClient& store, auto make_callback) {
-        std::string key_text = copy_key(key);
-        std::string value_text = copy_bytes(value, "value", kMaxValueBytes);
-        store.put_value_async(std::move(key_text), std::move(value_text), make_callback());
-      });
+      __func__, context, callback, user_data, &MonitorClient::put_value_async,
+      [&] { return std::tuple{copy_key(key), copy_bytes(value, "value", kMaxValueBytes)}; });
 }
 
 seqlink_status seqlink_delete_key(seqlink_context* context, seqlink_bytes key,
                                   seqlink_store_callback callback, void* user_data) {
-  return start_request<WriteResult>(__func__, context, callback, user_data,
-                                    [&](MonitorClient& store, auto make_callback) {
-                                      std::string key_text = copy_key(key);
-                                      store.delete_key_async(std::move(key_text), make_callback());
-                                    });
+  return start_request<WriteResult>(__func__, context, callback, user_data, &MonitorClient::delete_key_async,
+                                    [&] { return std::tuple{copy_key(key)}; });
 }
 
 seqlink_status seqlink_list_keys(seqlink_context* context, const seqlink_list_options* options,
                                  seqlink_store_callback callback, void* user_data) {
   return start_request<ListPage>(
-      __func__, context, callback, user_data, [&](MonitorClient& store, auto make_callback) {
+      __func__, context, callback, user_data, &MonitorClient::list_keys_async, [&] {
         const seqlink_list_options source = read_struct(options, "options");
         ListOptions list{.prefix = copy_key(source.prefix, "prefix"),
                          .start_after = copy_key(source.start_after, "start_after"),
                          .keys_only = source.keys_only};
         if (source.limit > 0) list.limit = source.limit;
-        store.list_keys_async(std::move(list), make_callback());
+        return std::tuple{std::move(list)};
       });
 }
 
@@ -159,7 +157,7 @@ seqlink_status seqlink_commit_transaction(seqlink_context* context, const seqlin
                                           size_t condition_count, const seqlink_operation* operations,
                                           size_t operation_count, seqlink_store_callback callback,
                                           void* user_data) {
-  const auto send_request = [&](MonitorClient& store, auto make_callback) {
+  const auto read_transaction = [&] {
     Transaction transaction;
     std::ranges::transform(
         read_struct_array(conditions, condition_count, "conditions", kMaxTransactionConditionCount),
@@ -167,9 +165,10 @@ seqlink_status seqlink_commit_transaction(seqlink_context* context, const seqlin
     std::ranges::transform(
         read_struct_array(operations, operation_count, "operations", kMaxTransactionOperationCount),
         std::back_inserter(transaction.operations), read_operation);
-    store.commit_transaction_async(std::move(transaction), make_callback());
+    return std::tuple{std::move(transaction)};
   };
-  return start_request<TransactionResult>(__func__, context, callback, user_data, send_request);
+  return start_request<TransactionResult>(__func__, context, callback, user_data,
+                                          &MonitorClient::commit_transaction_async, read_transaction);
 }
 
 seqlink_status seqlink_set_map_value(seqlink_context* context, const seqlink_map_value_change* change,

@@ -133,9 +133,43 @@ bool Lease::State::stop_renewals() {
 
 void Lease::State::mark_ended() {
   stop_renewals();
-  const std::lock_guard lock(mutex_);
-  has_ended_ = true;
-  has_changed_.notify_all();
+  {
+    const std::lock_guard lock(mutex_);
+    has_ended_ = true;
+    has_changed_.notify_all();
+  }
+  finish_waiters(true);
+}
+
+void Lease::State::add_waiter(std::function<void(bool)> callback) {
+  if (is_in_child()) return callback(true);
+  {
+    const std::lock_guard lock(mutex_);
+    waiters_.push_back(std::move(callback));
+  }
+  check_expiry();
+}
+
+void Lease::State::check_expiry() {
+  std::unique_lock lock(mutex_);
+  if (waiters_.empty()) return;
+  if (has_ended_ || Clock::now() >= expiry_time_) {
+    lock.unlock();
+    return finish_waiters(true);
+  }
+  expiry_task_.cancel();
+  expiry_task_ = router_->schedule_task(expiry_time_, [weak_state = weak_from_this()] {
+    if (const auto state = weak_state.lock()) state->check_expiry();
+  });
+}
+
+void Lease::State::finish_waiters(bool is_invalid) {
+  if (is_in_child()) return;
+  std::unique_lock lock(mutex_);
+  expiry_task_.cancel();
+  const auto waiters = std::exchange(waiters_, {});
+  lock.unlock();
+  for (const auto& callback : waiters) callback(is_invalid);
 }
 
 void Lease::State::start_revocation() {
@@ -145,6 +179,7 @@ void Lease::State::start_revocation() {
 Result<void> Lease::State::revoke_lease() {
   SEQLINK_RETURN_IF_ERROR(router_->get_fork_detector().check_process("revoke"));
   SEQLINK_RETURN_IF_ERROR(client::check_may_block());
+  finish_waiters(false);
   mark_ended();
   const Result<TransactionResult> result =
       client::call_leader(*router_, make_revocation(id_)).and_then(client::decode_transaction_result);
@@ -184,7 +219,9 @@ Lease& Lease::operator=(Lease&& other) noexcept {
 }
 
 Lease::~Lease() {
-  if (state_) state_->start_revocation();
+  if (!state_) return;
+  state_->finish_waiters(false);
+  state_->start_revocation();
 }
 
 LeaseId Lease::get_id() const { return state_->get_id(); }
@@ -194,6 +231,10 @@ bool Lease::is_valid() const { return state_->is_valid(); }
 bool Lease::has_ended() const { return state_->has_ended(); }
 
 Result<bool> Lease::wait_until_invalid(Duration timeout) const { return state_->wait_until_invalid(timeout); }
+
+void Lease::wait_until_invalid_async(std::function<void(bool)> callback) const {
+  state_->add_waiter(std::move(callback));
+}
 
 Result<void> Lease::revoke() const { return state_->revoke_lease(); }
 

@@ -27,6 +27,8 @@ class Lease::State : public std::enable_shared_from_this<State> {
   [[nodiscard]] bool is_valid();
   [[nodiscard]] bool has_ended();
   [[nodiscard]] Result<bool> wait_until_invalid(Duration timeout);
+  void add_waiter(std::function<void(bool)> callback);
+  void finish_waiters(bool is_invalid);
 
  private:
   // A child process must not lock mutex_, which a thread of its parent may have held.
@@ -36,6 +38,7 @@ class Lease::State : public std::enable_shared_from_this<State> {
   void send_renewal();
   void handle_renewal(TimePoint send_time, const Result<client::proto::Response>& response);
   void mark_ended();
+  void check_expiry();
 
   const std::shared_ptr<client::RequestRouter> router_;
   const LeaseId id_;
@@ -48,6 +51,8 @@ class Lease::State : public std::enable_shared_from_this<State> {
   bool is_active_ = false;
   bool has_ended_ = false;
   TaskHandle renewal_task_;
+  std::vector<std::function<void(bool)>> waiters_;
+  TaskHandle expiry_task_;  // Scheduled while there are waiters.
 };
 
 }  // namespace seqlink

@@ -165,6 +165,10 @@ void MonitorClient::list_keys_async(ListOptions options, Callback<ListPage> call
   state_->router->send_read(std::move(request), make_completion(std::move(callback), to_list_page));
 }
 
+void MonitorClient::post_task(std::function<void()> task) {
+  state_->router->schedule_task({}, std::move(task));
+}
+
 Result<GetResult> MonitorClient::get_value(std::string key) {
   return wait_for_call<GetResult>([&](auto done) { get_value_async(std::move(key), std::move(done)); });
 }

@@ -37,6 +37,7 @@ struct Options {
     request_timeout_ms: u64,
     client_index: u64,
     receive_regions: [usize; 3],
+    standalone_config_and_callbacks: [usize; 3],
 }
 
 #[repr(C)]
@@ -186,6 +187,7 @@ unsafe fn run_client(config_path: &CStr) {
         request_timeout_ms: 100_000,
         client_index: 0,
         receive_regions: [0; 3],
+        standalone_config_and_callbacks: [0; 3],
     };
     let [mut context, mut event_loop, mut session, mut payload, mut watch]: [Handle; 5] = [null_mut(); 5];
     check_status(seqlink_open_context(&options, &mut context));

@@ -20,13 +20,25 @@ static void repeat_request(void* user_data, seqlink_status status, const seqlink
     ++requests->refused_count;
 }
 
+// The requests of a long batch of callbacks may still wait for the library's thread.
+static void test_close_after_a_batch(const char* config_path) {
+  Process process = open_process((seqlink_options){.config_path = config_path});
+  Requests requests = {.context = process.context};
+  for (int count = 0; count < 100; ++count) repeat_request(&requests, SEQLINK_OK, NULL);
+  WAIT_UNTIL(&process, requests.completed_count > 2000);
+  close_process(&process);
+  CHECK(requests.refused_count == 100);
+}
+
 void test_close(const char* config_path) {
+  test_close_after_a_batch(config_path);
   Process process = open_process((seqlink_options){.config_path = config_path});
   const seqlink_bytes key = seqlink_view_string("client.c/close");
   Outcome holder = {0}, waiter = {0}, call = {0}, grants = {0};
-  CHECK_OK(seqlink_acquire_lock(process.context, key, key, 300000, 0, record_lock, &holder));
+  CHECK_OK(seqlink_acquire_lock(process.context, key, key, 300000, 0, record_lock, &holder, NULL));
   CHECK_OK(wait_for_outcome(&process, &holder));
-  CHECK_OK(seqlink_acquire_lock(process.context, key, key, 300000, SEQLINK_NO_TIMEOUT, record_lock, &waiter));
+  CHECK_OK(seqlink_acquire_lock(process.context, key, key, 300000, SEQLINK_NO_TIMEOUT, record_lock, &waiter,
+                                NULL));
   // A request counts until the loop has run its callback.
   for (int count = 1; count < SEQLINK_MAX_THREAD_REQUESTS; ++count)
     CHECK_OK(seqlink_grant_lease(process.context, 0, record_lease, &grants));
@@ -88,7 +100,7 @@ void test_threads(const char* config_path) {
   call_daemon(&process, "daemon.0");
   Outcome lock = {0}, changes = {0};
   const seqlink_bytes key = seqlink_view_string("client.c/threads");
-  CHECK_OK(seqlink_acquire_lock(process.context, key, key, 300000, 0, record_lock, &lock));
+  CHECK_OK(seqlink_acquire_lock(process.context, key, key, 300000, 0, record_lock, &lock, NULL));
   CHECK_OK(wait_for_outcome(&process, &lock));
   seqlink_watch* watch;
   CHECK_OK(seqlink_watch_prefix(process.context, key, seqlink_get_fencing_token(lock.lock) - 1, count_change,

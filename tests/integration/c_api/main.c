@@ -17,6 +17,10 @@ int main(int argc, char** argv) {
                    {"keys", test_keys},
                    {"watches", test_watches},
                    {"leases", test_leases},
+                   {"waits", test_waits},
+                   {"outage", test_outage},
+                   {"standalone", test_standalone},
+                   {"refusal", test_refusal},
                    {"map", test_map},
                    {"close", test_close},
                    {"threads", test_threads}};

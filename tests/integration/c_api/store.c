@@ -158,13 +158,14 @@ void test_watches(const char* config_path) {
 
 static void test_locks(Process* process) {
   Outcome first = {0}, second = {0}, outcome = {0};
-  CHECK_OK(
-      seqlink_acquire_lock(process->context, KEY("lock"), TEXT("first"), 300000, 0, record_lock, &first));
+  CHECK_OK(seqlink_acquire_lock(process->context, KEY("lock"), TEXT("first"), 300000, 0, record_lock, &first,
+                                NULL));
   CHECK(wait_for_outcome(process, &first) == SEQLINK_OK && seqlink_is_lock_held(first.lock));
-  CHECK_OK(seqlink_acquire_lock(process->context, KEY("lock"), TEXT(""), 300000, 0, record_lock, &outcome));
+  CHECK_OK(
+      seqlink_acquire_lock(process->context, KEY("lock"), TEXT(""), 300000, 0, record_lock, &outcome, NULL));
   CHECK(wait_for_outcome(process, &outcome) == SEQLINK_TIMED_OUT && outcome.lock == NULL);
   CHECK_OK(seqlink_acquire_lock(process->context, KEY("lock"), TEXT("second"), 300000, SEQLINK_NO_TIMEOUT,
-                                record_lock, &second));
+                                record_lock, &second, NULL));
   const seqlink_condition fence = {sizeof fence, SEQLINK_KEY_VERSION_EQUALS, KEY("lock"),
                                    .version = seqlink_get_fencing_token(first.lock)};
   const seqlink_operation write = make_operation(SEQLINK_PUT_VALUE, KEY("fenced"), "");
@@ -179,6 +180,77 @@ static void test_locks(Process* process) {
   seqlink_free_lock(first.lock);
   seqlink_free_lock(second.lock);
   while (strcmp(get_value(process, KEY("lock")).text, "missing;") != 0) poll_loop_briefly(process);
+}
+
+static seqlink_lock* acquire_lock(Process* process, seqlink_bytes key, uint64_t ttl_ms) {
+  Outcome outcome = {0};
+  CHECK_OK(seqlink_acquire_lock(process->context, key, TEXT("holder"), ttl_ms, SEQLINK_NO_TIMEOUT,
+                                record_lock, &outcome, NULL));
+  CHECK_OK(wait_for_outcome(process, &outcome));
+  return outcome.lock;
+}
+
+void test_waits(const char* config_path) {
+  Process process = open_process((seqlink_options){.config_path = config_path});
+  Outcome leader = {0}, outcome = {0}, loss = {0};
+  CHECK_OK(seqlink_wait_for_leader(process.context, KEY("leader"), 0, SEQLINK_NO_TIMEOUT, record_store,
+                                   &leader, NULL));
+  seqlink_lock* lock = acquire_lock(&process, KEY("leader"), 300000);
+  WAIT_UNTIL(&process, leader.call_count > 0);
+  CHECK(leader.store.index == seqlink_get_fencing_token(lock) &&
+        strcmp(leader.text, "client.c/leader=holder;") == 0);
+
+  seqlink_wait* wait;
+  CHECK_OK(seqlink_wait_for_leader(process.context, KEY("leader"), leader.store.index, SEQLINK_NO_TIMEOUT,
+                                   record_store, &leader, &wait));
+  seqlink_cancel_wait(wait);
+  seqlink_free_wait(wait);
+  CHECK(wait_for_outcome(&process, &leader) == SEQLINK_CANCELLED);
+  Outcome waiter = {0};
+  CHECK_OK(seqlink_acquire_lock(process.context, KEY("leader"), TEXT(""), 300000, SEQLINK_NO_TIMEOUT,
+                                record_lock, &waiter, &wait));
+  const seqlink_list_options queue = {sizeof queue, KEY("leader#waiter/")};
+  while (outcome.store.entry_count == 0) {
+    CHECK_OK(seqlink_list_keys(process.context, &queue, record_store, &outcome));
+    CHECK_OK(wait_for_outcome(&process, &outcome));
+  }
+  seqlink_cancel_wait(wait);
+  CHECK(wait_for_outcome(&process, &waiter) == SEQLINK_CANCELLED);
+  seqlink_free_wait(wait);
+  CHECK_OK(seqlink_list_keys(process.context, &queue, record_store, &outcome));
+  CHECK(wait_for_outcome(&process, &outcome) == SEQLINK_OK && outcome.store.entry_count == 0);
+
+  CHECK_OK(seqlink_wait_for_lock_loss(process.context, lock, record_status, &loss));
+  seqlink_free_lock(lock);
+  CHECK(wait_for_outcome(&process, &loss) == SEQLINK_CANCELLED);
+  lock = acquire_lock(&process, KEY("broken"), 1000);
+  CHECK_OK(seqlink_delete_key(process.context, KEY("broken"), record_store, &outcome));
+  for (int count = 0; count < 2; ++count) {  // The second one starts after the loss.
+    CHECK_OK(seqlink_wait_for_lock_loss(process.context, lock, record_status, &loss));
+    CHECK_OK(wait_for_outcome(&process, &loss));
+  }
+  seqlink_free_lock(lock);
+
+  Outcome grant = {0};
+  CHECK_OK(seqlink_grant_lease(process.context, 300000, record_lease, &grant));
+  CHECK_OK(wait_for_outcome(&process, &grant));
+  CHECK_OK(seqlink_wait_for_lease_loss(process.context, grant.lease, record_status, &loss));
+  close_process(&process);
+  CHECK(loss.call_count == 4 && loss.status == SEQLINK_CANCELLED);
+  seqlink_free_lease(grant.lease);
+  CHECK(loss.call_count == 4);
+}
+
+// The test kills the monitor, so no response can report the loss.
+void test_outage(const char* config_path) {
+  Process process = open_process((seqlink_options){.config_path = config_path});
+  seqlink_lock* lock = acquire_lock(&process, KEY("outage"), 1000);
+  Outcome loss = {0};
+  CHECK_OK(seqlink_wait_for_lock_loss(process.context, lock, record_status, &loss));
+  report_step("locked");
+  CHECK_OK(wait_for_outcome(&process, &loss));
+  seqlink_free_lock(lock);
+  close_process(&process);
 }
 
 void test_leases(const char* config_path) {
@@ -204,6 +276,18 @@ static void record_map_values(void* user_data, const seqlink_map* changes) {
   const seqlink_store_result result = {
       .index = changes->epoch, .entries = changes->values, .entry_count = changes->value_count};
   if (changes->value_count > 0) record_store(user_data, SEQLINK_OK, &result);
+}
+
+// Appends the values of each epoch.
+static void record_history(void* user_data, seqlink_status status, const seqlink_map* const* changes,
+                           size_t change_count) {
+  record_status(user_data, status);
+  for (size_t index = 0; index < change_count; ++index) {
+    CHECK(changes[index]->epoch == changes[0]->epoch + index);
+    if (changes[index]->value_count == 0) continue;
+    const seqlink_entry* entry = changes[index]->values[0];
+    append_text(user_data, entry->exists ? entry->value : TEXT(",deleted"));
+  }
 }
 
 // The client is an administrator.
@@ -235,6 +319,9 @@ void test_map(const char* config_path) {
   CHECK_OK(seqlink_set_map_value(process.context, &change, record_store, &outcome));
   WAIT_UNTIL(&process, strcmp(changes.text, "placementmissing;") == 0);
   CHECK(seqlink_find_map_value(process.context, change.key, &value) == SEQLINK_NOT_FOUND);
+  Outcome history = {0};
+  CHECK_OK(seqlink_list_map_changes(process.context, value->version - 1, record_history, &history));
+  CHECK(wait_for_outcome(&process, &history) == SEQLINK_OK && strcmp(history.text, "table,deleted") == 0);
   close_process(&process);
 
   CHECK(map->daemon_count >= 2 && map->value_count == 1 && map->epoch >= value->version);

@@ -39,7 +39,7 @@ def cluster_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path
     directory = group.log_directory / "cluster"
     try:
         group.start_monitors(directory, daemon_count=4)
-        for name in ("client.c", "client.echo", "admin.c"):
+        for name in ("client.c", "client.echo", "client.refused", "admin.c"):
             run_program(SEQLINK, "cluster", "issue", "-d", directory, name)
         with (directory / "client.c/seqlink.toml").open("a") as config_file:
             config_file.write("\n[messenger]\nsend_queue_limit_mib = 32\n")
@@ -64,6 +64,7 @@ def cluster_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path
         "keys",
         "watches",
         "leases",
+        "waits",
         "close",
         "threads",
     ],
@@ -79,6 +80,36 @@ def test_map_has_the_daemons_and_values(process_group: ProcessGroup, cluster_dir
     address, rack = client.read_output().decode().split()
     assert address in run_program(SEQLINK, "daemon", "list", "-d", cluster_directory)
     assert rack == "r7"
+
+
+def test_standalone_contexts_exchange_a_call(process_group: ProcessGroup, tmp_path: Path) -> None:
+    run_program(SEQLINK, "credentials", tmp_path / "keys", "server", "client.a")
+    process_group.start_program(SCENARIOS, "standalone", tmp_path / "keys").assert_exit_status(0)
+
+
+def test_refused_session_names_the_limit_in_its_status_and_in_the_log(
+    process_group: ProcessGroup, cluster_directory: Path
+) -> None:
+    client = process_group.start_program(
+        SCENARIOS, "refusal", cluster_directory / "client.refused/seqlink.toml"
+    )
+    wait_for_step(client, "ready")
+    run_program(SEQLINK, "quota", "set", "client.refused", "--max-sessions=0", "-d", cluster_directory)
+    client.assert_exit_status(0)
+    assert "daemon.0 refuses the session: this certificate name is at its limit" in client.read_errors()
+
+
+def test_lock_is_reported_lost_while_no_monitor_answers(process_group: ProcessGroup, tmp_path: Path) -> None:
+    directory = tmp_path / "cluster"
+    run_program(SEQLINK, "cluster", "init", "-d", directory, "--monitors=1", "--daemons=0")
+    run_program(SEQLINK, "cluster", "issue", "-d", directory, "client.c")
+    monitor = process_group.start_program(
+        BINARY_DIRECTORY / "seqlink-monitor", "run", "--config", directory / "monitor.0/seqlink.toml"
+    )
+    client = process_group.start_program(SCENARIOS, "outage", directory / "client.c/seqlink.toml")
+    wait_for_step(client, "locked")
+    monitor.kill_process()
+    client.assert_exit_status(0)
 
 
 def test_client_follows_a_retirement_and_a_crash(
