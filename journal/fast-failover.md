@@ -98,3 +98,35 @@ With 5,928 daemons, 25 hosts had their processes killed and their network cut. T
 | Those mark-downs waited for the epoch budget | They came after 8.3 s | The budget's debt is bounded |
 
 Apart from the injected mark-downs and rebinds, the flags came mostly for several daemons of one host at a time, and many on the same few hosts.
+
+## Saturated links
+
+On 200 machines, surviving writes waited 6.3 s in a pause and 8.9 s in a partition. The histories of that run, split by host, show the cause.
+
+| Suspected | Found |
+| --- | --- |
+| Verdicts arrive late through one monitor | No. 99% of the peers had a verdict within 0.8 s of the first, and the median within 0.04 s. Every later one was on one saturated host |
+| The waits follow the fault | No. Two surviving hosts, 90 to 100% busy, had median writes of 3 to 12 s from second 23 to 56. One of them fell behind before the paused hosts returned |
+| The timeout follows the slowest paths | Yes. The pause was flagged after about 1 s. The partition, beside those two hosts, was flagged after about 2 s |
+
+Those hosts were 1% of the sources and 2% of the destinations, so they set the p99. Failing over from them would have halved their load. But they were flagged only for moments.
+Each answer up to twice the timeout raised the timeout, so their delays hid themselves. `is_slow` needed ten times that timeout of evidence, without a gap.
+
+`saturated-link.toml` reproduces this with one host of 40. Two rules changed:
+
+1. The slowest tenth of a process's peers can raise its timeout only to 1 s. Below that nothing changes, so rare delay spikes are learned as before.
+2. [Evidence of slowness counts by its strength](slow-daemons.md#on-a-saturated-link).
+
+Old and new ran side by side, on 8 cores each of a busy machine. Each cell has the pause and the partition, in ms.
+
+| Seed | Code | Until every peer has the verdict | Surviving writes' worst-second p99 | Refused | Over 5 s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Before | 2,056; 2,742 | 9,932; 3,691 | 950 | 943 |
+| 1 | Rule 1 | 1,328; 1,163 | 7,516; 2,143 | 683 | 488 |
+| 2 | Before | 2,542; 5,616 | Refused; 5,369 | 2,043 | 1,882 |
+| 2 | Both rules | 1,305; 1,155 | 2,819; 1,040 | 618 | 219 |
+| 2, without the slow host | Before | 1,285; 1,140 | 1,023; 1,040 | 0 | 0 |
+| 2, without the slow host | Both rules | 1,280; 1,125 | 1,040; 990 | 0 | 0 |
+
+The cost: the report counts each flag of the saturated host as a false verdict, 20 against 7. Its own writes stay slow until a flag has relieved its link.
+A plain quantile of the peers' delays was not built: the limit on `PING`s leaves few samples, and most catch only the end of a spike, so the timeout would fall below the spikes.

@@ -49,3 +49,14 @@ But the cluster's p99 was 155 ms without a fault, so they did not stand out from
 A witness now reports a peer only if it exceeds the upper quartile by the longest recent delay, which the probe timeout gives. That alone would let a very slow daemon raise the timeout
 and hide behind it. So 15 interquartile ranges also suffice, which keeps a daemon that is 20 times as slow above the threshold in every case. A larger fixed multiple was rejected:
 on a quiet network, a handler of 1 ms is only about seven times the upper quartile.
+
+## On a saturated link
+
+With `saturated-link.toml`, the leader had evidence against the slow host from most of its requesters, and none against any other host. But the evidence had to last for 9 to 14 s without a gap, and the
+host's writes took 7 s by then. That duration exists for the backlog after a delay spike, which is shorter than the spike and shrinks. A saturated link's backlog grows.
+
+So a witness now sends the response time, and a second of evidence counts up to five times as that time approaches the probe timeout. A multiple of the witness's threshold was rejected as the weight:
+where delays are rare, that threshold is a few milliseconds, and every backlog after a spike would have the full weight.
+
+The limit of 5% counts only daemons whose evidence is complete. Otherwise moderately slow hosts could keep the worst one from being flagged.
+[fast-failover.md](fast-failover.md#saturated-links) has the results.

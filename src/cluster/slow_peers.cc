@@ -45,6 +45,8 @@ map::proto::ResponseReport make_response_report(const std::vector<session::PeerR
     map::proto::ResponseReport::SlowPeer& peer = *report.add_slow_peers();
     peer.set_key(map::get_peer_key(sample.peer_name));
     peer.set_response_count(sample.response_count);
+    peer.set_min_response_time_ms(
+        static_cast<std::uint32_t>(sample.min_response_time / std::chrono::milliseconds(1)));
   }
   return report;
 }

@@ -22,6 +22,15 @@ constexpr Duration kMaxFlagDuration = std::chrono::minutes(4);
 // Where long delays are common, the backlog after one looks like slowness. So the evidence must last for this
 // multiple of the time that they have added to the probe timeout.
 constexpr int kEvidenceDurationMultiple = 10;
+// That backlog is shorter than the delay, and shrinks, whereas that of a saturated link grows. So a response
+// time at the probe timeout has this weight, and a shorter one proportionally less, down to 1.
+constexpr double kMaxEvidenceWeight = 5;
+
+double get_evidence_weight(const proto::ResponseReport::SlowPeer& peer, Duration probe_timeout) {
+  const std::chrono::duration<double, std::milli> response_time(peer.min_response_time_ms());
+  const double ratio = response_time / std::max(probe_timeout, session::ProbeTimeout::kMinTimeout);
+  return std::clamp(kMaxEvidenceWeight * ratio, 1.0, kMaxEvidenceWeight);
+}
 
 template <typename Value>
 Value find_median(std::vector<Value>& values) {
@@ -66,6 +75,7 @@ SlowDetector::Evaluation SlowDetector::collect_evidence(TimePoint now) const {
       if (evidence.witness_count++ == 0) evidence.witness_host = witness.entry->host;
       evidence.has_several_hosts |= evidence.witness_host != witness.entry->host;
       evidence.response_count += peer.response_count();
+      evidence.weight_sum += get_evidence_weight(peer, witness.probe_timeout);
     }
   }
   if (message_counts.empty()) return evaluation;
@@ -86,6 +96,7 @@ std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {
   const Evaluation evaluation = collect_evidence(now);
   const Duration min_evidence_duration =
       kEvidenceDurationMultiple * (evaluation.median_probe_timeout - session::ProbeTimeout::kMinTimeout);
+  const Duration elapsed = std::min(now - std::exchange(last_evaluation_time_, now), kStatusInterval);
   std::size_t slow_count = 0;
   for (auto& [key, daemon] : daemons_) {
     follow_flag(daemon, now);
@@ -95,9 +106,17 @@ std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {
     const bool has_evidence = evidence != evaluation.evidence.end() && now <= daemon.report_expiry &&
                               now - daemon.unavailable_time >= kMaxReconnectTime &&
                               daemon.entry->supports_flags && is_slow(daemon, evidence->second, evaluation);
-    slow_count += has_evidence || daemon.entry->is_slow ? 1 : 0;
-    daemon.evidence_start_time = has_evidence ? std::min(daemon.evidence_start_time, now) : TimePoint::max();
-    if (has_evidence && !daemon.entry->is_slow && now - daemon.evidence_start_time >= min_evidence_duration) {
+    if (!has_evidence) {
+      daemon.evidence_duration.reset();
+    } else if (!daemon.evidence_duration) {
+      daemon.evidence_duration.emplace();
+    } else {
+      const double weight = evidence->second.weight_sum / static_cast<double>(evidence->second.witness_count);
+      *daemon.evidence_duration += std::chrono::duration_cast<Duration>(weight * elapsed);
+    }
+    const bool is_proven = daemon.evidence_duration >= min_evidence_duration;
+    slow_count += is_proven || daemon.entry->is_slow ? 1 : 0;
+    if (is_proven && !daemon.entry->is_slow) {
       verdicts.push_back({daemon.entry->name, true,
                           fmt::format("it answers {} peers several times as slowly as their other peers do",
                                       evidence->second.witness_count)});

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -41,7 +42,8 @@ class SlowDetector {
     TimePoint report_expiry;
     Duration probe_timeout{};
     TimePoint unavailable_time;  // Of the last evaluation at which it was so.
-    TimePoint evidence_start_time = TimePoint::max();
+    // For how long the evidence has lasted without a gap, weighted by its strength.
+    std::optional<Duration> evidence_duration;
     bool was_slow = false;  // At the last evaluation.
     Duration flag_duration{};
     TimePoint flag_end_time;
@@ -49,6 +51,7 @@ class SlowDetector {
   struct Evidence {
     std::size_t witness_count = 0;
     std::uint64_t response_count = 0;
+    double weight_sum = 0;          // Of the witnesses.
     std::string_view witness_host;  // The first one.
     bool has_several_hosts = false;
   };
@@ -65,6 +68,7 @@ class SlowDetector {
   static void follow_flag(Daemon& daemon, TimePoint now);
 
   const DaemonMap& map_;
+  TimePoint last_evaluation_time_;
   std::map<std::uint64_t, Daemon> daemons_;  // By get_peer_key. Only those that have had traffic or the flag.
 };
 

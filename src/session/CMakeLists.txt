@@ -14,6 +14,7 @@ seqlink_add_library(session
     peer_fencing.cc
     peer_probe.cc
     peer_status.cc
+    probe_timeout.cc
     probe_timers.cc
     receive_channel.cc
     replay_limiter.cc

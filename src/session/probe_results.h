@@ -46,9 +46,9 @@ class ProbeResults {
     const MutexLock lock(mutex_);
     timeout_.record_traffic(now);
   }
-  void record_delay(Duration delay) {
+  void record_delay(const std::string& peer_name, Duration delay, std::size_t peer_count) {
     const MutexLock lock(mutex_);
-    timeout_.record_delay(delay);
+    timeout_.record_delay(peer_name, delay, peer_count);
   }
 
  private:

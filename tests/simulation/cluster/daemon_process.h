@@ -49,8 +49,9 @@ struct DaemonSlot {
   // Each of its sessions has this many unwritten messages, and one more for each step until that time.
   std::uint64_t constant_backlog_count = 0;
   TimePoint backlog_end_time;
+  Duration slow_response_time = 20ms;  // It is 1 ms otherwise.
   // Each counts overlapping faults.
-  int slowness_count = 0;       // Its answers take 20 times as long.
+  int slowness_count = 0;       // Its answers take slow_response_time.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
   int mute_listener_count = 0;  // Its listeners accept, and never answer.
   int update_loss_count = 0;    // Its path from the monitors passes handshakes and no map update.

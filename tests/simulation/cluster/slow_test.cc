@@ -63,6 +63,26 @@ TEST_P(SlowDaemonTest, EvidenceMustLastLongerOnANetworkWithLongDelays) {
   EXPECT_TRUE(wait_until_slow(true, 10s));
 }
 
+TEST_P(SlowDaemonTest, ResponsesThatTakeAProbeTimeoutNeedAFifthOfTheEvidence) {
+  start_settled_cluster();
+  for (const std::size_t index : make_indexes(15)) world->get_slot(index).probe_timeout = 1s;
+  world->get_slot(0).slow_response_time = 200ms;
+  world->slow_down_daemon(0, 7s);
+  EXPECT_FALSE(wait_until_slow(true, 10s));
+  world->get_slot(0).slow_response_time = 1s;
+  world->slow_down_daemon(0, 10s);
+  EXPECT_TRUE(wait_until_slow(true, kSlowBound + 1800ms));
+}
+
+TEST_P(SlowDaemonTest, DaemonsWithWeakEvidenceDoNotUseUpTheLimit) {
+  start_settled_cluster();
+  for (const std::size_t index : make_indexes(15)) world->get_slot(index).probe_timeout = 1s;
+  world->get_slot(0).slow_response_time = 1s;
+  for (const std::size_t index : {0, 1}) world->slow_down_daemon(index, 10s);
+  EXPECT_TRUE(wait_until_slow(true, kSlowBound + 1800ms));
+  EXPECT_FALSE(world->get_entry(1).is_slow);
+}
+
 TEST_P(SlowDaemonTest, BusyDaemonIsNotFlagged) {
   start_settled_cluster();
   world->get_slot(0).load_factor = 10;

@@ -95,6 +95,32 @@ TEST_F(ProbeTest, OutageDoesNotRaiseTheTimeout) {
   EXPECT_TRUE(pause_peer_after_request(200ms));
 }
 
+// Returns the timeout of a process with 200 peers, of which `slow_peer_count` have had delays that grew to 3
+// s.
+ProbeTimeout record_growing_delays(int slow_peer_count, TimePoint& now) {
+  ProbeTimeout timeout;
+  for (Duration delay = 20ms; delay <= 3s; delay += 20ms) {
+    timeout.record_traffic(now += 100ms);
+    for (int peer = 0; peer < slow_peer_count; ++peer) timeout.record_delay(std::to_string(peer), delay, 200);
+  }
+  return timeout;
+}
+
+TEST(ProbeTimeoutTest, FewPeersRaiseItOnlyToOneSecond) {
+  TimePoint now;
+  EXPECT_EQ(record_growing_delays(16, now).get_timeout(), 1s);
+  EXPECT_EQ(record_growing_delays(17, now).get_timeout(), 6s);
+}
+
+TEST(ProbeTimeoutTest, ExpiredDelaysOfManyPeersDoNotSupportANewOne) {
+  TimePoint now;
+  ProbeTimeout timeout = record_growing_delays(17, now);
+  for (int count = 0; count < 300; ++count) timeout.record_traffic(now += 100ms);
+  EXPECT_EQ(timeout.get_timeout(), ProbeTimeout::kMinTimeout);
+  timeout.record_delay("0", 900ms, 200);
+  EXPECT_EQ(timeout.get_timeout(), 1s);
+}
+
 TEST_F(ProbeTest, RequestsAndRepliesCauseNoPing) {
   const std::uint64_t ping_count = simulation.get_statistics().pings;
   exchange_messages(20s);
