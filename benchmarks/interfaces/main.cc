@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <thread>
 
 #include "common/assert.h"
 #include "seqlink/monitor_client.h"
@@ -18,6 +19,7 @@ using namespace std::chrono_literals;
 
 constexpr const char* kKey = "feature";
 constexpr const char* kClientId = "client.absent@0123456789abcdef";
+constexpr auto kPause = 25ms;  // Otherwise a change of the map waits for the leader's minimum interval.
 
 struct Input {
   std::vector<std::string> keys;
@@ -30,6 +32,7 @@ void print_median_time(const std::function<void()>& run_feature, std::string& va
   std::vector<Duration> durations;
   for (std::size_t index = 0; index <= repeat_count; ++index) {
     if (!value.empty()) value.replace(0, 20, fmt::format("{:020}", Clock::now().time_since_epoch().count()));
+    std::this_thread::sleep_for(kPause);
     const TimePoint start_time = Clock::now();
     run_feature();
     if (index > 0) durations.push_back(Clock::now() - start_time);  // The first one connects.

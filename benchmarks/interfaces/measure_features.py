@@ -21,6 +21,7 @@ BINARY_DIRECTORY = Path(__file__).parents[2] / "build/release/bin"
 KEY = "feature"
 CLIENT_ID = "client.absent@0123456789abcdef"
 HISTORY_EPOCH_COUNT = 500
+PAUSE_SECONDS = 0.025  # Otherwise a change of the map waits for the leader's minimum interval.
 
 
 class Case(NamedTuple):
@@ -98,6 +99,7 @@ def measure_median_ms(run_case: Callable[[Case, bytes], None], case: Case, repea
     durations = []
     for _ in range(repeat_count + 1):
         value = make_value(case)
+        time.sleep(PAUSE_SECONDS)
         start_time = time.perf_counter()
         run_case(case, value)
         durations.append(time.perf_counter() - start_time)

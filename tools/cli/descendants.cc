@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <charconv>
 #include <csignal>
 #include <filesystem>
@@ -40,6 +41,9 @@ std::multimap<pid_t, pid_t> read_children_by_parent() {
 
 std::set<pid_t> list_children() {
   std::set<pid_t> children;
+  // Usually there is none, and reading /proc takes milliseconds.
+  if (siginfo_t info; ::waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0 && errno == ECHILD)
+    return children;
   for (const auto& [parent_pid, pid] : read_children_by_parent()) {
     if (parent_pid == ::getpid()) children.insert(pid);
   }

@@ -1,6 +1,8 @@
 // seqlink lock, and seqlink election join|leader
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -56,8 +58,10 @@ Result<int> hold_during_program(const Lock& lock, const StopSignal& stop,
   const std::set<pid_t> inherited_children = list_children();  // Of a shell that has used exec.
   auto process = deploy::ChildProcess::start_foreground_program(arguments, variable);
   SEQLINK_RETURN_IF_ERROR(process);
+  const FileDescriptor exit_descriptor(static_cast<int>(::syscall(SYS_pidfd_open, process->get_pid(), 0)));
   bool is_held = true;
-  while (is_held && process->is_running() && stop.check_not_stopped(kPollInterval)) is_held = lock.is_held();
+  while (is_held && process->is_running() && stop.wait_until_readable(exit_descriptor.get(), kPollInterval))
+    is_held = lock.is_held();
   process->send_signal(SIGTERM);
   const std::optional<int> exit_status = process->wait_for_exit(Duration::max());
   if (exit_status > deploy::ChildProcess::kSignalStatusBase) kill_descendants(inherited_children);

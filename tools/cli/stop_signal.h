@@ -18,6 +18,10 @@ class StopSignal {
   // Waits until `descriptor` is readable and returns true, or until a stop and returns false. After a stop, a
   // further signal terminates the process.
   [[nodiscard]] bool wait_until_readable(int descriptor) const { return !poll_for_stop(descriptor, -1); }
+  // The same, but it also returns true after `timeout`.
+  [[nodiscard]] bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout) const {
+    return !poll_for_stop(descriptor, static_cast<int>(timeout.count()));
+  }
   void wait_for_stop() const { static_cast<void>(wait_until_readable(-1)); }
   // Fails with shutting_down if a stop occurs before `timeout` expires.
   [[nodiscard]] Result<void> check_not_stopped(std::chrono::milliseconds timeout = {}) const;
