@@ -176,6 +176,7 @@ struct MessengerMetrics {
   std::uint64_t connected_session_count = 0;
   std::uint64_t send_queue_bytes = 0;
   std::uint64_t deferred_bytes = 0;  // Part of send_queue_bytes.
+  // With several dispatch_threads, a peak can be low by 64 KiB for each.
   std::uint64_t peak_send_queue_bytes = 0;
   std::uint64_t inbox_bytes = 0;
   std::uint64_t peak_inbox_bytes = 0;

@@ -48,13 +48,13 @@ Channel DeferralGate::count_closed_channels(std::size_t used_bytes) const {
   return 0;
 }
 
-void DeferralGate::update_gate(const std::atomic<std::size_t>& used_bytes, std::size_t stuck_bytes) {
+void DeferralGate::update_gate(const UsageCounter& usage, std::size_t stuck_bytes) {
   std::vector<Closure> ended_closures;
   {
     const MutexLock lock(mutex_);
     // Below this, the shares and the hysteresis still fit, so the gate opens when the other peers drain.
     is_saturated_ = stuck_bytes_ > 0 && stuck_bytes_ + stuck_bytes > limit_bytes_ - limit_bytes_ / 16;
-    const Channel closed_count = is_saturated_ ? 0 : count_closed_channels(used_bytes);
+    const Channel closed_count = is_saturated_ ? 0 : count_closed_channels(usage.get_bytes());
     if (std::exchange(own_closed_count_, closed_count) == closed_count) return;
     publish_closed_channels();
     const auto ended = std::ranges::partition(

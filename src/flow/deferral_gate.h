@@ -16,6 +16,7 @@
 
 #include "common/mutex.h"
 #include "flow/message_limits.h"
+#include "flow/usage_counter.h"
 #include "flow/wakeup_handler.h"
 
 namespace seqlink::flow {
@@ -38,9 +39,9 @@ class DeferralGate : public std::enable_shared_from_this<DeferralGate> {
 
   // update_gate follows.
   void replace_backlog(Channel channel, const Backlog& previous, const Backlog& next);
-  // `used_bytes` includes the deferred bytes, and `stuck_bytes` are accepted ones. If a channel opens, this
+  // `usage` includes the deferred bytes, and `stuck_bytes` are accepted ones. If a channel opens, this
   // wakes the waiters in FIFO order.
-  void update_gate(const std::atomic<std::size_t>& used_bytes, std::size_t stuck_bytes);
+  void update_gate(const UsageCounter& usage, std::size_t stuck_bytes);
   // A handler of `channel`, which `source` has dispatched, has deferred a message at this gate. If this gate
   // is closed for that channel, so is `source` until this one opens.
   void extend_closure(DeferralGate& source, Channel channel);

@@ -38,12 +38,12 @@ MemoryAccount::~MemoryAccount() {
 
 void MemoryAccount::add_used_bytes(std::size_t bytes) {
   used_bytes_ += bytes;
-  budget_.add_used_bytes(bytes);
+  budget_.usage_.add_bytes(usage_part_, bytes);
 }
 
 void MemoryAccount::remove_used_bytes(std::size_t bytes, bool is_oldest) {
   used_bytes_ -= bytes;
-  budget_.remove_used_bytes(bytes);
+  budget_.remove_used_bytes(usage_part_, bytes);
   sample_.released_bytes += bytes;
   needed_bytes_ = subtract_saturating(needed_bytes_, bytes);
   passed_bytes_ = subtract_saturating(passed_bytes_, bytes);
@@ -60,14 +60,14 @@ void MemoryAccount::add_stalled_bytes(std::size_t bytes) {
 }
 
 void MemoryAccount::add_deferred_bytes(std::size_t bytes, bool is_call_reply) {
-  budget_.add_used_bytes(bytes);
+  budget_.usage_.add_bytes(usage_part_, bytes);
   set_backlog(backlog_.bytes + bytes, backlog_.state, is_call_reply);
 }
 
 void MemoryAccount::remove_deferred_bytes(std::size_t bytes) {
   const double removed_part = static_cast<double>(bytes) / static_cast<double>(backlog_.bytes);
   backlog_lag_ -= std::min(backlog_lag_, std::chrono::duration_cast<Duration>(kMaxDrainTime * removed_part));
-  budget_.remove_used_bytes(bytes);
+  budget_.remove_used_bytes(usage_part_, bytes);
   set_backlog(backlog_.bytes - bytes,
               backlog_lag_ < kStuckTimeout ? Backlog::State::draining : backlog_.state);
   const MutexLock lock(budget_.mutex_);

@@ -22,6 +22,8 @@ class MemoryAccount {
   // Before any other call. The tenant must outlive the account.
   void set_tenant(Tenant* tenant) { tenant_ = tenant; }
   [[nodiscard]] Tenant* get_tenant() const { return tenant_; }
+  // Before any bytes are in use.
+  void set_shard_index(std::size_t shard_index) { usage_part_ = budget_.usage_.use_part(shard_index); }
 
   void add_used_bytes(std::size_t bytes);
   // `is_oldest` is false for a message that is released while an earlier one is not.
@@ -142,6 +144,7 @@ class MemoryAccount {
   std::size_t share_bytes_ = 0;
   MemoryBudget::Loan loan_;
   const Channel channel_;
+  std::uint8_t usage_part_ = 0;
   Activity activity_ = Activity::active;
   bool has_progress_ = true;     // Since the last tick, or that tick saw nothing to wait for.
   bool is_peer_silent_ = false;  // At the last tick, it had missed a probe or was stuck without a connection.

@@ -99,15 +99,8 @@ bool MemoryBudget::has_other_waiter(const WakeupHandler& handler) const {
   return false;
 }
 
-void MemoryBudget::add_used_bytes(std::size_t bytes) {
-  const std::size_t total = used_bytes_.fetch_add(bytes, std::memory_order_relaxed) + bytes;
-  std::size_t peak = get_peak_bytes();
-  while (total > peak && !peak_bytes_.compare_exchange_weak(peak, total, std::memory_order_relaxed)) {
-  }
-}
-
-void MemoryBudget::remove_used_bytes(std::size_t bytes) {
-  used_bytes_.fetch_sub(bytes, std::memory_order_relaxed);
+void MemoryBudget::remove_used_bytes(std::uint8_t usage_part, std::size_t bytes) {
+  usage_.remove_bytes(usage_part, bytes);
   if (gate_->is_closed(0) || gate_->is_saturated()) update_gate();
 }
 

@@ -27,6 +27,7 @@
 #include "flow/message_limits.h"
 #include "flow/message_source.h"
 #include "flow/peer_condition.h"
+#include "flow/usage_counter.h"
 
 namespace seqlink::flow {
 
@@ -94,8 +95,8 @@ class MemoryBudget {
   [[nodiscard]] bool is_full() const { return get_used_bytes() > watermarks_[0]; }
 
   // Bytes of messages that exist, deferred ones included.
-  [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
-  [[nodiscard]] std::size_t get_peak_bytes() const { return peak_bytes_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t get_used_bytes() const { return usage_.get_bytes(); }
+  [[nodiscard]] std::size_t get_peak_bytes() const { return usage_.get_peak_bytes(); }
   [[nodiscard]] std::size_t get_deferred_bytes() const { return gate_->get_deferred_bytes(); }
   // The capacity that accounts hold above their standing bytes.
   [[nodiscard]] std::size_t get_borrowed_bytes() const;
@@ -180,9 +181,8 @@ class MemoryBudget {
            is_within_tenant_share(waiter.tenant, channel);
   }
 
-  void add_used_bytes(std::size_t bytes);
-  void remove_used_bytes(std::size_t bytes);
-  void update_gate() { gate_->update_gate(used_bytes_, stuck_bytes_); }
+  void remove_used_bytes(std::uint8_t usage_part, std::size_t bytes);
+  void update_gate() { gate_->update_gate(usage_, stuck_bytes_); }
 
   void replace_loan(Channel channel, Tenant* tenant, const Loan& previous, const Loan& next)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -211,9 +211,7 @@ class MemoryBudget {
   [[nodiscard]] bool serve_channel(Channel channel, const Waiter* caller)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  // Each message changes it, so it shares its cache line with nothing that other cores read.
-  alignas(64) std::atomic<std::size_t> used_bytes_ = 0;
-  alignas(64) std::atomic<std::size_t> peak_bytes_ = 0;
+  UsageCounter usage_;
   std::atomic<std::size_t> session_count_ = 0;
   std::atomic<TimePoint> evicted_at_{};
   // These five change only with mutex_ held.

@@ -95,10 +95,14 @@ class ChannelList {
     } else {
       state = &first_.emplace(send_budget, inbox_budget, index, max_request_count);
     }
+    state->sender.get_account().set_shard_index(shard_index_);
+    state->receiver.get_account().set_shard_index(shard_index_);
     state->sender.get_account().set_tenant(tenant_.get());
     state->receiver.set_tenant(tenant_.get(), wakeup_handler_);
     return *state;
   }
+  // Before the first channel.
+  void set_shard_index(std::size_t shard_index) { shard_index_ = static_cast<std::uint16_t>(shard_index); }
   // For a client's session, before its first channel. `handler` must exist until the session ends.
   void set_tenant(std::shared_ptr<flow::Tenant> tenant, flow::WakeupHandler& handler) {
     tenant_ = std::move(tenant);
@@ -184,6 +188,7 @@ class ChannelList {
 
   mutable std::array<ChannelMask, 4> changed_masks_{};  // For each Scan.
   ChannelMask used_mask_ = 0;
+  std::uint16_t shard_index_ = 0;
   std::array<std::uint64_t, 2> virtual_clocks_{};
   std::array<ChannelState*, kChannelCount> by_index_{};
   std::shared_ptr<flow::Tenant> tenant_;

@@ -191,6 +191,7 @@ void Checker::check_superseded(const ProcessRecord& process, Incarnation reporte
 std::shared_ptr<SessionRecord> Checker::create_session(LinkRecord& link) {
   const auto session = sessions_.emplace_back(std::make_shared<SessionRecord>());
   session->id = sessions_.size() - 1;
+  session->channels.set_shard_index(session->id);
   session->link = &link;
   session->own_identity = link.process->identity;
   session->created_at = session->connected_at = scheduler_.get_time();

@@ -54,6 +54,23 @@ class MemoryBudgetTest : public testing::Test {
   std::deque<MemoryAccount> accounts;
 };
 
+TEST_F(MemoryBudgetTest, UsedBytesOfSeveralShardsAreExactAndTheirPeakIsWithinItsResolution) {
+  constexpr std::size_t kShardCount = 10;
+  constexpr std::size_t kMessageCount = 100;
+  constexpr std::size_t kCost = 4096;
+  for (std::size_t index = 0; index < kShardCount; ++index) add_account().set_shard_index(index);
+  for (const std::size_t message_count : {kMessageCount, 2 * kMessageCount}) {
+    const std::size_t total_bytes = kShardCount * message_count * kCost;
+    for (std::size_t index = 0; index < kShardCount * message_count; ++index)
+      ASSERT_TRUE(try_add_message(accounts[index % kShardCount], kCost));
+    EXPECT_EQ(budget.get_used_bytes(), total_bytes);
+    for (MemoryAccount& account : accounts) release_messages(account);
+    EXPECT_EQ(budget.get_used_bytes(), 0);
+    EXPECT_LE(budget.get_peak_bytes(), total_bytes);
+    EXPECT_GE(budget.get_peak_bytes(), total_bytes - kShardCount * UsageCounter::kPeakResolutionBytes);
+  }
+}
+
 TEST_F(MemoryBudgetTest, DefaultsCarry64MiBOnFourChannelsAnd4MiBOnTheOthers) {
   EXPECT_THAT(budget.get_limits().payload_bytes,
               testing::ElementsAre(64 * kMiB, 64 * kMiB, 64 * kMiB, 64 * kMiB, 4 * kMiB, 4 * kMiB, 4 * kMiB,
