@@ -98,7 +98,7 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
     call_id = peer.start_call(*this, request, deadline, callback, holds, overdraft,
                               source != nullptr ? Retry::by_deferral : Retry::when_writable);
     if (!call_id || source == nullptr) return;
-    calls.set_source(*call_id, request.channel, message_source);
+    calls.set_source(*call_id, request.channel, std::move(message_source));
     stall_time = peer.get_stall_time(*this, request.channel);
   };
   link->update_peer([&](session::Peer& peer) { try_start(peer, nullptr, Overdraft::none); });
