@@ -47,7 +47,9 @@ static_assert(get_size_class(4097).block_bytes == 4096 + 512);
 
 constexpr std::size_t kClassCount = get_size_class(std::size_t{128} << 10).index + 1;
 
-std::atomic<std::size_t> heap_block_bytes = 0;
+// Each block reads it, so it has a cache line of its own.
+struct alignas(64) : std::atomic<std::size_t> {
+} heap_block_bytes{0};
 
 void delete_block(void* block, std::size_t block_bytes) {
   heap_block_bytes.fetch_sub(block_bytes, std::memory_order_relaxed);
@@ -90,6 +92,7 @@ class ThreadCache {
   FreeBlock* pop_block(FreeBlock*& head) {
     ASAN_UNPOISON_MEMORY_REGION(head, head->size);
     cached_bytes_ -= head->size;
+    __builtin_prefetch(head->next, /*rw=*/1);
     return std::exchange(head, head->next);
   }
 
