@@ -44,7 +44,7 @@ std::uint32_t HeldMessages::release_message(SequenceNumber sequence, ReleasedBy 
     stall_time_ = {};
   }
   if (index > 0 && !entry.is_plain) {
-    if (!get_first_unreported()) first_unreported_ = last_unreported_ = sequence;
+    if (!has_unreported_release()) first_unreported_ = last_unreported_ = sequence;
     first_unreported_ = std::min(first_unreported_, sequence);
     last_unreported_ = std::max(last_unreported_, sequence);
     last_reportable_ = std::max(last_reportable_, sequence);

@@ -63,12 +63,12 @@ class HeldMessages {
 
   // Selective acks, for the calls and replies that are released while an earlier message is not.
 
-  // The first sequence number that take_released_range would cover.
-  [[nodiscard]] std::optional<SequenceNumber> get_first_unreported() const {
-    if (last_unreported_ <= delivered_ || first_unreported_ > last_unreported_) return std::nullopt;
-    return first_unreported_;
+  [[nodiscard]] bool has_unreported_release() const {
+    return last_unreported_ > delivered_ && first_unreported_ <= last_unreported_;
   }
-  // Returns the first and the last of consecutive released messages. Precondition: get_first_unreported().
+  // The first sequence number that take_released_range would cover. Precondition: has_unreported_release().
+  [[nodiscard]] SequenceNumber get_first_unreported() const { return first_unreported_; }
+  // Returns the first and the last of consecutive released messages. Precondition: has_unreported_release().
   [[nodiscard]] std::pair<SequenceNumber, SequenceNumber> take_released_range();
   // For a new connection.
   void repeat_reports() {

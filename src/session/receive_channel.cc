@@ -256,7 +256,7 @@ void ReceiveChannel::write_ack(wire::FrameWriter& writer) {
 }
 
 void ReceiveChannel::write_selective_acks(wire::FrameWriter& writer) {
-  while (held_.get_first_unreported() && writer.get_free_size() >= wire::kSelectiveAckBytes) {
+  while (held_.has_unreported_release() && writer.get_free_size() >= wire::kSelectiveAckBytes) {
     const auto [first, last] = held_.take_released_range();
     writer.write_frame(wire::SelectiveAck{account_.get_channel(), first, last});
   }

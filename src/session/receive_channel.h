@@ -72,10 +72,9 @@ class ReceiveChannel {
   }
   void write_ack(wire::FrameWriter& writer);
   [[nodiscard]] bool is_selective_ack_urgent() const {
-    const std::optional<SequenceNumber> first = held_.get_first_unreported();
-    return first && *first <= prompt_ack_end_;
+    return held_.has_unreported_release() && held_.get_first_unreported() <= prompt_ack_end_;
   }
-  [[nodiscard]] bool has_selective_ack() const { return held_.get_first_unreported().has_value(); }
+  [[nodiscard]] bool has_selective_ack() const { return held_.has_unreported_release(); }
   // Writes as many as fit.
   void write_selective_acks(wire::FrameWriter& writer);
   void handle_tick(const flow::PeerCondition& peer, Duration elapsed, TimePoint now);

@@ -43,7 +43,8 @@ class SessionStream {
   [[nodiscard]] bool is_replay_limited() const { return replay_limiter_ != nullptr; }
   // When update_replay_budget is due. Each time is returned once.
   [[nodiscard]] std::optional<TimePoint> take_replay_deadline() {
-    return replay_limiter_ ? replay_limiter_->take_poll_time() : std::nullopt;
+    if (!replay_limiter_) return std::nullopt;
+    return replay_limiter_->take_poll_time();
   }
   void update_replay_budget(TimePoint now);
 

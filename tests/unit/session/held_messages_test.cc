@@ -35,7 +35,7 @@ TEST(HeldMessagesTest, ReportsEachReleasedCallAndNoHeldOneOnEveryConnection) {
       held.repeat_reports();
     }
     if (random() % 5 != 0) continue;
-    while (held.get_first_unreported()) {
+    while (held.has_unreported_release()) {
       const auto [first, last] = held.take_released_range();
       ASSERT_GT(first, held.get_delivered());
       ASSERT_LE(first, last);
