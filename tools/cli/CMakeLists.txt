@@ -1,7 +1,13 @@
 find_package(CLI11 REQUIRED)
 
+if(SEQLINK_SANITIZERS)
+  set(command_optimization -O0)  # Optimizing CLI11 in each file takes far longer than the tests spend in it.
+endif()
+seqlink_add_precompiled_header(command command.h -fPIE ${command_optimization})
+
 # Other directories add their subcommands with target_sources(seqlink_cli ...). See command.h.
-seqlink_add_executable(seqlink_cli SOURCES main.cc LIBRARIES seqlink::common CLI11::CLI11)
+seqlink_add_executable(seqlink_cli PRECOMPILED_HEADER command SOURCES main.cc LIBRARIES seqlink::common CLI11::CLI11)
+target_compile_options(seqlink_cli PRIVATE ${command_optimization})
 set_target_properties(seqlink_cli PROPERTIES OUTPUT_NAME seqlink)
 
 seqlink_add_library(deploy
