@@ -3,6 +3,7 @@
 import sys
 import time
 
+import known_issues
 import pytest
 from host_network import (
     Network,
@@ -17,7 +18,6 @@ from host_network import (
     read_json,
     remove_bridge_rules,
 )
-from known_issues import check_promise, known_issue, run_scenario
 from namespaces import run_isolated
 from processes import run_program
 
@@ -92,7 +92,7 @@ def detect_slow_link_with_admission():
     for delay_s in (25, 5, 5):
         time.sleep(delay_s)
         states = list_states()
-        check_promise(states[0] == "stalled", f"the states are {states}")
+        known_issues.check_promise(states[0] == "stalled", f"the states are {states}")
 
 
 SCENARIOS = {name: function for name, function in globals().items() if name.startswith("check_")}
@@ -103,10 +103,10 @@ def test_map_follows_fault(scenario_name, tmp_path):
     run_isolated(__file__, tmp_path, scenario_name)
 
 
-@known_issue
+@known_issues.known_issue
 def test_known_issue_slow_link_shows_although_admission_refuses_its_excess_load(tmp_path):
     run_isolated(__file__, tmp_path, detect_slow_link_with_admission.__name__)
 
 
 if __name__ == "__main__":
-    run_scenario(globals()[sys.argv[1]])
+    known_issues.run_scenario(globals()[sys.argv[1]])
