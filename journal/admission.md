@@ -68,8 +68,7 @@ What failed:
 **Open: the start of a sudden overload.** Nothing may be refused before a delay of 300 ms, because waits below the capacity reach that too. At four times the capacity, that admits 1.2 s of work,
 and a source on the dispatch thread adds one or two rounds. So the first messages cannot meet 1 s unless loads just below the capacity are refused now and then.
 
-**Open: a delay with another cause.** By reading, a session that has been refused stays near its share for as long as its delay exceeds the target, even if its own messages do not cause that delay.
-One session cannot tell that from a queue that it shares with many others, where the same reaction is right.
+A delay with another cause than a queue is the subject of [bug 520](bug-520-refusals-without-a-queue.md), which also changed when the first message is refused.
 
 ## Requests in progress
 

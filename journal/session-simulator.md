@@ -127,3 +127,8 @@ longer occurred in 150,000 seeds, and has no test. The other 71 are detected.
 | `replay_batch_is_never_requested` | 5 | P3 |
 | `replay_batch_ignores_pong` | 5 | P3 |
 | `finished_dial_is_not_cancelled` | 95 | P3 |
+
+## Seed 3073913
+
+A call failed with `unavailable`, and the checker saw no shortage of memory. The library was right: a grant of 1,176 bytes made memory short, and the four withdrawals that followed ended the shortage
+within the same step. The checker sampled only between steps. It now also samples whenever the library reads the clock, which each withdrawal does before it releases its memory.

@@ -7,54 +7,101 @@
 namespace seqlink::flow {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr double kMinLimit = 2;
 // Each sample adds this, so that sessions which share a queue converge to equal limits.
 constexpr double kLimitIncrement = 0.25;
 constexpr double kCapFactor = 1.125;
-constexpr double kCapMargin = 8;
+constexpr double kMaxCapMargin = 8;
+// The backlog that an overload must reach before anything is refused, in target delays.
+constexpr int kToleratedTargetCount = 5;
 // The delay of a loop that shares its core varies a hundredfold, so one short sample must not add much.
 constexpr double kMaxGrowthFactor = 1.25;
 constexpr double kStallGrowthFactor = 4;
 // Without a refusal, or without progress.
-constexpr Duration kLimitTimeout = std::chrono::seconds(1);
+constexpr Duration kLimitTimeout = 1s;
 // A loop that is far behind serves a session only every few seconds, which must not look like a stall.
 constexpr int kDelaysPerStall = 8;
+// A sender gets one message through this often, also while the long backlog of an outage drains.
+constexpr Duration kMaxRefusalDuration = 3s;
+// TCP's estimate includes the acknowledgements that a busy peer's kernel has delayed.
+constexpr Duration kAckDelay = 20ms;
+// A longer one is a queue that grows without bound, in which handshakes would time out.
+constexpr Duration kMaxPathDelay = 1s;
+// A dense overload keeps each session at a few messages, and late. That must not look like another cause.
+constexpr double kMinEvidenceCount = 12;
+constexpr Duration kMaxLearnedDelay = 2s;
+// The time constant with which a learned delay is forgotten.
+constexpr Duration kLearnedDelayLifetime = 60s;
 // An inbox can be full of messages that answer nothing. They slow this sender to no less than this part of
 // their own rate.
 constexpr double kMinCompletionsPerDispatch = 1.0 / 32;
 
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
 }  // namespace
 
-void AdmissionWindow::update_window(const Position& position, Duration target_delay, TimePoint now) {
+AdmissionWindow::AdmissionWindow(const Position& position, Duration target_delay, TimePoint now)
+    : target_delay_(target_delay),
+      position_(position),
+      completed_count_(position.peer_dispatched_count),
+      throughput_(now),
+      writable_at_(now) {
+  position_.accepted_count = completed_count_;
+}
+
+bool AdmissionWindow::is_busy() const {
+  return throughput_.get_rate() * to_seconds(kToleratedTargetCount * target_delay_) >= kMinSampledCount;
+}
+
+// A message can need one round trip for its credit, and one for itself.
+void AdmissionWindow::set_round_trip_time(Duration time, TimePoint now) {
+  path_delay_ = std::clamp(2 * (time - kAckDelay), Duration::zero(), kMaxPathDelay);
+  round_trip_measured_at_ = now;
+}
+
+void AdmissionWindow::update_window(const Position& position, TimePoint now) {
   if (get_backlog_count() == 0) {
     // What follows a pause of the sender is another burst.
-    if (state_ == State::capped && now - progress_at_ >= target_delay) state_ = State::open;
+    if (state_ == State::capped && now - progress_at_ >= target_delay_ &&
+        count_outstanding_messages(position_.accepted_count) < kMinSampledCount)
+      state_ = State::open;
     if (position.accepted_count > position_.accepted_count) progress_at_ = now;
   }
   sample_.max_outstanding_count =
       std::max(sample_.max_outstanding_count, count_outstanding_messages(position.accepted_count));
   // An earlier message has already waited for an unknown time, so its sample would look too short.
   const bool has_new_message = position.accepted_count > position_.accepted_count;
-  // A backlog that the memory limits keep from growing would never reach its cap.
-  if (is_enforced_ && (has_refusal_ || position.has_memory_refusal || is_full(position.accepted_count))) {
-    state_ = State::limited;
-    refused_at_ = now;
-  }
-  const bool is_overdue = has_sample() && now - sample_.started_at >= 2 * target_delay;
-  if (advance_position(position)) {
+  update_refusal(position, now);
+  const std::uint64_t previous_count = completed_count_;
+  const bool has_progress = advance_position(position);
+  throughput_.record_completions(completed_count_ - previous_count, now);
+  if (has_progress) {
     progress_at_ = now;
-    if (has_sample()) update_sample(target_delay, now);
+    if (has_sample()) update_sample(now);
   } else if (!is_open() && get_backlog_count() > 0 &&
              now - progress_at_ >= kLimitTimeout + kDelaysPerStall * last_delay_) {
     handle_stall(now);
   }
-  is_enforced_ = !is_open() && (is_enforced_ || is_overdue);
-  const bool has_queue = last_delay_ > target_delay && get_backlog_count() > 0;
-  if (is_limited() && now - refused_at_ >= kLimitTimeout + last_delay_ && !has_queue) state_ = State::open;
+  if (is_limited()) update_limited_state(now);
   const std::uint64_t outstanding_count = count_outstanding_messages(position.accepted_count);
   if (has_sample() || !has_new_message || get_backlog_count() == 0) return;
-  if (!is_open() || (outstanding_count >= kMinSampledCount && now - sample_.started_at >= target_delay / 4))
+  if (!is_open() || (outstanding_count >= kMinSampledCount && now - sample_.started_at >= target_delay_ / 4))
     sample_ = {position.accepted_count, outstanding_count, now};
+}
+
+void AdmissionWindow::update_refusal(const Position& position, TimePoint now) {
+  const bool is_overdue = has_refusal_ && now - writable_at_ >= kMaxRefusalDuration;
+  if (is_overdue) last_admitted_count_ = 0;
+  if (is_overdue || !has_refusal_) writable_at_ = now;
+  // A backlog that the memory limits keep from growing would never reach its cap.
+  const bool is_held_by_memory =
+      position.has_memory_refusal && (is_limited() || last_delay_ >= get_timely_delay() + target_delay_);
+  if (is_open() || !(has_refusal_ || is_held_by_memory || is_full(position.accepted_count))) return;
+  if (!is_limited()) start_limiting();
+  refused_at_ = now;
+  last_refused_count_ = position.accepted_count;
 }
 
 // Which messages of the inbox are answers is unknown, so they count as evenly spread over it.
@@ -73,28 +120,81 @@ bool AdmissionWindow::advance_position(const Position& position) {
   return count > std::exchange(completed_count_, std::max(completed_count_, count));
 }
 
-void AdmissionWindow::update_sample(Duration target_delay, TimePoint now) {
+void AdmissionWindow::update_sample(TimePoint now) {
   const Duration delay = std::max(now - sample_.started_at, Duration(1));
-  const bool is_late = delay > target_delay;
+  const bool is_late = delay > get_timely_delay();
   const bool is_complete = completed_count_ >= sample_.end_count;
-  const auto max_outstanding_count = static_cast<double>(sample_.max_outstanding_count);
-  if (is_open() && is_late) {
-    state_ = State::capped;
-    limit_ = kCapFactor * max_outstanding_count + kCapMargin;
-    last_admitted_count_ = position_.accepted_count;
+  if (is_late && !is_limited()) {
+    // The margin is for the noise of small counts. Summed over many sessions it is seconds of work, so it
+    // shrinks as the evidence grows.
+    const double margin = kMaxCapMargin * to_seconds(get_timely_delay()) / to_seconds(delay);
+    const double cap = kCapFactor * static_cast<double>(sample_.max_outstanding_count) + margin;
+    limit_ = is_open() ? cap : std::min(limit_, cap);
+    if (std::exchange(state_, State::capped) == State::open) last_admitted_count_ = position_.accepted_count;
   }
   if (is_late || is_complete) last_delay_ = std::min(delay, kLimitTimeout);
-  if (!is_complete && delay < 2 * target_delay) return;
+  if (!is_complete) return;
   sample_.end_count = 0;
+  if (delay <= target_delay_) learned_delay_ -= learned_delay_ / 8;
   if (state_ == State::capped && !is_late) state_ = State::open;
-  if (!is_limited() || refused_at_ < sample_.started_at) return;
+  if (is_limited() && refused_at_ >= sample_.started_at) update_limit(delay);
+}
+
+void AdmissionWindow::start_limiting() {
+  const double factor = std::min(0.5, to_seconds(get_timely_delay()) / to_seconds(last_delay_));
+  limit_ = std::max(kMinLimit, get_limit() * factor);
+  excess_delay_ = {};
+  state_ = State::limited;
+}
+
+void AdmissionWindow::update_limit(Duration delay) {
+  const bool has_higher_base = update_learned_delay(delay);
+  const auto max_outstanding_count = static_cast<double>(sample_.max_outstanding_count);
+  const double timely_seconds = to_seconds(get_timely_delay());
+  const double ratio = timely_seconds / to_seconds(delay);
   // The next sample still waits in the queue that the previous limit has allowed. The square root damps that.
-  const double ratio = std::chrono::duration<double>(target_delay) / delay;
   const double factor = ratio > 0.5 ? std::min(std::sqrt(ratio), kMaxGrowthFactor) : ratio;
-  if (is_late) limit_ = std::min(limit_, max_outstanding_count);
-  limit_ = std::max(kMinLimit, limit_ * factor + kLimitIncrement);
-  // Only the memory limits have refused.
-  if (limit_ > kStallGrowthFactor * (max_outstanding_count + kMinSampledCount)) state_ = State::open;
+  // A sample that began before the last cut has measured the larger count.
+  limit_ = ratio < 1 ? std::min(limit_, max_outstanding_count * factor) : limit_ * factor;
+  limit_ = std::max(kMinLimit, limit_ + kLimitIncrement);
+  // By Little's law, the recent throughput completes this many messages in time.
+  const double timely_count = throughput_.get_rate() * timely_seconds;
+  if (has_higher_base) {
+    limit_ = std::max(limit_, timely_count);
+  } else if (limit_ > kStallGrowthFactor * (max_outstanding_count + kMinSampledCount)) {
+    state_ = State::open;  // Only the memory limits have refused.
+  } else if (ratio >= 1) {
+    limit_ = std::max(limit_, std::min(timely_count, max_outstanding_count * ratio));
+  }
+}
+
+// In a queue, a limit below the earlier throughput's need makes messages timely, as soon as the sessions that
+// share the queue have cut their limits too. One late sample can precede that, so it never suffices. A
+// session with only a few messages in flight gives no evidence.
+bool AdmissionWindow::update_learned_delay(Duration delay) {
+  learned_delay_ = std::chrono::duration_cast<Duration>(
+      learned_delay_ * std::exp(-to_seconds(delay) / to_seconds(kLearnedDelayLifetime)));
+  const Duration timely_delay = get_timely_delay();
+  const Duration excess = delay - timely_delay * 5 / 4;
+  const bool is_limit_low =
+      1.5 * limit_ + kMinEvidenceCount <= throughput_.get_peak_rate() * to_seconds(timely_delay);
+  if (excess > Duration::zero() && !is_limit_low) return false;
+  excess_delay_ = std::max(Duration::zero(), excess_delay_ + std::min(excess, 2 * target_delay_));
+  if (excess_delay_ <= 2 * target_delay_) return false;
+  excess_delay_ = {};
+  // Such a delay varies widely, so one sample would often understate it.
+  learned_delay_ = std::max((kToleratedTargetCount - 1) * target_delay_, std::min(delay, kMaxLearnedDelay));
+  return true;
+}
+
+void AdmissionWindow::update_limited_state(TimePoint now) {
+  const bool has_queue = last_delay_ > get_timely_delay() && get_backlog_count() > 0;
+  const auto admitted_count = static_cast<double>(position_.accepted_count - last_refused_count_);
+  if (now - refused_at_ >= kLimitTimeout + last_delay_ && !has_queue) {
+    state_ = State::open;
+  } else if (admitted_count > 2 * (limit_ + kMinSampledCount)) {
+    state_ = State::capped;  // Otherwise a short pause in each second would keep the limit.
+  }
 }
 
 void AdmissionWindow::handle_stall(TimePoint now) {
@@ -106,28 +206,33 @@ void AdmissionWindow::handle_stall(TimePoint now) {
            std::max(limit_, static_cast<double>(count_outstanding_messages(position_.accepted_count)));
 }
 
-// Replies and forwards are in the backlog too, but are never refused. They cannot starve new messages,
-// because one of those is always admitted.
-bool AdmissionWindow::has_room(std::uint64_t accepted_count, double limit) const {
-  return !is_enforced_ || static_cast<double>(count_outstanding_messages(accepted_count)) < limit ||
-         last_admitted_count_ <= completed_count_;
+double AdmissionWindow::get_limit() const {
+  if (is_limited()) return limit_;
+  const Duration tolerated_delay = get_base_delay() + kToleratedTargetCount * target_delay_;
+  return std::max(limit_, throughput_.get_rate() * to_seconds(tolerated_delay));
 }
 
-bool AdmissionWindow::try_admit_message(std::uint64_t accepted_count, Duration target_delay) {
-  if (has_room(accepted_count, limit_)) {
+// Replies and forwards are in the backlog too, but are never refused. They cannot starve new messages,
+// because one of those is always admitted.
+bool AdmissionWindow::has_room(std::uint64_t accepted_count, double limit_factor) const {
+  return is_open() || last_admitted_count_ <= completed_count_ ||
+         static_cast<double>(count_outstanding_messages(accepted_count)) < limit_factor * get_limit();
+}
+
+bool AdmissionWindow::try_admit_message(std::uint64_t accepted_count) {
+  if (has_room(accepted_count, 1)) {
     last_admitted_count_ = accepted_count + 1;
     return true;
   }
-  if (std::exchange(state_, State::limited) == State::capped)
-    limit_ = std::max(kMinLimit,
-                      limit_ * std::min(0.5, std::chrono::duration<double>(target_delay) / last_delay_));
+  if (!is_limited()) start_limiting();
+  last_refused_count_ = accepted_count;
   has_refusal_ = true;
   return false;
 }
 
 // The hysteresis lets a sender with a large limit retry with many messages.
 bool AdmissionWindow::try_end_refusal() {
-  return has_room(position_.accepted_count, limit_ * 7 / 8) && std::exchange(has_refusal_, false);
+  return has_room(position_.accepted_count, 7.0 / 8) && std::exchange(has_refusal_, false);
 }
 
 }  // namespace seqlink::flow

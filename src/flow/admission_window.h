@@ -8,22 +8,28 @@
 // That delay decides the limit. What the limit counts also includes the messages that are dispatched and not
 // confirmed, because their forwards may wait in further queues.
 //
-//   open    No limit. Becomes capped when the backlog moves, and its timed message is older than the target.
-//   capped  The limit is just above the largest count so far, so a burst or the end of a pause drains without
-//           a refusal. Becomes open with a timely sample, and limited with a refusal, which needs a delay of
-//           twice the target.
-//   limited The limit is cut at once, and each sample then moves it toward the target delay. Becomes open a
-//           second after the last refusal.
+// A message is late if it takes longer than the target delay plus the base delay, which is the part that no
+// refusal can shorten.
 //
-// A backlog that does not move is no queue: the limit then grows until the memory limits apply alone. So this
-// class adds no deadlock, and refuses nothing for a peer that has merely stopped.
+//   open    No limit. Becomes capped when the backlog moves, and its timed message is late.
+//   capped  The limit is just above the largest count so far, and at least what the session completes in five
+//           times the target. So a burst, a pause or a short overload drains without a refusal. Becomes open
+//           with a timely sample, and limited with a refusal.
+//   limited The limit is cut at once, and each sample then moves it toward the target delay. Becomes capped
+//   or
+//           open once the sender stays below it.
+//
+// Invariant: a limit that does not shorten the delay does not last. TCP reports the path's part of the base
+// delay. Any other part shows when messages stay late although the limit is far below the earlier throughput.
+// And a backlog that does not move is no queue: the limit then grows until the memory limits apply alone. So
+// this class adds no deadlock, and refuses nothing for a peer that has merely stopped.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
 #include <optional>
 
-#include "seqlink/types.h"
+#include "flow/throughput_meter.h"
 
 namespace seqlink::flow {
 
@@ -43,22 +49,26 @@ class AdmissionWindow {
     bool has_memory_refusal = false;
   };
 
-  explicit AdmissionWindow(const Position& position)
-      : position_(position), completed_count_(position.peer_dispatched_count) {
-    position_.accepted_count = completed_count_;
-  }
+  AdmissionWindow(const Position& position, Duration target_delay, TimePoint now);
 
-  void update_window(const Position& position, Duration target_delay, TimePoint now);
+  void update_window(const Position& position, TimePoint now);
+  // Whether update_window should be preceded by set_round_trip_time.
+  [[nodiscard]] bool needs_round_trip_time(TimePoint now) const {
+    return has_sample() && now - std::max(sample_.started_at, round_trip_measured_at_) >= target_delay_;
+  }
+  void set_round_trip_time(Duration time, TimePoint now);
   // For these two, `accepted_count` excludes the new message.
-  [[nodiscard]] bool try_admit_message(std::uint64_t accepted_count, Duration target_delay);
+  [[nodiscard]] bool try_admit_message(std::uint64_t accepted_count);
   [[nodiscard]] bool is_full(std::uint64_t accepted_count) const {
-    return is_limited() && !has_room(accepted_count, limit_);
+    return is_limited() && !has_room(accepted_count, 1);
   }
   // Returns true once after a refusal, when the sender should retry.
   [[nodiscard]] bool try_end_refusal();
 
   [[nodiscard]] bool is_open() const { return state_ == State::open; }
   [[nodiscard]] bool is_limited() const { return state_ == State::limited; }
+  // Whether the throughput is high enough to raise a cap, so that the window is worth keeping.
+  [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool has_refusal() const { return has_refusal_; }
   [[nodiscard]] bool has_sample() const { return sample_.end_count > 0; }
   // The accepted_count up to which the peer must report its dispatches without delay.
@@ -88,22 +98,39 @@ class AdmissionWindow {
   }
   // Returns whether a message has left the backlog.
   [[nodiscard]] bool advance_position(const Position& position);
-  void update_sample(Duration target_delay, TimePoint now);
+  [[nodiscard]] Duration get_base_delay() const { return std::max(path_delay_, learned_delay_); }
+  [[nodiscard]] Duration get_timely_delay() const { return get_base_delay() + target_delay_; }
+  void update_refusal(const Position& position, TimePoint now);
+  void update_sample(TimePoint now);
+  void start_limiting();
+  void update_limit(Duration delay);
+  // Returns whether it has raised the base delay.
+  [[nodiscard]] bool update_learned_delay(Duration delay);
+  void update_limited_state(TimePoint now);
   void handle_stall(TimePoint now);
-  [[nodiscard]] bool has_room(std::uint64_t accepted_count, double limit) const;
+  [[nodiscard]] double get_limit() const;
+  [[nodiscard]] bool has_room(std::uint64_t accepted_count, double limit_factor) const;
 
+  Duration target_delay_;
   Position position_;
   std::uint64_t completed_count_;  // The messages that have left the backlog.
   double answer_count_ = 0;        // Those that the peer has dispatched, and that wait for this inbox.
   double limit_ = 0;               // Of the outstanding messages, unless the window is open.
   std::uint64_t last_admitted_count_ = 0;
+  std::uint64_t last_refused_count_ = 0;                   // accepted_count at the last refusal.
   std::optional<std::uint64_t> stalled_dispatched_count_;  // inbox_dispatched_count at the last stall.
   Sample sample_;
-  Duration last_delay_{};  // Of the last sample, up to a second.
+  ThroughputMeter throughput_;
+  // The base delay is the larger of these two.
+  Duration path_delay_{};
+  Duration learned_delay_{};
+  Duration excess_delay_{};  // A cumulative sum over the samples that a low limit has not made timely.
+  Duration last_delay_{};    // Of the last sample, up to a second.
+  TimePoint round_trip_measured_at_;
   TimePoint progress_at_;
   TimePoint refused_at_;
+  TimePoint writable_at_;  // The last update without a pending refusal, or that ended one.
   State state_ = State::open;
-  bool is_enforced_ = false;  // Since it was open, a sample has taken twice the target delay.
   bool has_refusal_ = false;
 };
 

@@ -8,6 +8,9 @@ namespace {
 // While a request is pending, progress gets a packet of its own this often. It shows the sender that the
 // backlog is a queue, and no stall.
 constexpr Duration kReportInterval = std::chrono::milliseconds(50);
+// A session that reaches start_samples this often has a window without a backlog too, to measure its
+// throughput.
+constexpr Duration kMaxBusyInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -60,20 +63,11 @@ bool AdmissionController::try_admit_to_window(const Message& message) {
   admission.last_cost = flow::get_message_cost(message);
   if (is_exempt(admission)) return true;
   const bool had_refusal = admission.window->has_refusal();
-  if (admission.window->try_admit_message(admission.channel->sender.get_last_accepted().value,
-                                          get_target_delay()))
-    return true;
+  if (admission.window->try_admit_message(admission.channel->sender.get_last_accepted().value)) return true;
   if (!had_refusal) update_channels(context_.host.get_time());
   ++context_.counters.would_block_count;
   ++context_.counters.overload_refusal_count;
   return false;
-}
-
-// A message can need one round trip for its credit, and one for itself.
-Duration AdmissionController::get_target_delay() const {
-  const Duration base_time = liveness_.get_base_round_trip_time();
-  return context_.settings.target_queueing_delay +
-         (base_time == Duration::max() ? Duration::zero() : 2 * base_time);
 }
 
 void AdmissionController::handle_request(const wire::DispatchRequest& request, TimePoint now) {
@@ -121,7 +115,9 @@ bool AdmissionController::has_backlog() const {
 
 void AdmissionController::start_samples(TimePoint now) {
   new_message_count_ = 0;
-  if (has_backlog()) update_channels(now);
+  const bool is_busy = std::exchange(next_sample_at_, now) > now - kMaxBusyInterval;
+  if (is_busy) next_sample_at_ = now + context_.settings.target_queueing_delay / 4;
+  if (is_busy || has_backlog()) update_channels(now);
 }
 
 void AdmissionController::update_channels(TimePoint now) {
@@ -135,9 +131,11 @@ void AdmissionController::update_channels(TimePoint now) {
 
 void AdmissionController::update_window(ChannelAdmission& admission, TimePoint now) {
   const flow::AdmissionWindow::Position position = get_position(admission);
-  flow::AdmissionWindow& window = admission.window ? *admission.window : admission.window.emplace(position);
   const Duration target_delay = context_.settings.target_queueing_delay;
-  window.update_window(position, get_target_delay(), now);
+  flow::AdmissionWindow& window =
+      admission.window ? *admission.window : admission.window.emplace(position, target_delay, now);
+  if (window.needs_round_trip_time(now)) window.set_round_trip_time(context_.host.get_round_trip_time(), now);
+  window.update_window(position, now);
   if (window.try_end_refusal()) context_.session->has_writable_event = true;
   if (window.has_sample() && now >= next_sample_at_) next_sample_at_ = now + target_delay / 4;
 }
@@ -184,7 +182,10 @@ void AdmissionController::handle_local_pause() {
 void AdmissionController::handle_tick(TimePoint now) {
   if (channels_.empty()) return;
   update_channels(now);
-  if (!is_timing_ && !has_backlog()) channels_ = decltype(channels_)();
+  const bool is_busy = std::ranges::any_of(channels_, [](const ChannelAdmission& admission) {
+    return admission.window && admission.window->is_busy();
+  });
+  if (!is_timing_ && !is_busy && !has_backlog()) channels_ = decltype(channels_)();
 }
 
 }  // namespace seqlink::session

@@ -1,17 +1,16 @@
 // Admission by queueing delay for the current session of one peer: a flow::AdmissionWindow for each channel
 // with a backlog, and the DispatchRequest and DispatchReport frames that feed the windows of both sides. A
-// session without a backlog has no state here. Guarded like its Peer.
+// quiet session without a backlog has no state here. Guarded like its Peer.
 #pragma once
 
 #include "flow/admission_window.h"
-#include "session/liveness_tracker.h"
+#include "session/peer_context.h"
 
 namespace seqlink::session {
 
 class AdmissionController {
  public:
-  AdmissionController(PeerContext& context, const LivenessTracker& liveness)
-      : context_(context), liveness_(liveness) {}
+  explicit AdmissionController(PeerContext& context) : context_(context) {}
 
   // Sessions and connections.
 
@@ -96,14 +95,12 @@ class AdmissionController {
   [[nodiscard]] flow::AdmissionWindow::Position get_position(const ChannelAdmission& admission) const;
   [[nodiscard]] bool try_admit_to_window(const Message& message);
   [[nodiscard]] bool is_exempt(const ChannelAdmission& admission) const;
-  [[nodiscard]] Duration get_target_delay() const;
   void update_channels(TimePoint now);
   void update_window(ChannelAdmission& admission, TimePoint now);
   void update_flags(TimePoint now);
   void write_pending_frames(wire::FrameWriter& writer, TimePoint now);
 
   PeerContext& context_;
-  const LivenessTracker& liveness_;
   TimePoint next_sample_at_ = TimePoint::max();  // The maximum while this side has no windows.
   std::uint32_t new_message_count_ = 0;          // Since start_samples.
   std::uint8_t sending_channels_ = 0;            // Bit c: channel c has had a new message.

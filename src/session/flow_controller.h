@@ -4,6 +4,7 @@
 #pragma once
 
 #include "session/admission_controller.h"
+#include "session/liveness_tracker.h"
 
 namespace seqlink::session {
 
@@ -142,7 +143,7 @@ class FlowController {
 
   PeerContext& context_;
   LivenessTracker& liveness_;
-  AdmissionController admission_{context_, liveness_};
+  AdmissionController admission_{context_};
   std::unique_ptr<flow::RequestScheduler::Client> tenant_client_;  // While a client has a session.
   wire::MessageLimits send_limits_ = context_.settings.limits;  // Includes the peer's, once they are known.
   Channel refused_deferral_channel_ = 0;   // The highest one on which try_charge_deferred has failed, or 0.

@@ -258,6 +258,7 @@ class LoadProcess final : public SocketOwner {
             : link.peer.send_message(session, message).has_value();
     if (has_sender_threads) write_output(link);
     source.running_count += is_accepted ? 1 : 0;
+    cluster.accepted_count_ += is_accepted ? 1 : 0;
     cluster.unfinished_count_ += is_accepted ? 1 : 0;
     return is_accepted;
   }

@@ -83,6 +83,7 @@ class LoadCluster {
   [[nodiscard]] LoadResults take_results(std::size_t stream_index = 0) {
     return std::exchange(results_[stream_index], {});
   }
+  [[nodiscard]] std::size_t count_accepted_operations() const { return accepted_count_; }
   [[nodiscard]] std::size_t count_unfinished_operations() const { return unfinished_count_; }
   // The highest of any process's send queues or inboxes.
   [[nodiscard]] std::size_t get_peak_bytes() const;
@@ -100,6 +101,7 @@ class LoadCluster {
   std::map<std::size_t, LoadResults> results_;
   std::string hung_tenant_name_;
   std::size_t busy_process_count_ = 0;
+  std::size_t accepted_count_ = 0;
   std::size_t unfinished_count_ = 0;
 };
 

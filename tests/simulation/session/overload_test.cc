@@ -1,6 +1,8 @@
 // Admission by delay, in processes that are short of CPU time.
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "simulation/session/load_cluster.h"
 
 namespace seqlink::session::simulation {
@@ -54,7 +56,7 @@ TEST_P(MeshOverloadTest, KeepsGoodputAndShortWaitsAndRecovers) {
     LoadCluster cluster(2, make_options());
     const Duration normal_wait = run_load(cluster, 0.3, 2s).get_wait_percentile(99);
     // What is accepted before the first late sample looks like a burst.
-    EXPECT_LE(run_load(cluster, load_factor, 4s).get_wait_percentile(100) / 1ms, 3000);
+    EXPECT_LE(run_load(cluster, load_factor, 4s).get_wait_percentile(100) / 1ms, 2500);
     const LoadResults results = run_load(cluster, load_factor, 6s);
     EXPECT_GE(get_goodput(results, 6s), 0.9 * capacity_);
     EXPECT_LE(results.get_wait_percentile(99) / 1ms, 1000);
@@ -167,6 +169,125 @@ TEST_F(SlowLoopTest, LimitEndsWhileTheLoopIsBlocked) {
   EXPECT_GT(cluster_.take_results().refused_count, 0);
   cluster_.run_for(1s);
   EXPECT_EQ(cluster_.take_results().refused_count, 0);
+}
+
+// Daemon 0 offers daemon 1 a thousand messages a second, a small part of what either can handle.
+class DelayWithoutQueueTest : public testing::Test {
+ protected:
+  DelayWithoutQueueTest() {
+    cluster_.enable_sender_threads(0);
+    cluster_.add_source({.operations_per_second = 1000, .payload_bytes = 1024});
+    run_for(2s);
+  }
+
+  LoadResults run_for(Duration duration) {
+    cluster_.run_for(duration);
+    return cluster_.take_results();
+  }
+
+  // Calls `set_delay` with a value that swings between the two bounds, once in 4 s.
+  LoadResults run_with_varying_delay(Duration min_delay, Duration max_delay,
+                                     const std::function<void(Duration)>& set_delay) {
+    for (int step = 0; step < 120; ++step) {
+      const double fraction = (1 - std::cos(step * 0.15)) / 2;
+      set_delay(min_delay + std::chrono::ceil<Duration>((max_delay - min_delay) * fraction));
+      cluster_.run_for(100ms);
+    }
+    return cluster_.take_results();
+  }
+
+  void run_overload() {
+    cluster_.set_handler_cost(1, 2ms);
+    ASSERT_GT(run_for(4s).refused_count, 1000);
+    cluster_.set_handler_cost(1, 5us);
+  }
+
+  LoadCluster cluster_{1, {.record_cost = 5us, .handler_cost = 5us}};
+};
+
+// Bug 520.
+TEST_F(DelayWithoutQueueTest, LongPathRefusesNothing) {
+  cluster_.set_round_trip_time(500ms);
+  EXPECT_EQ(run_for(10s).refused_count, 0);
+}
+
+TEST_F(DelayWithoutQueueTest, PathWhoseDelayVariesRefusesNothing) {
+  const auto set_delay = [&](Duration delay) { cluster_.set_round_trip_time(delay); };
+  EXPECT_EQ(run_with_varying_delay(150ms, 800ms, set_delay).refused_count, 0);
+}
+
+TEST_F(DelayWithoutQueueTest, PeerThatWaitsForACpuRefusesNothing) {
+  const auto set_delay = [&](Duration delay) { cluster_.set_scheduling_delay(1, delay); };
+  EXPECT_EQ(run_with_varying_delay(20ms, 420ms, set_delay).refused_count, 0);
+}
+
+TEST_F(DelayWithoutQueueTest, ShortOverloadRefusesNothing) {
+  cluster_.set_handler_cost(1, 2ms);
+  cluster_.run_for(800ms);
+  cluster_.set_handler_cost(1, 200us);
+  const LoadResults results = run_for(3s);
+  EXPECT_GE(results.get_wait_percentile(100) / 1ms, 350);
+  EXPECT_EQ(results.refused_count, 0);
+}
+
+TEST_F(DelayWithoutQueueTest, LimitEndsOnALongPath) {
+  run_overload();
+  cluster_.set_round_trip_time(400ms);
+  run_for(4s);
+  EXPECT_EQ(run_for(6s).refused_count, 0);
+}
+
+TEST_F(DelayWithoutQueueTest, LimitThatDoesNotShortenTheDelayEnds) {
+  run_overload();
+  cluster_.set_scheduling_delay(1, 300ms);
+  run_for(4s);
+  EXPECT_EQ(run_for(6s).refused_count, 0);
+}
+
+TEST_F(DelayWithoutQueueTest, LimitEndsDespiteRepeatedPauses) {
+  run_overload();
+  for (int pause_index = 0; pause_index < 10; ++pause_index) {
+    cluster_.pause_loop(1, 400ms);
+    const std::size_t refused_count = run_for(800ms).refused_count;
+    EXPECT_TRUE(pause_index < 3 || refused_count == 0) << refused_count << " in pause " << pause_index;
+  }
+}
+
+// A sender that has lost its throughput to a slower peer must not take the queue for a base delay.
+TEST_F(DelayWithoutQueueTest, LowerCapacityRaisesNoBaseDelay) {
+  run_overload();
+  cluster_.set_handler_cost(1, 8ms);
+  run_for(4s);
+  EXPECT_LE(run_for(4s).get_wait_percentile(99) / 1ms, 300);
+}
+
+// Nor must one that has lost it to other senders.
+TEST_F(SlowLoopTest, SendersThatJoinInTurnRaiseNoBaseDelay) {
+  cluster_.set_handler_cost(0, 250us);
+  for (std::size_t index = 1; index <= 3; ++index) {
+    cluster_.enable_sender_threads(index);
+    cluster_.add_source({.process_index = index, .operations_per_second = 5000, .target_index = 0});
+    cluster_.run_for(2s);
+  }
+  std::ignore = cluster_.take_results();
+  cluster_.run_for(4s);
+  EXPECT_LE(cluster_.take_results().get_wait_percentile(90) / 1ms, 300);
+}
+
+// Bug 521. The backlog takes 15 s. A closed loop retries only after a writable event.
+TEST_F(SlowLoopTest, RefusedSenderContinuesWhileALongBacklogDrains) {
+  cluster_.set_handler_cost(0, 10ms);
+  cluster_.add_source({.process_index = 1, .concurrency = 1500, .payload_bytes = 16, .target_index = 0});
+  cluster_.run_for(1s);
+  cluster_.add_source(
+      {.process_index = 1, .stream_index = 1, .concurrency = 500, .payload_bytes = 16, .target_index = 0});
+  cluster_.run_for(1s);
+  for (int interval_index = 0; interval_index < 3; ++interval_index) {
+    const std::size_t accepted_count = cluster_.count_accepted_operations();
+    cluster_.run_for(3500ms);
+    EXPECT_GT(cluster_.count_accepted_operations(), accepted_count) << "interval " << interval_index;
+    EXPECT_LT(cluster_.count_accepted_operations(), accepted_count + 5) << "interval " << interval_index;
+  }
 }
 
 }  // namespace

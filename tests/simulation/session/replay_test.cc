@@ -345,29 +345,47 @@ TEST(ReplayProgressTest, BacklogOnALossyPathDrainsAlmostAsFastAsWithoutAnOutage)
   }
 }
 
-std::size_t count_late_reconnects(std::size_t uplink_bytes_per_second, Duration target_queueing_delay) {
+struct DisconnectedCounts {
+  std::size_t before_cut = 0;
+  std::size_t after_10_seconds = 0;
+};
+
+DisconnectedCounts cut_loaded_link(std::size_t uplink_bytes_per_second, Duration target_queueing_delay,
+                                   std::uint64_t seed = 1) {
   Options options = make_options(Direction::uplink);
   options.uplink_bytes_per_second = uplink_bytes_per_second;
   options.target_queueing_delay = target_queueing_delay;
-  Simulation simulation(1, options);
+  Simulation simulation(seed, options);
   simulation.run_for(20s);
-  EXPECT_EQ(count_disconnected_sessions(simulation.get_process(0)), 0U);
+  DisconnectedCounts counts{.before_cut = count_disconnected_sessions(simulation.get_process(0))};
   simulation.cut_all_connections();
   simulation.run_for(10s);
-  const std::size_t session_count = count_disconnected_sessions(simulation.get_process(0));
+  counts.after_10_seconds = count_disconnected_sessions(simulation.get_process(0));
   EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
-  return session_count;
+  return counts;
 }
 
+// A session has seconds of this link's time in flight before it has enough messages for a sample. So on about
+// one seed in five, one or two of the 23 are reconnecting at any time.
 TEST(OverloadedLinkTest, AdmissionLetsSessionsReconnectWithin10Seconds) {
-  EXPECT_EQ(count_late_reconnects(kLinkBytesPerSecond / 3, MessengerConfig().target_queueing_delay), 0U);
+  std::size_t early_count = 0;
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    const auto counts =
+        cut_loaded_link(kLinkBytesPerSecond / 3, MessengerConfig().target_queueing_delay, seed);
+    early_count += counts.before_cut;
+    EXPECT_EQ(counts.after_10_seconds, 0U) << "seed " << seed;
+  }
+  EXPECT_LE(early_count, 4U);
 }
 
 // Admission does not limit what handlers send, or a session with release 0.4.0. The link's queue is
 // unlimited, so handshakes time out in it.
 TEST(OverloadedLinkKnownIssueTest, SessionsReconnectWithin10Seconds) {
-  ASSERT_EQ(count_late_reconnects(kLinkBytesPerSecond, {}), 0U);
-  const std::size_t late_count = count_late_reconnects(kLinkBytesPerSecond / 3, {});
+  const DisconnectedCounts normal_counts = cut_loaded_link(kLinkBytesPerSecond, {});
+  ASSERT_EQ(normal_counts.before_cut + normal_counts.after_10_seconds, 0U);
+  const DisconnectedCounts counts = cut_loaded_link(kLinkBytesPerSecond / 3, {});
+  ASSERT_EQ(counts.before_cut, 0U);
+  const std::size_t late_count = counts.after_10_seconds;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0U), "late_count");
 }
 
