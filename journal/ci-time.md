@@ -118,3 +118,13 @@ A cold run took 1,208 s: builds 11,178 CPU s, `lint` 9,293 and tests 7,700. That
 | A precompiled header for clang-tidy | Parsing takes 4 to 7 s of each file | Not adopted: only clang-tidy reports a missing `#include` |
 
 With the adopted options and this release's features, 0a722d21 passed in 964 s from a fresh clone and an empty compiler cache, on the idle machine: builds 10,162 CPU s and `lint` 8,112.
+
+## The command's files
+
+The next run, of ea9e486b, took 1,127 s. The cores are busy until the last minute, so only less CPU time helps.
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| A precompiled header with CLI11 for the `seqlink` command, and `-O0` for it under sanitizers | Two of its 35 files: `asan` 50 to 16 CPU s, `tsan` 32 to 12, g++ 36 to 31 | Adopted |
+| mimalloc for clang-tidy | One file, two runs each: 24.2 CPU s, and 24.4 with glibc's huge pages | Rejected |
+| A smaller budget for the static analyzer, which takes three quarters of clang-tidy's time on a library's file | Not tried | It would check less |

@@ -64,9 +64,13 @@ class DamageRun {
     } else {
       give_up_lost_writes(stored_values);
     }
-    if (!std::ranges::includes(list_readable_values(Databases::all, /*omits_doubtful=*/false),
-                               readable_values))
-      random_.report_violation("last_copy: no disk holds a confirmed write that survived the damage");
+    const std::vector<std::string> kept_values =
+        list_readable_values(Databases::all, /*omits_doubtful=*/false);
+    for (const std::string& value : readable_values) {
+      if (!std::ranges::binary_search(kept_values, value))
+        random_.report_violation(
+            fmt::format("last_copy: no disk holds {}, which survived the damage", value));
+    }
     return is_repaired && !has_violation();
   }
 
@@ -141,15 +145,19 @@ class DamageRun {
     return index ? std::to_string(index->value) : "none";
   }
 
-  // With `omits_doubtful`, a store with any damage does not count, nor the log's copy of its damaged record.
+  // With `omits_doubtful`, a store with any damage does not count, nor the log's copy of its damaged record,
+  // nor an attempt that never committed, which a monitor cannot know to be a copy of a later one.
   std::vector<std::string> list_readable_values(Databases databases, bool omits_doubtful) {
+    const auto is_entry_counted = [&](consensus::Position position) {
+      return !omits_doubtful || cluster_.checker.is_committed(position);
+    };
     std::set<std::string> readable;
     for (const MonitorId id : ids_) {
       if (omits_doubtful && databases == Databases::stores && !conditions_[id].store_index) continue;
       const monitor::MemoryDiskImage image = get_disk(id).get_durable_image();
       for (const std::string& value : values_) {
-        if (omits_doubtful && conditions_[id].damaged_value.ends_with(value)) continue;
-        if (has_readable_copy(image, value, databases)) readable.insert(value);
+        if (omits_doubtful && conditions_[id].damaged_value.value_or("").ends_with(value)) continue;
+        if (has_readable_copy(image, value, databases, is_entry_counted)) readable.insert(value);
       }
     }
     return {readable.begin(), readable.end()};
@@ -160,7 +168,7 @@ class DamageRun {
       return false;
     const LogIndex commit_index = cluster_.checker.get_commit_index();
     return std::ranges::any_of(conditions_, [&](const DiskCondition& condition) {
-      const bool has_latent_damage = !condition.damaged_value.empty();
+      const bool has_latent_damage = condition.damaged_value.has_value();
       LogIndex store_index;
       for (const DiskCondition& other : conditions_) {
         // A known issue: see DamagedLogKnownIssueTest.
@@ -270,9 +278,16 @@ class DamageRun {
     if (wait_for_repair(20s)) return require_values(stored_values);
     // A disk with entries that may have been confirmed stops its monitor. Checker::check_conflict has
     // verified that.
+    std::size_t wiped_count = 0;
     for (const MonitorId id : ids_) {
       if (has_violation() || !workload_.get_process(id).has_conflict()) continue;
       cluster_.restart_monitor(id, Damage::empty);
+      ++wiped_count;
+      if (wait_for_repair(20s)) return require_values(stored_values);
+    }
+    // Empty disks count toward no quorum.
+    if (2 * wiped_count >= ids_.size() && !has_violation()) {
+      cluster_.force_recovery(ids_);
       if (wait_for_repair(20s)) return require_values(stored_values);
     }
     if (is_progress_expected) random_.report_violation("no_progress: the forced recovery did not end");

@@ -79,12 +79,18 @@ DiskCondition damage_disk(monitor::MemoryDisk& disk, Scheduler& random, bool is_
   return assess_image(image, log_id, store_id);
 }
 
-bool has_readable_copy(const MemoryDiskImage& image, std::string_view value, Databases databases) {
+bool has_readable_copy(const MemoryDiskImage& image, std::string_view value, Databases databases,
+                       const std::function<bool(consensus::Position)>& is_entry_counted) {
   return std::ranges::any_of(image.databases, [&](const auto& item) {
     const MemoryDiskImage::Contents& contents = item.second;
     if (contents.is_unopenable || (databases == Databases::stores && contents.is_log)) return false;
     return std::ranges::any_of(contents.records, [&](const auto& record) {
-      return record.second.find(value) != std::string::npos && !contents.damaged_keys.contains(record.first);
+      if (record.second.find(value) == std::string::npos || contents.damaged_keys.contains(record.first))
+        return false;
+      std::string_view key = record.first;
+      std::string_view entry = record.second;
+      return !contents.is_log || is_entry_counted({{monitor::consume_integer<std::uint64_t>(entry).value()},
+                                                   {monitor::consume_integer<std::uint64_t>(key).value()}});
     });
   });
 }

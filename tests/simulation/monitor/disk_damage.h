@@ -14,7 +14,8 @@ struct DiskCondition {
   // A store at this index or above can apply the rest of the log. Absent if the log is unusable.
   std::optional<consensus::LogIndex> log_start_index;
   consensus::LogIndex settled_index;
-  std::string damaged_value;  // Of a store's record. The log can be trimmed past it before anything reads it.
+  // Of a store's record, and possibly empty. The log can be trimmed past it before anything reads it.
+  std::optional<std::string> damaged_value;
 };
 
 // Damages one or more components of a disk that has run, or none if `is_damaged` is false. `earlier_image` is
@@ -23,8 +24,10 @@ struct DiskCondition {
                                         const std::optional<monitor::MemoryDiskImage>& earlier_image);
 
 enum class Databases { stores, all };
-// Whether an undamaged record of a database that opens contains `value`.
+// Whether an undamaged record of a database that opens contains `value`. A log's record counts only if
+// `is_entry_counted`.
 [[nodiscard]] bool has_readable_copy(const monitor::MemoryDiskImage& image, std::string_view value,
-                                     Databases databases);
+                                     Databases databases,
+                                     const std::function<bool(consensus::Position)>& is_entry_counted);
 
 }  // namespace seqlink::monitor_simulation

@@ -1,4 +1,6 @@
 // Large values, which the leader stages in its followers' memory before they enter the log.
+#include "monitor/staging/entry_receiver.h"
+#include "monitor/storage/encoding.h"
 #include "simulation/monitor/scenario.h"
 
 namespace seqlink::monitor_simulation {
@@ -101,6 +103,30 @@ TEST_F(LargeValueScenarioTest, LostAndReorderedFragmentsAreRepeated) {
     for (int count = 0; count < 4; ++count) wait_for_key(ids[1], fmt::format("large{}", count), 10s);
     verify_cluster();
   }
+}
+
+// The follower can drop a complete entry, and then get a delayed copy of its first fragment.
+TEST(EntryReceiverTest, AppendIsDroppedUntilItsEntryIsComplete) {
+  using monitor::encode_integer;
+  constexpr std::uint64_t kId = 7;
+  monitor::EntryReceiver receiver;
+  const auto add_fragment = [&](std::uint64_t offset, const std::string& bytes) {
+    const std::string metadata = encode_integer(kId) + encode_integer(4) + encode_integer(offset);
+    ASSERT_TRUE(receiver.handle_fragment(
+        {.payload = Payload::adopt_string(bytes), .metadata = Payload::adopt_string(metadata)}, {}));
+  };
+  std::string references;
+  monitor::append_integer(references, std::uint32_t{0});
+  monitor::append_integer(references, kId);
+  const Message append{.payload = consensus::encode_message({.type = consensus::MessageType::append,
+                                                             .term = {1},
+                                                             .run_id = consensus::RunId{1},
+                                                             .entries = {{.term = {1}, .index = {1}}}}),
+                       .metadata = Payload::adopt_string(references)};
+  add_fragment(0, "ab");
+  EXPECT_FALSE(receiver.take_append(append).value());
+  add_fragment(2, "cd");
+  EXPECT_EQ(receiver.take_append(append).value().value().entries.at(0).data.get_text(), "abcd");
 }
 
 }  // namespace

@@ -247,6 +247,11 @@ void NodeProcess::send_to_monitor(const std::string& monitor_name, Message messa
     cluster_.scheduler.report_violation(
         fmt::format("incomplete_provider: monitor {} started a transfer to {}", id_, monitor_name));
   }
+  if (!map::is_map_message(message) &&
+      monitor::decode_peer_header(kClusterId, message) == PeerMessageKind::entry_fragment &&
+      node_->get_feature_gate().get_enabled_version() < monitor::kStagingFeatureVersion) {
+    cluster_.scheduler.report_violation(fmt::format("early_feature: monitor {} staged an entry", id_));
+  }
   const auto recipient = static_cast<MonitorId>(std::ranges::find(names_, monitor_name) - names_.begin());
   cluster_.send_to_monitor(
       {id_, recipient, kind, upgrade_.translate_message(cluster_.scheduler, id_, std::move(message))});

@@ -1,0 +1,41 @@
+# The regression runs of release 0.5.0
+
+**Question.** Did admission, tenants, staging, the shards or the faster failover bring back an earlier bug, or break an upgrade?
+
+## First pass, on ea9e486b
+
+All of it ran at idle priority beside other work, at load averages of 80 to 190 on 32 cores. Load can hide a race, and it breaks checks of time.
+
+| Run | Result |
+| --- | --- |
+| 151 scripts of earlier bugs, which are [not part of this repository](regression-scripts-0.5.0.md) | 133 passed unchanged and 15 as a port. 077, 081 and 210 failed |
+| `make audit`, seed 1 | 19 of 25 scenarios passed. No scenario lost, duplicated or reordered a message or a write |
+| `make upgrade-test`, which runs `test_previous_release` | Passed |
+| The disks and backups of 0.1.0 to 0.4.0 (`test_released_formats`) | Passed |
+| `make power-loss` | All 27 passed, three of them only in a second run |
+| Monitor simulator, from seed 5,000,000 | `node`: 20,000 passed. `damage`: 10 of 20,000 failed. |
+| Cluster simulator, from seed 5,000,000 | 2 of 60,000 failed |
+
+### Every failing run
+
+| Run | Result | Cause and outcome |
+| --- | --- | --- |
+| Script 210, twice | Admission refused 433 and 504 operations of a light load, until 57 s after a partition, on a path with delay spikes | **A regression:** bug 520 |
+| Audit `replay_isolation` | `on_writable` came 6 to 20 s after a refusal, 9 times | **A regression:** bug 521 |
+| Script 081 | A congested link evicted 7 sessions: 643 reads completed and 28 failed | The known issue of a saturated link that loses packets while memory is short |
+| Script 077, twice, and two longer variants | 146 to 351 resident bytes for each ended client; the limit is 60 | No leak. A heap profile shows one response block for each client in a thread's block cache, which holds at most 2 MiB. Over 57,000 clients, the last 18,000 added 6 bytes each |
+| Script 016 | `receive` is now refused in `asyncio.to_thread` | Intended. The port then awaits `receive_async`, as the error says, and passes |
+| Script 208 | Its 200 MiB exceed a tenant's default quota | Intended. The port raises the quota, and passes |
+| Script of a paused replica, twice | The healthy client's call timed out, even after the pause | The script's primary never confirms a request whose forward has failed. Those 146 requests now fill their tenant's share of the inbox; in 0.4.0 they fitted. The port confirms them, and waits 0.7 s at most |
+| Script 200 | `vde_switch` was not installed | It then passed |
+| The ports of 052 and 093, first versions | Errors in the ports | Corrected |
+| Audit `cluster`, `resets`, `paused_peers` and `storm` | Time bounds, and in `storm` also `watch_unavailable` without a fault | The daemons had no CPU for up to 0.8 to 6.9 s. The audit needs an idle machine |
+| Audit `replication` | 12 gaps of 1.0 to 1.4 s in healthy large writes; the limit is 1 s | The same load, and a known issue |
+| Power loss: ext4 `sync_switch` and `writes`, btrfs `first_start` | No quorum within 120 s | Five emulated guests shared one scheduling group, and a disk's verification took up to 50 s. Each passed with a group of its own. Two more guests were stopped by hand for that change |
+| `damage`, 10 seeds | `last_copy`, `no_progress`, `unrepaired_disk` | [Errors of the simulator](changed-checks-0.5.0-final.md#changes-of-this-review), corrected |
+| Cluster seed 5044356, and the earlier 72114 and 73766 | A message waited for 15 s between healthy daemons | The simulator counted time that had not passed. Corrected |
+| Cluster seed 5040756 | An address had no answer for 15 s, and the cluster was healthy | Open |
+
+The ports are those of [the earlier run](regression-scripts-0.5.0.md#ports), written again, and the three above. A second model read all of them and found them as strict, except that
+090 has an easier fault, for which [bug 90](bug-090-limit-exceeded-beside-reconnects.md) has the control. The port of 205 fails on 0.4.0, with 36 dials a second.
+A new variant of 093 trims the log first, so that the monitor needs the store that was copied back. It passes.
