@@ -365,8 +365,7 @@ bool World::has_neighbor_with_route(const DaemonSlot& slot, bool is_client_addre
 }
 
 // It takes one neighbor that has shown its route to that address, or other hosts whose daemons all have.
-void World::check_address_without_sessions(const DaemonSlot& slot, bool is_client_address) {
-  const TimePoint now = environment_.get_time();
+TimePoint World::update_answer_time(const DaemonSlot& slot, bool is_client_address) {
   TimePoint& answer_time = records_[slot.index].answer_times.at(is_client_address ? 1 : 0);
   bool may_get_answer = topology_.host_count == 1;
   bool may_lack_route = false;
@@ -382,7 +381,13 @@ void World::check_address_without_sessions(const DaemonSlot& slot, bool is_clien
   }
   if (slot.mute_listener_count == 0 &&
       (may_get_answer || (may_lack_route && !has_neighbor_with_route(slot, is_client_address))))
-    answer_time = now;
+    answer_time = environment_.get_time();
+  return answer_time;
+}
+
+void World::check_address_without_sessions(const DaemonSlot& slot, bool is_client_address) {
+  const TimePoint now = environment_.get_time();
+  const TimePoint answer_time = update_answer_time(slot, is_client_address);
   environment_.require_invariant(
       now - std::max({answer_time, unhealthy_time_, records_[slot.index].up_time}) <= kUnhealthyBound,
       "no host has had an answer at the {} of {} for 15 s, and the cluster is healthy",

@@ -159,6 +159,8 @@ class World {
   void check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& process);
   void check_verification(const DaemonSlot& slot, const DaemonProcess& process);
   void check_address(const DaemonSlot& slot, bool is_client_address);
+  // Returns when the address could last have answered.
+  TimePoint update_answer_time(const DaemonSlot& slot, bool is_client_address);
   void check_address_without_sessions(const DaemonSlot& slot, bool is_client_address);
   [[nodiscard]] const DaemonProcess* find_process(const map::MapEntry& entry) const;
 

@@ -214,6 +214,10 @@ void World::slow_down_daemon(std::size_t index, Duration duration) {
 void World::mute_listeners(std::size_t index, Duration duration) {
   record_daemon_fault(index, duration);
   increment_for(slots_[index].mute_listener_count, duration);
+  // The listeners answer at once, even if the next fault begins before the next check (seed 5040756).
+  schedule_action(duration, [this, index] {
+    for (const bool is_client_address : {false, true}) update_answer_time(slots_[index], is_client_address);
+  });
 }
 
 // The monitors take the close as their latest evidence until the daemon reaches one of them again.
