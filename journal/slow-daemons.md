@@ -60,3 +60,16 @@ where delays are rare, that threshold is a few milliseconds, and every backlog a
 
 The limit of 5% counts only daemons whose evidence is complete. Otherwise moderately slow hosts could keep the worst one from being flagged.
 [fast-failover.md](fast-failover.md#saturated-links) has the results.
+
+## A busy daemon with a slow path
+
+On 32 quiet cores, `slow.toml` with seed 11 never had a complete verdict for the added packet delay, and `peak` kept a p99 of 35 ms. The eight busiest peers of each peak source
+receive over three times the median's messages, so they were exempt as busy, although they are nearly idle. Two runs in five have such a target.
+
+A delay on the path slows the daemon's own requests as much as its peers'. A queue before its handlers does not. So the exemption ends if the lower quartile of its own response times is 80% of the witnesses' mean,
+unless it reports a shortage of CPU.
+
+| Not built | Why |
+| --- | --- |
+| TCP's round-trip time | It includes delayed acks of up to 40 ms, which a busy receiver causes too |
+| A comparison with the daemon's earlier load | A daemon that was fast at 95% of its capacity handles about as many messages when it is saturated |

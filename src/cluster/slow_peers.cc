@@ -16,15 +16,15 @@ constexpr int kInterquartileRangeMultiple = 15;
 // The reference is the upper quartile, because the peers of one host or zone may all be nearer than the
 // others. Where response times vary widely, some host is always several times as slow as that. So a slow peer
 // must also exceed the longest delay that the probes have recently seen, or lie far outside the spread of the
-// others. The second condition keeps a slow peer from hiding behind its own delays. Precondition: `times` is
-// not empty.
-Duration compute_slow_threshold(std::vector<Duration> times, Duration probe_timeout) {
-  std::ranges::sort(times);
-  const Duration lower_quartile = times[(times.size() - 1) / 4];
-  const Duration upper_quartile = times[(times.size() - 1) * 3 / 4];
+// others. The second condition keeps a slow peer from hiding behind its own delays.
+Duration compute_slow_threshold(Duration lower_quartile, Duration upper_quartile, Duration probe_timeout) {
   const Duration noise = std::min((probe_timeout - session::ProbeTimeout::kMinTimeout) / 2,
                                   kInterquartileRangeMultiple * (upper_quartile - lower_quartile));
   return std::max(kSlowMultiple * upper_quartile, upper_quartile + std::max(kMinExcess, noise));
+}
+
+std::uint64_t count_microseconds(Duration time) {
+  return static_cast<std::uint64_t>(time / std::chrono::microseconds(1));
 }
 
 }  // namespace
@@ -39,14 +39,17 @@ map::proto::ResponseReport make_response_report(const std::vector<session::PeerR
     if (sample.response_count > 0) times.push_back(sample.min_response_time);
   }
   if (times.empty()) return report;
-  const Duration threshold = compute_slow_threshold(std::move(times), probe_timeout);
+  std::ranges::sort(times);
+  const Duration lower_quartile = times[(times.size() - 1) / 4];
+  report.set_typical_response_time_us(count_microseconds(lower_quartile));
+  const Duration threshold =
+      compute_slow_threshold(lower_quartile, times[(times.size() - 1) * 3 / 4], probe_timeout);
   for (const session::PeerResponseSample& sample : samples) {
     if (sample.response_count == 0 || sample.min_response_time < threshold) continue;
     map::proto::ResponseReport::SlowPeer& peer = *report.add_slow_peers();
     peer.set_key(map::get_peer_key(sample.peer_name));
     peer.set_response_count(sample.response_count);
-    peer.set_min_response_time_ms(
-        static_cast<std::uint32_t>(sample.min_response_time / std::chrono::milliseconds(1)));
+    peer.set_min_response_time_us(count_microseconds(sample.min_response_time));
   }
   return report;
 }

@@ -16,6 +16,8 @@ constexpr Duration kResponseReportLifetime = kStatusInterval + 2 * kForwardInter
 constexpr std::uint64_t kMinResponseCount = 32;
 // A daemon is busy if it handles this multiple of the median daemon's messages.
 constexpr std::uint64_t kBusyMultiple = 3;
+// A delay on its path also slows its own requests by this share, and a queue before its handlers does not.
+constexpr double kMinPathDelayShare = 0.8;
 constexpr std::size_t kMaxShareDivisor = 20;
 constexpr Duration kMinFlagDuration = std::chrono::seconds(15);
 constexpr Duration kMaxFlagDuration = std::chrono::minutes(4);
@@ -27,7 +29,7 @@ constexpr int kEvidenceDurationMultiple = 10;
 constexpr double kMaxEvidenceWeight = 5;
 
 double get_evidence_weight(const proto::ResponseReport::SlowPeer& peer, Duration probe_timeout) {
-  const std::chrono::duration<double, std::milli> response_time(peer.min_response_time_ms());
+  const std::chrono::duration<double, std::micro> response_time(peer.min_response_time_us());
   const double ratio = response_time / std::max(probe_timeout, session::ProbeTimeout::kMinTimeout);
   return std::clamp(kMaxEvidenceWeight * ratio, 1.0, kMaxEvidenceWeight);
 }
@@ -51,6 +53,7 @@ void SlowDetector::record_status(const proto::DaemonStatus& status, TimePoint no
   if (!status.has_response_report()) return;
   daemon.report = status.response_report();
   daemon.probe_timeout = std::chrono::milliseconds(status.probe_timeout_ms());
+  daemon.is_overloaded = status.is_overloaded();
   daemon.report_expiry = now + kResponseReportLifetime;
 }
 
@@ -75,6 +78,7 @@ SlowDetector::Evaluation SlowDetector::collect_evidence(TimePoint now) const {
       if (evidence.witness_count++ == 0) evidence.witness_host = witness.entry->host;
       evidence.has_several_hosts |= evidence.witness_host != witness.entry->host;
       evidence.response_count += peer.response_count();
+      evidence.response_time_sum_us += static_cast<double>(peer.min_response_time_us());
       evidence.weight_sum += get_evidence_weight(peer, witness.probe_timeout);
     }
   }
@@ -84,11 +88,20 @@ SlowDetector::Evaluation SlowDetector::collect_evidence(TimePoint now) const {
   return evaluation;
 }
 
+bool SlowDetector::is_only_busy(const Daemon& daemon, const Evidence& evidence,
+                                const Evaluation& evaluation) {
+  const double response_time_us = evidence.response_time_sum_us / static_cast<double>(evidence.witness_count);
+  // A shortage of CPU delays both directions too.
+  const bool has_slow_path =
+      !daemon.is_overloaded &&
+      static_cast<double>(daemon.report.typical_response_time_us()) >= kMinPathDelayShare * response_time_us;
+  return daemon.report.message_count() > kBusyMultiple * evaluation.median_message_count && !has_slow_path;
+}
+
 bool SlowDetector::is_slow(const Daemon& daemon, const Evidence& evidence, const Evaluation& evaluation) {
   return (evidence.has_several_hosts || (!evaluation.has_several_hosts && evidence.witness_count > 1)) &&
          3 * evidence.witness_count >= std::size_t{2} * daemon.report.requester_count() &&
-         evidence.response_count >= kMinResponseCount &&
-         daemon.report.message_count() <= kBusyMultiple * evaluation.median_message_count;
+         evidence.response_count >= kMinResponseCount && !is_only_busy(daemon, evidence, evaluation);
 }
 
 std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {

@@ -2,8 +2,8 @@
 //
 // Each daemon reports the peers whose answers of the last second all took several times as long as its other
 // peers' did. A daemon is slow if most of those that sent it requests report that, from several hosts. One
-// that handles far more messages than the others is only busy. If over 5% of the daemons would be slow, the
-// cause is a wider one, and none is flagged.
+// that handles far more messages than the others is only busy, unless the delay is on its path. If over 5% of
+// the daemons would be slow, the cause is a wider one, and none is flagged.
 //
 // Applications avoid a slow daemon, which ends the evidence. So the flag ends after a time, which doubles for
 // a daemon that is flagged again. Sans-I/O, and owned by the tasks of a BackgroundDetector.
@@ -41,6 +41,7 @@ class SlowDetector {
     proto::ResponseReport report;
     TimePoint report_expiry;
     Duration probe_timeout{};
+    bool is_overloaded = false;
     TimePoint unavailable_time;  // Of the last evaluation at which it was so.
     // For how long the evidence has lasted without a gap, weighted by its strength.
     std::optional<Duration> evidence_duration;
@@ -51,6 +52,7 @@ class SlowDetector {
   struct Evidence {
     std::size_t witness_count = 0;
     std::uint64_t response_count = 0;
+    double response_time_sum_us = 0;
     double weight_sum = 0;          // Of the witnesses.
     std::string_view witness_host;  // The first one.
     bool has_several_hosts = false;
@@ -63,6 +65,8 @@ class SlowDetector {
   };
 
   [[nodiscard]] Evaluation collect_evidence(TimePoint now) const;
+  [[nodiscard]] static bool is_only_busy(const Daemon& daemon, const Evidence& evidence,
+                                         const Evaluation& evaluation);
   [[nodiscard]] static bool is_slow(const Daemon& daemon, const Evidence& evidence,
                                     const Evaluation& evaluation);
   static void follow_flag(Daemon& daemon, TimePoint now);

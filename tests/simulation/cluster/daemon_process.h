@@ -50,6 +50,7 @@ struct DaemonSlot {
   std::uint64_t constant_backlog_count = 0;
   TimePoint backlog_end_time;
   Duration slow_response_time = 20ms;  // It is 1 ms otherwise.
+  bool is_slowness_on_path = false;    // Then its own requests take that long too.
   // Each counts overlapping faults.
   int slowness_count = 0;       // Its answers take slow_response_time.
   int wrong_address_count = 0;  // Dials of its advertised address time out.

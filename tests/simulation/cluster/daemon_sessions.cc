@@ -207,7 +207,8 @@ void DaemonProcess::run_peer_probe(std::size_t peer_index, bool can_answer) {
     peer.delivered_count += sample.has_answered_peer || has_traffic(peer_index) ? slot_.load_factor : 0;
     if (!has_traffic(peer_index)) return;
     ++sample.response_count;
-    const DaemonSlot& slot = slots_[peer_index];
+    const DaemonSlot& slot =
+        slot_.is_slowness_on_path && slot_.slowness_count > 0 ? slot_ : slots_[peer_index];
     sample.min_response_time =
         std::min<Duration>(sample.min_response_time, slot.slowness_count > 0 ? slot.slow_response_time : 1ms);
   } else if (running_time_ - peer.ping_time.value_or(running_time_) >= slot_.probe_timeout) {

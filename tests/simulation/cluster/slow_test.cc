@@ -91,6 +91,15 @@ TEST_P(SlowDaemonTest, BusyDaemonIsNotFlagged) {
   EXPECT_FALSE(wait_until_slow(true, 10s));
 }
 
+TEST_P(SlowDaemonTest, BusyDaemonWithASlowPathIsFlagged) {
+  start_settled_cluster();
+  world->get_slot(0).load_factor = 10;
+  world->get_slot(0).is_slowness_on_path = true;
+  world->run_for(2s);
+  world->slow_down_daemon(0, 10s);
+  EXPECT_TRUE(wait_until_slow(true, kSlowBound));
+}
+
 TEST_P(SlowDaemonTest, FlagsCoverAtMostATwentiethOrOneDaemon) {
   start_settled_cluster();
   world->slow_down_daemon(0, 10s);
