@@ -86,7 +86,11 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
                                                       std::move(callbacks));
   connector_->set_joined(may_connect_to_any_peer());
   // A first start usually has no traffic to protect, and a monitor has few peers that are servers.
-  if (has_restarted && get_peer_role(config_.name) != PeerRole::monitor) connector_->start_pacing();
+  if (has_restarted && get_peer_role(config_.name) != PeerRole::monitor) {
+    connector_->start_pacing();
+    for (const auto& group : groups_)
+      group->peer_settings.dial_spread->restart_end_time = Clock::now() + transport::StartupPacer::kDuration;
+  }
   if (!config_.is_client) {
     auto address = connector_->replace_listener(config_.listen_address);
     SEQLINK_RETURN_IF_ERROR(address);

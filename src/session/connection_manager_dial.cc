@@ -34,6 +34,8 @@ DialScheduler::Side ConnectionManager::get_dial_side() const {
   const std::optional<ResetReason> reason = sessions_.get_last_reset_reason();
   if (is_first_connection && (reason == ResetReason::peer_restarted || reason == ResetReason::peer_retired))
     return Side::last;
+  if (is_first_connection && context_.host.get_time() < context_.settings.dial_spread->restart_end_time)
+    return Side::first;
   // By the order of names alone, some new processes would have nothing to dial in the first part of the
   // window.
   const bool is_reversed = is_first_connection && !reason && dialer_.has_many_peers() &&

@@ -19,6 +19,8 @@ struct DialSpread {
 
   Duration window_per_peer = kMaxWindow / 200;
   std::atomic<int> peer_count = 0;
+  // Until then the process has just restarted, so its peers wait for its dials. Set before any peer exists.
+  TimePoint restart_end_time = TimePoint::min();
 };
 
 class DialScheduler {

@@ -88,6 +88,18 @@ TEST_P(SessionUrgencyTest, IdleSessionsLeaveTheDialToARestartedPeerForAWhile) {
   EXPECT_TRUE(std::ranges::all_of(links, is_connected));
 }
 
+TEST_P(SessionUrgencyTest, RestartedProcessDialsAllItsPeersInTheFirstPartOfTheWindow) {
+  hub.crash_process(/*is_silent=*/true);
+  simulation.start_process(GetParam());
+  Process& successor = simulation.get_process(GetParam());
+  for (const Process* process : peers) {
+    Link& link = successor.get_link(process->name);
+    link.update_peer([&](Peer& peer) { std::ignore = peer.open_session(link.get_time()); });
+  }
+  simulation.run_for(1450ms);
+  EXPECT_EQ(std::ranges::count_if(successor.list_links(), is_connected), peers.size());
+}
+
 TEST_P(SessionUrgencyTest, MessageExpeditesItsRedialAndItsReopening) {
   simulation.cut_all_connections();
   simulation.run_for(10ms);
