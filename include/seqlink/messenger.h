@@ -148,8 +148,8 @@ class Session {
   [[nodiscard]] const std::string& get_peer_name() const;
   // Empty unless the peer is a client.
   [[nodiscard]] ClientId get_peer_client_id() const;
-  // Whether the peer's work must be dropped: it has been blocklisted since this session began, or the key of
-  // its latest connection is revoked. Call it under the lock that orders the writes. It takes no lock itself.
+  // Whether to drop the peer's work: it was blocklisted, this session's key is revoked, or it is a client and
+  // this daemon has shut down. Call it under the lock that orders the writes. It takes no lock itself.
   [[nodiscard]] bool is_fenced() const;
   // The role that the peer's certificate proves.
   [[nodiscard]] PeerRole get_peer_role() const;

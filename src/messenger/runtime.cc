@@ -184,6 +184,8 @@ void Runtime::finish_shutdown() {
   for (const DrivenShard& entry : shards_) {
     if (entry.threads) entry.threads->join_threads();
   }
+  // No later fence would reach the requests that workers hold, and a successor can start after this returns.
+  if (map_epoch_source_.get_epoch()) fence_all_clients();
   // Only now, because a shard that runs can queue a link on another one.
   for (const DrivenShard& entry : shards_) entry.shard->release_resources();
   handlers_ = {};

@@ -164,6 +164,18 @@ TEST_F(FencingTest, FenceDiscardsQueuedMessagesMarksHeldOnesAndRefusesNewSession
               ElementsAre(ResetReason::peer_closed, ResetReason::peer_fenced));
 }
 
+// The daemon's next ClusterMember can serve a later holder while a worker still has the request.
+TEST_F(FencingTest, ShutdownFencesTheRequestsThatWorkersStillHold) {
+  Daemon& daemon = start_daemon(0);
+  const auto client = start_client();
+  ASSERT_TRUE(open_session(client->get_messenger()).send({.payload = Payload::copy_from("hold")}));
+  wait_until("the request", [&] { return !daemon.copy_list(&Daemon::held_requests).empty(); });
+  const DeferredConfirmation request = daemon.copy_list(&Daemon::held_requests).front();
+  EXPECT_FALSE(request.is_fenced());
+  daemon.member.reset();
+  EXPECT_TRUE(request.is_fenced());
+}
+
 TEST_F(FencingTest, FencedClientOnlyReadsAtTheMonitorsAndLosesItsLock) {
   const auto tenant = create_client("client.0");
   const ClientId other_id = start_client(1)->get_client_id();
