@@ -74,3 +74,6 @@ B starts and boots, the monitors reboot, B is paused, and A's boot arrives with 
 disks, clocks and messages. A must boot in run 2. Waiting for B's retirement in both runs is the second option above, and A then still takes the name of a B that stays paused.
 
 Tests: `NewLeaderKeepsASilentReplacementOfAProcessThatWasCutOff`, and one each for a clock that is ahead and behind.
+
+**Review** by another model: the limit holds. With arbitrary clocks and a reboot of every monitor, nothing on the monitors relates A's age to B's start. Only a fact that passes between the two processes could,
+and a replacement on another machine has none.

@@ -29,3 +29,18 @@ A call that declares `max_reply_bytes` could wait for its reply's memory before 
 | A size learned from earlier replies | It misses the first burst, which is the case of `BacklogKnownIssueTest.ManyReadersThatKeepUpStopNoWrite` |
 
 None of them ends a known issue for a program that does not change.
+
+## Review
+
+A model that wrote none of the arguments in the first table looked for a counterexample to each.
+
+| Limit | Verdict |
+| --- | --- |
+| Stuck daemons; peers that stop in turn; the guaranteed share | They hold whenever one message can exceed the limit divided by the peers. They show that some fraction exists, not that it is three quarters |
+| The excess of 49 MiB | A choice, not a limit. By the same arithmetic, a fraction of 70% would allow a hard limit |
+| Deferrals of running handlers | It holds for programs that declare no sizes |
+| One unconfirmed plain message | It follows from the notice's contract, which lets a sender repeat a channel without a gap. It is no limit of memory |
+| A client's pause; a lossy link; the second gap | They hold. In each, the daemon has seen the same in two runs that need different decisions within 1 s |
+| A source that forwards to a stuck peer | It holds as a choice between two costs |
+| Hung workers cost 10 s | Not proved. The argument covers only the first second, so this stays a known issue |
+| A `send` behind deferred messages | It holds for the arrival, but not for the return of `send`. A withdrawn call could keep its number and travel as an empty message, as a call that a tenant's limit rejects already uses a number without a dispatch. `send` would still wait behind a full backlog, so that is not worth a change of the protocol |

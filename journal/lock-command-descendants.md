@@ -20,3 +20,6 @@ So each one either misses descendants or breaks ordinary programs.
    has already sent can also arrive after its death.
 
 Only the fencing token protects a write. The manual says both.
+
+**Review** by another model: it holds for a command without privileges that must run any program. A seccomp filter, the one mechanism that the table omits, also disables set-user-ID programs.
+A service manager that outlives both processes can write `cgroup.kill`, so under systemd the unit's end covers the descendants. Point 3 applies there too.
