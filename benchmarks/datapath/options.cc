@@ -17,8 +17,9 @@ void validate_options(const Options& options) {
   if (options.backend != Backend::seqlink &&
       (options.sender_count > 0 || options.alignment_bytes > 1 || options.echo_interval_us > 0))
     throw CLI::ValidationError("--senders, --alignment and --echo-interval-us need --backend seqlink");
-  if (options.backend != Backend::tcp && !options.congestion_control.empty())
-    throw CLI::ValidationError("--congestion-control needs --backend tcp");
+  if (options.backend != Backend::tcp &&
+      (!options.congestion_control.empty() || options.max_flush_count != kMaxPeerCount))
+    throw CLI::ValidationError("--congestion-control and --flush-count need --backend tcp");
   if (options.is_encrypted && (options.backend == Backend::zeromq || options.backend == Backend::grpc))
     throw CLI::ValidationError("--backend zeromq and --backend grpc need --encrypt 0");
 }
@@ -56,6 +57,10 @@ void add_trial_options(CLI::App& command, Options& options) {
   command.add_option("--duration-ms", options.duration_ms, "The measured time");
   command.add_option("--congestion-control", options.congestion_control,
                      "tcp: replaces the system's default");
+  command
+      .add_option("--flush-count", options.max_flush_count,
+                  "tcp: the most sockets that are written between two polls")
+      ->check(CLI::Range(1U, kMaxPeerCount));
   command
       .add_option("--senders", options.sender_count,
                   "seqlink: application threads that send. Each adds a core")

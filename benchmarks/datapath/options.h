@@ -40,6 +40,7 @@ struct Options {
   std::uint32_t duration_ms = 600;
 
   std::string congestion_control;
+  std::uint32_t max_flush_count = kMaxPeerCount;
 
   std::uint32_t sender_count = 0;
   bool batches_sends = true;

@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
 
+#include <ranges>
 #include <thread>
 
 #include "backends.h"
@@ -39,7 +40,9 @@ FileDescriptor open_socket(const Address& address, const Options& options, const
 class TcpLoop final : public WriteProtocol {
  public:
   TcpLoop(const TrialContext& context, std::vector<FileDescriptor> sockets, bool is_daemon)
-      : WriteProtocol(context, sockets.size()), daemon_state_(is_daemon ? &context.shared : nullptr) {
+      : WriteProtocol(context, sockets.size()),
+        daemon_state_(is_daemon ? &context.shared : nullptr),
+        max_flush_count_(context.options.max_flush_count) {
     connections_.reserve(sockets.size());
     for (FileDescriptor& socket : sockets) {
       const bool is_encrypted = context.options.is_encrypted;
@@ -51,9 +54,11 @@ class TcpLoop final : public WriteProtocol {
   [[noreturn]] void run_loop() {
     std::array<epoll_event, 256> events{};
     while (true) {
-      for (const std::size_t index : unflushed_indexes_) write_socket(index);
-      unflushed_indexes_.clear();
-      const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), -1);
+      const auto flushed = unflushed_indexes_ | std::views::take(max_flush_count_);
+      for (const std::size_t index : flushed) write_socket(index);
+      unflushed_indexes_.erase(flushed.begin(), flushed.end());
+      const int count =
+          ::epoll_wait(epoll_.get(), events.data(), events.size(), unflushed_indexes_.empty() ? -1 : 0);
       for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
         if ((event.events & EPOLLOUT) != 0) queue_flush(event.data.u64);
         if ((event.events & EPOLLIN) != 0) read_socket(event.data.u64);
@@ -142,6 +147,7 @@ class TcpLoop final : public WriteProtocol {
   }
 
   SharedState* const daemon_state_;  // Null for a peer.
+  const std::uint32_t max_flush_count_;
   const FileDescriptor epoll_{::epoll_create1(0)};
   const std::unique_ptr<std::byte[]> input_ =
       std::make_unique_for_overwrite<std::byte[]>(kBytesPerSystemCall);

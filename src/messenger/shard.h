@@ -6,10 +6,10 @@
 // 2. dispatch_events runs their handlers, with no lock held, and flushes the output.
 // Only one thread at a time polls. During step 2, the driver may let another one do that.
 //
-// A round with much work is batched. It flushes once, so that the messages for one peer share a system call.
-// And it leaves the output for other shards' links to those shards, through their SubmissionQueues, so that a
-// session's state stays in one core's cache. A small round does neither, because both add latency.
-// See journal/shards.md.
+// A round with much work is batched. It flushes once, so that the messages for one peer share a system call,
+// and its FlushLimiter can leave links for later rounds. It leaves the output for other shards' links to
+// those shards, through their SubmissionQueues, so that a session's state stays in one core's cache. A small
+// round does neither, because both add latency. See journal/shards.md.
 //
 // Lock order: the driver's mutex, Runtime's peer table, PeerLink's mutex, then mutex_ and other leaf locks.
 #pragma once
@@ -24,6 +24,7 @@
 #include "common/mutex.h"
 #include "common/release_queue.h"
 #include "common/ring_queue.h"
+#include "messenger/flush_limiter.h"
 #include "messenger/link_table.h"
 #include "messenger/stall_timer.h"
 #include "messenger/task_queue.h"
@@ -147,7 +148,7 @@ class Shard {
   [[nodiscard]] TimePoint get_last_cpu_shortage_end() const { return last_cpu_shortage_end_; }
 
  private:
-  // A batched round flushes at least this often.
+  // A batched round that takes longer flushes all its output this often.
   static constexpr Duration kMaxFlushDelay = std::chrono::milliseconds(2);
 
   // shard.cc
@@ -181,6 +182,8 @@ class Shard {
   // After a link's turn or a task, which has ended at `now`. Both return the current time.
   [[nodiscard]] TimePoint flush_output_if_due(TimePoint now);
   TimePoint flush_output();
+  void flush_all_output();
+  void flush_oldest_output();
   [[nodiscard]] Shard* choose_foreign_transmitter(Shard& owner);
   void assist_delayed_shards(TimePoint now);
   // Runs application code, and counts it for the standby thread.
@@ -214,6 +217,7 @@ class Shard {
   std::uint64_t collected_serial_ = 0;  // Its value at the last collect_work.
   bool is_batching_ = false;
   std::size_t round_work_ = 0;  // For TransmitQueue::flush_links.
+  FlushLimiter flush_limiter_;
   TurnAllocator turn_allocator_;
   Links dispatching_;
   RingQueue<std::shared_ptr<PeerLink>> backlogged_;  // In the order of their next turns.

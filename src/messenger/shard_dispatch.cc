@@ -9,7 +9,8 @@ namespace seqlink::detail {
 namespace {
 
 constexpr std::uint32_t kMaxConsecutiveSlices = 16;
-// A round is batched if it has this many links and tasks, or follows a round with this many handlers.
+// A round is batched if it has this many links and tasks, or follows a round that had this many handlers or
+// has left output.
 constexpr std::size_t kMinBatchedTurnCount = 8;
 constexpr std::uint64_t kMinBatchedHandlerCount = 32;
 
@@ -31,7 +32,7 @@ void Shard::collect_work(TimePoint now) {
   const std::uint64_t serial = handler_serial_.load(std::memory_order_relaxed);
   const std::uint64_t handler_count = (serial - std::exchange(collected_serial_, serial)) / 2;
   is_batching_ = dispatching_.size() + backlogged_.size() + due_tasks_.size() >= kMinBatchedTurnCount ||
-                 handler_count >= kMinBatchedHandlerCount;
+                 handler_count >= kMinBatchedHandlerCount || flush_limiter_.has_backlog();
   round_work_ = 0;
 }
 
@@ -62,7 +63,7 @@ void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer) {
        !backlogged_.empty() && (std::exchange(has_old_backlog, false) || now < deadline) && !is_stopping_;)
     now = dispatch_turn(backlogged_.pop_front(), Turn::backlog, now);
   turn_allocator_.end_round(now);
-  transmit_queue_.flush_present_links(round_work_);
+  flush_oldest_output();
   ++dispatch_phase_;
   if (stall_timer != nullptr) stall_timer->end_phase();
 }
@@ -94,8 +95,25 @@ TimePoint Shard::flush_output_if_due(TimePoint now) {
   return can_wait ? now : flush_output();
 }
 
+// A link that is queued during the flush waits for the next one, and collects more messages meanwhile.
+void Shard::flush_all_output() {
+  flush_limiter_.clear_backlog();
+  transmit_queue_.flush_links(round_work_, transmit_queue_.get_link_count());
+}
+
+// I/O threads send while this thread reads, so with them no link needs to wait.
+void Shard::flush_oldest_output() {
+  const std::size_t queued_count = transmit_queue_.get_link_count();
+  if (queued_count <= FlushLimiter::kMinLinkCount || transmit_queue_.can_start_threads())
+    return flush_all_output();
+  const TimePoint round_start = flushed_at_.load(std::memory_order_relaxed);
+  transmit_queue_.flush_links(round_work_,
+                              flush_limiter_.choose_link_count(queued_count, round_start, Clock::now()));
+  flush_limiter_.record_flush(Clock::now());
+}
+
 TimePoint Shard::flush_output() {
-  transmit_queue_.flush_present_links(round_work_);
+  flush_all_output();
   const TimePoint now = Clock::now();
   flushed_at_.store(now, std::memory_order_relaxed);
   return now;

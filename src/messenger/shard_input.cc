@@ -29,7 +29,7 @@ std::size_t Shard::read_input(TimePoint deadline) {
     const MutexLock lock(mutex_);
     collect_work(last_poll_at_);
   }
-  if (!is_batching_ || !has_collected_work()) transmit_queue_.flush_present_links(round_work_);
+  if (!is_batching_ || !has_collected_work()) flush_oldest_output();
   return event_count + due_tasks_.size();
 }
 

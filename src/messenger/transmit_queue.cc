@@ -12,7 +12,8 @@ bool TransmitQueue::add_link(std::shared_ptr<Transmitter> link) {
   return links_.size() == 1;
 }
 
-void TransmitQueue::flush_first_links(std::size_t max_link_count, std::size_t& iteration_work) {
+void TransmitQueue::flush_links(std::size_t& iteration_work, std::size_t max_link_count) {
+  if (!has_links()) return;
   const MutexLock lock(mutex_);
   for (; max_link_count > 0 && !links_.empty() && active_thread_count_ == 0; --max_link_count) {
     if (iteration_work + links_.size() > kMaxWorkPerThread && activate_thread()) return;

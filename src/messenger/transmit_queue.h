@@ -42,29 +42,24 @@ class TransmitQueue {
 
   // Returns true if the queue was empty.
   bool add_link(std::shared_ptr<Transmitter> link) ABSL_LOCKS_EXCLUDED(mutex_);
-  // Sends on the calling thread until the queue is empty or I/O threads are responsible for it.
+  // Sends on the calling thread until the queue is empty, I/O threads are responsible for it, or it has sent
+  // for `max_link_count` links. Other shards can add links as fast as one thread sends.
   // `iteration_work` accumulates the caller's work; the caller resets it in each iteration of its loop.
-  void flush_links(std::size_t& iteration_work) ABSL_LOCKS_EXCLUDED(mutex_) {
-    if (has_links()) flush_first_links(SIZE_MAX, iteration_work);
-  }
-  // The same, but a link that is added meanwhile stays queued, where it collects more messages for its send.
-  // Other shards can add links as fast as one thread sends. The caller must check has_links before it sleeps.
-  void flush_present_links(std::size_t& iteration_work) ABSL_LOCKS_EXCLUDED(mutex_) {
-    if (has_links()) flush_first_links(link_count_.load(std::memory_order_relaxed), iteration_work);
-  }
+  void flush_links(std::size_t& iteration_work, std::size_t max_link_count = SIZE_MAX)
+      ABSL_LOCKS_EXCLUDED(mutex_);
   // For another thread than the loop's, after add_link. The loop may be in a handler or waiting for a CPU.
   void activate_thread_if_behind(bool is_loop_delayed) ABSL_LOCKS_EXCLUDED(mutex_);
   // Sends for one link, if there is one. For a thread that would otherwise sleep.
   void transmit_next_link() ABSL_LOCKS_EXCLUDED(mutex_);
   [[nodiscard]] bool can_start_threads() const { return max_thread_count_ > 0; }
-  [[nodiscard]] bool has_links() const { return link_count_.load(std::memory_order_relaxed) > 0; }
+  [[nodiscard]] std::size_t get_link_count() const { return link_count_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool has_links() const { return get_link_count() > 0; }
   // Joins the I/O threads and releases the queued links. No thread starts afterwards.
   void stop_threads() ABSL_LOCKS_EXCLUDED(mutex_);
 
  private:
   using Threads = std::list<std::thread>;
 
-  void flush_first_links(std::size_t max_link_count, std::size_t& iteration_work) ABSL_LOCKS_EXCLUDED(mutex_);
   // Releases mutex_ during the send. Returns the work done.
   std::size_t transmit_first_link(bool is_io_thread) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Wakes or starts an I/O thread, and can release mutex_. Returns false at a limit on threads.

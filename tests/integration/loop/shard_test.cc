@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "integration/loop/attached_loops.h"
+#include "messenger/flush_limiter.h"
 #include "seqlink/send_batch.h"
 
 namespace seqlink::test {
@@ -174,6 +175,25 @@ TEST_F(ShardTest, SendBatchIsWrittenBeforeAWaitForAnotherSession) {
     EXPECT_EQ(get_error_code(unconnected.flush(1ms)), ErrorCode::timed_out);
     EXPECT_TRUE(peer.wait_for_deliveries(next_index));
   }).join();
+}
+
+TEST(OutputBacklogTest, DescriptorStaysReadableUntilEveryLinkHasSent) {
+  const TestEnvironment environment;
+  const TestNode node(make_application_config(environment, 1));
+  AttachedLoops loops(node, 1);
+  std::deque<TestNode> peers;
+  std::vector<Session> sessions;
+  for (std::size_t index = 1; index <= 2 * detail::FlushLimiter::kMinLinkCount + 1; ++index) {
+    sessions.push_back(
+        node.connect_to(peers.emplace_back(environment.make_config(fmt::format("daemon.{}", index)))));
+    ASSERT_TRUE(sessions.back().send(make_message(0)));
+    ASSERT_TRUE(loops.run_until([&] { return peers.back().get_delivery_count() == 1; }));
+  }
+  for (const Session& session : sessions)
+    node->post_task([&] { EXPECT_TRUE(session.send(make_message(1))); });
+  pollfd descriptor{.fd = loops[0].get_descriptor(), .events = POLLIN, .revents = 0};
+  while (::poll(&descriptor, 1, 0) == 1) ASSERT_TRUE(loops[0].process_events());
+  for (const TestNode& peer : peers) EXPECT_TRUE(peer.wait_for_deliveries(2));
 }
 
 TEST(BlockedShardTest, SubmitterWritesItsMessagesWhileAHandlerBlocksTheOwner) {

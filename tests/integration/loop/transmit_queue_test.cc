@@ -1,6 +1,7 @@
 #include "messenger/transmit_queue.h"
 
 #include "integration/loop/thread_list.h"
+#include "messenger/flush_limiter.h"
 #include "messenger/send_burst_detector.h"
 #include "support/messenger/test_node.h"
 
@@ -53,7 +54,7 @@ TEST_F(TransmitQueueTest, LinkThatIsAddedDuringAFlushWaitsForTheNextOne) {
   };
   for (int index = 0; index < 3; ++index) queue.add_link(link);
   std::size_t iteration_work = 0;
-  queue.flush_present_links(iteration_work);
+  queue.flush_links(iteration_work, queue.get_link_count());
   EXPECT_EQ(link->inline_send_count, 3);
   EXPECT_TRUE(queue.has_links());
   queue.flush_links(iteration_work);
@@ -97,6 +98,25 @@ TEST_F(TransmitQueueTest, LoopAddsAThreadBesideADelayedOne) {
   run_iteration(queue, kMaxWork);
   EXPECT_TRUE(wait_until([&] { return link->io_thread_send_count == 2; }));
   link->gate.open();
+}
+
+TEST(FlushLimiterTest, FlushesPassThroughTheQueueInProportionToOtherWork) {
+  using detail::FlushLimiter;
+  FlushLimiter limiter;
+  TimePoint now = Clock::now();
+  const auto flush_after = [&](Duration work_time, std::size_t queued_count) {
+    now += work_time;
+    const std::size_t link_count = limiter.choose_link_count(queued_count, now, now);
+    limiter.record_flush(now += std::chrono::seconds(1));  // The flush itself is no other work.
+    return link_count;
+  };
+  EXPECT_EQ(flush_after(std::chrono::hours(1), 200), FlushLimiter::kMinLinkCount);  // Nor is idle time.
+  EXPECT_TRUE(limiter.has_backlog());
+  EXPECT_EQ(flush_after(FlushLimiter::kMaxCycleTime / 100, 200), FlushLimiter::kMinLinkCount);
+  EXPECT_EQ(flush_after(FlushLimiter::kMaxCycleTime / 4, 200), 50);
+  EXPECT_EQ(flush_after(std::chrono::hours(1), 200), 200);
+  EXPECT_FALSE(limiter.has_backlog());
+  EXPECT_EQ(flush_after({}, 3), 3);
 }
 
 TEST(SendBurstDetectorTest, CallersAreBehindAboveASustainedRateAndRecoverAfterAPause) {
