@@ -57,7 +57,10 @@ bool AdmissionWindow::is_busy() const {
 
 // A message can need one round trip for its credit, and one for itself.
 void AdmissionWindow::set_round_trip_time(Duration time, TimePoint now) {
-  path_delay_ = std::clamp(2 * (time - kAckDelay), Duration::zero(), kMaxPathDelay);
+  const Duration delay = std::clamp(2 * (time - kAckDelay), Duration::zero(), kMaxPathDelay);
+  const bool is_much_longer = delay - std::exchange(path_delay_, delay) > target_delay_;
+  // The cap was for a shorter path, and the growth since then is no overload.
+  if (state_ == State::capped && is_much_longer) state_ = State::open;
   round_trip_measured_at_ = now;
 }
 
@@ -88,18 +91,16 @@ void AdmissionWindow::update_window(const Position& position, TimePoint now) {
   const std::uint64_t outstanding_count = count_outstanding_messages(position.accepted_count);
   if (has_sample() || !has_new_message || get_backlog_count() == 0) return;
   if (!is_open() || (outstanding_count >= kMinSampledCount && now - sample_.started_at >= target_delay_ / 4))
-    sample_ = {position.accepted_count, outstanding_count, now};
+    sample_ = {position.accepted_count, outstanding_count, now, outstanding_count};
 }
 
 void AdmissionWindow::update_refusal(const Position& position, TimePoint now) {
   const bool is_overdue = has_refusal_ && now - writable_at_ >= kMaxRefusalDuration;
   if (is_overdue) last_admitted_count_ = 0;
   if (is_overdue || !has_refusal_) writable_at_ = now;
-  // A backlog that the memory limits keep from growing would never reach its cap.
-  const bool is_held_by_memory =
-      position.has_memory_refusal && (is_limited() || last_delay_ >= get_timely_delay() + target_delay_);
-  if (is_open() || !(has_refusal_ || is_held_by_memory || is_full(position.accepted_count))) return;
-  if (!is_limited()) start_limiting();
+  sample_.has_memory_refusal |= position.has_memory_refusal;
+  if (!is_limited() || !(has_refusal_ || position.has_memory_refusal || is_full(position.accepted_count)))
+    return;
   refused_at_ = now;
   last_refused_count_ = position.accepted_count;
 }
@@ -138,6 +139,19 @@ void AdmissionWindow::update_sample(TimePoint now) {
   if (delay <= target_delay_) learned_delay_ -= learned_delay_ / 8;
   if (state_ == State::capped && !is_late) state_ = State::open;
   if (is_limited() && refused_at_ >= sample_.started_at) update_limit(delay);
+  if (state_ != State::capped || !is_held_by_memory()) return;
+  start_limiting();
+  refused_at_ = now;
+  last_refused_count_ = position_.accepted_count;
+}
+
+// A backlog that the memory limits keep from growing would never reach its cap. Unlike that of an outage, it
+// is large both at the start and at the end of a sample.
+bool AdmissionWindow::is_held_by_memory() const {
+  const std::uint64_t count =
+      std::min(sample_.initial_outstanding_count, count_outstanding_messages(position_.accepted_count));
+  return sample_.has_memory_refusal && 2 * count >= sample_.max_outstanding_count &&
+         static_cast<double>(sample_.max_outstanding_count) >= get_tolerated_count();
 }
 
 void AdmissionWindow::start_limiting() {
@@ -206,10 +220,12 @@ void AdmissionWindow::handle_stall(TimePoint now) {
            std::max(limit_, static_cast<double>(count_outstanding_messages(position_.accepted_count)));
 }
 
+double AdmissionWindow::get_tolerated_count() const {
+  return throughput_.get_rate() * to_seconds(get_base_delay() + kToleratedTargetCount * target_delay_);
+}
+
 double AdmissionWindow::get_limit() const {
-  if (is_limited()) return limit_;
-  const Duration tolerated_delay = get_base_delay() + kToleratedTargetCount * target_delay_;
-  return std::max(limit_, throughput_.get_rate() * to_seconds(tolerated_delay));
+  return is_limited() ? limit_ : std::max(limit_, get_tolerated_count());
 }
 
 // Replies and forwards are in the backlog too, but are never refused. They cannot starve new messages,

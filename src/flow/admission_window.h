@@ -91,6 +91,8 @@ class AdmissionWindow {
     std::uint64_t end_count = 0;
     std::uint64_t max_outstanding_count = 0;
     TimePoint started_at;
+    std::uint64_t initial_outstanding_count = 0;
+    bool has_memory_refusal = false;
   };
 
   [[nodiscard]] std::uint64_t count_outstanding_messages(std::uint64_t accepted_count) const {
@@ -102,12 +104,14 @@ class AdmissionWindow {
   [[nodiscard]] Duration get_timely_delay() const { return get_base_delay() + target_delay_; }
   void update_refusal(const Position& position, TimePoint now);
   void update_sample(TimePoint now);
+  [[nodiscard]] bool is_held_by_memory() const;
   void start_limiting();
   void update_limit(Duration delay);
   // Returns whether it has raised the base delay.
   [[nodiscard]] bool update_learned_delay(Duration delay);
   void update_limited_state(TimePoint now);
   void handle_stall(TimePoint now);
+  [[nodiscard]] double get_tolerated_count() const;
   [[nodiscard]] double get_limit() const;
   [[nodiscard]] bool has_room(std::uint64_t accepted_count, double limit_factor) const;
 

@@ -28,7 +28,7 @@ class ThroughputMeter {
 
  private:
   // Time constants.
-  static constexpr double kAverageSeconds = 2;
+  static constexpr double kAverageSeconds = 4;
   static constexpr double kPeakSeconds = 16;
   // A first batch of completions is no rate.
   static constexpr double kMinSeconds = 0.25;

@@ -171,7 +171,7 @@ session::SendPosition PeerLink::get_send_position() {
 // The caller may be the running send, so this must not wait for it.
 Duration PeerLink::get_round_trip_time() {
   if (active_ == nullptr) return {};
-  return transport::get_send_rate(active_->connection.get_socket()).round_trip_time;
+  return transport::get_send_rate(active_->connection.get_socket()).get_current_round_trip_time();
 }
 
 void PeerLink::cancel_dial() { runtime_->get_connector().cancel_dial(get_name()); }

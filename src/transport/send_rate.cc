@@ -39,7 +39,8 @@ SendRate get_send_rate(int socket) {
           .acked_bytes = info.tcpi_bytes_acked,
           .received_bytes = info.tcpi_bytes_received,
           .sacked_bytes = flight_bytes * info.tcpi_sacked / std::max(info.tcpi_unacked, 1U),
-          .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt)};
+          .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt),
+          .last_ack_age = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
 }
 
 }  // namespace seqlink::transport

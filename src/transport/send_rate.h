@@ -4,6 +4,7 @@
 // or more. Such a connection is never silent, so no timeout replaces it. See journal/path-attribution.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "seqlink/types.h"
@@ -24,6 +25,12 @@ struct SendRate {
   std::uint64_t sacked_bytes =
       0;  // Received behind a lost segment. Estimated from the mean segment in flight.
   Duration min_round_trip_time{};
+  Duration last_ack_age{};
+
+  // After a retransmission timeout, the smoothed estimate is stale until the next acknowledgement.
+  [[nodiscard]] Duration get_current_round_trip_time() const {
+    return timeout_count > 0 ? std::max(round_trip_time, last_ack_age) : round_trip_time;
+  }
 
   // It sends far less than a segment in each round trip, on a path that has no queue and no loss any more.
   [[nodiscard]] bool is_collapsed() const;

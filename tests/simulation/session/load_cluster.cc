@@ -411,7 +411,8 @@ LoadLink::LoadLink(LoadProcess& process, const std::string& peer_name)
 TimePoint LoadLink::get_time() const { return owner.get_time(); }
 
 Duration LoadLink::get_round_trip_time() {
-  return owner.cluster.network_.get_socket(peer.get_active_connection()).round_trip_time;
+  Network& network = owner.cluster.network_;
+  return network.get_round_trip_time(network.get_socket(peer.get_active_connection()));
 }
 
 void LoadLink::send_frames(ConnectionId connection, wire::Bytes frames) {

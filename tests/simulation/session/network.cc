@@ -84,7 +84,8 @@ void Network::close_socket(Socket& socket) {
 void Network::enqueue_record(Socket& target, wire::Bytes frames) {
   const std::uint64_t end_offset = target.remote->written_bytes += std::max<std::size_t>(frames.size(), 1);
   if (target.is_severed) return;
-  target.inbound.push_back({TimePoint::max(), {frames.begin(), frames.end()}, end_offset});
+  target.inbound.push_back(
+      {TimePoint::max(), {frames.begin(), frames.end()}, end_offset, scheduler_.get_time()});
   transmit_record(target, end_offset, 200ms);
 }
 
@@ -164,6 +165,15 @@ std::uint64_t Network::count_sacked_bytes(const Socket& socket) const {
       bytes += record.frames.size();
   }
   return bytes;
+}
+
+Duration Network::get_round_trip_time(const Socket& socket) const {
+  const TimePoint now = scheduler_.get_time();
+  const auto& records = socket.remote->inbound;
+  const auto oldest =
+      std::ranges::find_if(records, [&](const auto& record) { return record.arrival_time > now; });
+  const Duration age = oldest != records.end() ? now - oldest->sent_at : Duration::zero();
+  return age > socket.round_trip_time + 200ms ? age : socket.round_trip_time;
 }
 
 void Network::update_acked_bytes(Socket& socket) const {

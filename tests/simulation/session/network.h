@@ -32,6 +32,7 @@ struct Socket {
     TimePoint arrival_time;
     std::vector<std::byte> frames;  // Empty for the end of the stream.
     std::uint64_t end_offset = 0;
+    TimePoint sent_at{};
   };
 
   struct Ack {
@@ -98,6 +99,8 @@ class Network {
   [[nodiscard]] Duration get_min_round_trip_time() const {
     return 2 * added_latency_ + options_.latency * 3 / 4;
   }
+  // See transport::SendRate::get_current_round_trip_time.
+  [[nodiscard]] Duration get_round_trip_time(const Socket& socket) const;
   void update_acked_bytes(Socket& socket) const;
   // Delivers every record that a pause or a partition has held back.
   void deliver_all_records();

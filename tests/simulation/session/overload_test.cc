@@ -216,6 +216,18 @@ TEST_F(DelayWithoutQueueTest, PathWhoseDelayVariesRefusesNothing) {
   EXPECT_EQ(run_with_varying_delay(150ms, 800ms, set_delay).refused_count, 0);
 }
 
+// The scheduling delay caps the window, and the stall lasts longer than the backlog that a cap tolerates.
+TEST_F(DelayWithoutQueueTest, NetworkStallBehindALateMessageRefusesNothing) {
+  cluster_.set_scheduling_delay(1, 250ms);
+  run_for(2s);
+  cluster_.set_round_trip_time(2400ms);
+  cluster_.run_for(10ms);
+  cluster_.set_round_trip_time({});
+  const LoadResults results = run_for(4s);
+  EXPECT_GE(results.get_wait_percentile(100) / 1ms, 1200);
+  EXPECT_EQ(results.refused_count, 0);
+}
+
 TEST_F(DelayWithoutQueueTest, PeerThatWaitsForACpuRefusesNothing) {
   const auto set_delay = [&](Duration delay) { cluster_.set_scheduling_delay(1, delay); };
   EXPECT_EQ(run_with_varying_delay(20ms, 420ms, set_delay).refused_count, 0);
@@ -272,6 +284,29 @@ TEST_F(SlowLoopTest, SendersThatJoinInTurnRaiseNoBaseDelay) {
   std::ignore = cluster_.take_results();
   cluster_.run_for(4s);
   EXPECT_LE(cluster_.take_results().get_wait_percentile(90) / 1ms, 300);
+}
+
+// 4 KiB messages fill their session's part of the memory during the pause.
+TEST_F(SlowLoopTest, BacklogThatHasReachedTheMemoryLimitStartsNoLimitWhileItDrains) {
+  cluster_.set_handler_cost(0, 300us);
+  cluster_.add_source({.process_index = 1, .operations_per_second = 1000, .target_index = 0});
+  cluster_.run_for(1s);
+  cluster_.pause_loop(0, 5s);
+  cluster_.run_for(5s);
+  ASSERT_GT(cluster_.take_results().refused_count, 0);
+  cluster_.run_for(100ms);
+  std::ignore = cluster_.take_results();
+  cluster_.run_for(4s);
+  EXPECT_EQ(cluster_.take_results().refused_count, 0);
+}
+
+// The memory limit keeps such a backlog below its cap.
+TEST_F(SlowLoopTest, OverloadThatStartsAtTheMemoryLimitIsLimited) {
+  cluster_.add_source({.process_index = 1, .operations_per_second = 2000, .target_index = 0});
+  cluster_.pause_loop(0, 3s);
+  cluster_.run_for(10s);
+  run_until_steady();
+  EXPECT_LE(cluster_.take_results().get_wait_percentile(99) / 1ms, 300);
 }
 
 // Bug 521. The backlog takes 15 s. A closed loop retries only after a writable event.

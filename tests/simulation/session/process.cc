@@ -261,8 +261,8 @@ TimePoint Link::get_time() const {
 }
 
 Duration Link::get_round_trip_time() {
-  return active_connection_.value == 0 ? Duration::zero()
-                                       : owner.world.network.get_socket(active_connection_).round_trip_time;
+  if (active_connection_.value == 0) return {};
+  return owner.world.network.get_round_trip_time(owner.world.network.get_socket(active_connection_));
 }
 
 Duration Link::get_send_idle_time() {
