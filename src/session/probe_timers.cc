@@ -1,5 +1,7 @@
 #include "session/probe_timers.h"
 
+#include <algorithm>
+
 namespace seqlink::session {
 namespace {
 
