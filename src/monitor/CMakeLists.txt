@@ -95,6 +95,7 @@ seqlink_add_library(monitor
     storage/segment_log.cc
     storage/uncached_file.cc
     storage/volume_directory.cc
+    storage/write_buffer.cc
     storage/write_cache.cc
     storage/write_marker_file.cc
   PUBLIC seqlink::monitor_core seqlink::metrics

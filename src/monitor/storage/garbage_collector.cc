@@ -26,9 +26,12 @@ GarbageCollector::~GarbageCollector() {
   if (thread_.joinable()) thread_.join();
 }
 
-Result<void> GarbageCollector::start_thread(std::function<bool()> is_damaged) {
-  auto thread = create_library_thread("monitor-collect",
-                                      [this, is_damaged = std::move(is_damaged)] { run_thread(is_damaged); });
+Result<void> GarbageCollector::start_thread(std::function<bool()> is_damaged,
+                                            std::function<void()> drain_writes) {
+  auto thread = create_library_thread(
+      "monitor-collect", [this, is_damaged = std::move(is_damaged), drain_writes = std::move(drain_writes)] {
+        run_thread(is_damaged, drain_writes);
+      });
   SEQLINK_RETURN_IF_ERROR(thread);
   thread_ = std::move(*thread);
   return {};
@@ -62,7 +65,8 @@ double GarbageCollector::choose_age_cutoff() const {
   return kRoundFraction;
 }
 
-void GarbageCollector::run_thread(const std::function<bool()>& is_damaged) {
+void GarbageCollector::run_thread(const std::function<bool()>& is_damaged,
+                                  const std::function<void()>& drain_writes) {
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
@@ -84,6 +88,7 @@ void GarbageCollector::run_thread(const std::function<bool()>& is_damaged) {
     if (Clock::now() < retry_time && get_file_bytes() < retry_bytes) continue;
     rocksdb::Status status;
     for (; status.ok() && round_count < kMaxRoundCount && get_file_bytes() > limit_bytes_; ++round_count) {
+      drain_writes();
       options.blob_garbage_collection_age_cutoff = choose_age_cutoff();
       status = database_.CompactRange(options, nullptr, nullptr);
     }

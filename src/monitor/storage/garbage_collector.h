@@ -28,12 +28,14 @@ class GarbageCollector {
   ~GarbageCollector();
 
   // The thread ends once `is_damaged` returns true, because each round would fail at the same block.
-  [[nodiscard]] Result<void> start_thread(std::function<bool()> is_damaged = [] { return false; });
+  // `drain_writes` precedes a collection, and gives RocksDB the deletions that set_live_bytes has counted.
+  [[nodiscard]] Result<void> start_thread(
+      std::function<bool()> is_damaged = [] { return false; }, std::function<void()> drain_writes = [] {});
   // Nothing is collected before the first call.
   void set_live_bytes(std::uint64_t byte_count);
 
  private:
-  void run_thread(const std::function<bool()>& is_damaged);
+  void run_thread(const std::function<bool()>& is_damaged, const std::function<void()>& drain_writes);
   [[nodiscard]] std::uint64_t get_file_bytes() const;
   [[nodiscard]] double choose_age_cutoff() const;
 

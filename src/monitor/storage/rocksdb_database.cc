@@ -19,6 +19,7 @@
 
 #include "common/log.h"
 #include "common/result.h"
+#include "monitor/storage/overlay_scan.h"
 #include "monitor/storage/rocksdb_file_checks.h"
 #include "monitor/storage/uncached_file.h"
 
@@ -35,6 +36,9 @@ constexpr std::size_t kRecordOverheadBytes = 32;  // An upper bound, in a rocksd
 // A table is compacted if this many of twice as many consecutive records are tombstones. A scan skips fewer
 // in a few milliseconds, and the retry records of one flush stay below it.
 constexpr std::size_t kCompactionTombstoneCount = 16384;
+// From the first size, another thread inserts the buffered batches. From the second, their writer does.
+constexpr std::size_t kDrainBufferBytes = kMebibyte;
+constexpr std::size_t kMaxBufferBytes = 4 * kMebibyte;
 constexpr const char* kMetadataKey = "";
 constexpr std::string_view kLowestRecordKey("\0", 1);
 // Formats 2 and 3 keep the metadata record under this key, in a column family of this name.
@@ -129,7 +133,16 @@ rocksdb::ReadOptions make_read_options() {
   return options;
 }
 
+// RocksDB names the failed call and the system's error only in the text.
+bool is_unreadable_sector(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  return (text.find("While pread") != std::string::npos ||
+          text.find("While reading file") != std::string::npos) &&
+         text.find(std::generic_category().message(EIO)) != std::string::npos;
+}
+
 bool proves_damage(const rocksdb::Status& status) {
+  if (is_unreadable_sector(status)) return true;
   if (status.IsCorruption()) {
     // RocksDB also reports a table whose stat failed as corruption, with the system's error only in the text.
     const std::string text = status.ToString();
@@ -189,6 +202,7 @@ class RocksDatabase::DamageListener final : public rocksdb::EventListener {
   rocksdb::Status status_;  // Guarded by mutex_.
 };
 
+// What RocksDB has, without the buffer.
 class RocksDatabase::RocksSnapshot final : public Snapshot {
  public:
   explicit RocksSnapshot(std::shared_ptr<RocksDatabase> owner) : owner_(std::move(owner)) {
@@ -231,6 +245,47 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
  private:
   std::shared_ptr<RocksDatabase> owner_;
   rocksdb::ReadOptions options_ = make_read_options();
+};
+
+class RocksDatabase::BufferedSnapshot final : public Snapshot {
+ public:
+  explicit BufferedSnapshot(const std::shared_ptr<RocksDatabase>& owner) : buffer_(owner->buffer_) {
+    // RocksDB may gain the view's batches in between, which the view hides, but must gain no later one.
+    do {
+      view_ = buffer_.get_view();
+      base_.emplace(owner);
+    } while (!buffer_.has_generations_of(view_));
+  }
+
+  Result<std::optional<std::string>> read_value(std::string_view key) const override {
+    const WriteBuffer::Value* value = buffer_.find_value(view_, key);
+    return value != nullptr ? *value : base_->read_value(key);
+  }
+
+  Result<void> visit_value(std::string_view key, const ValueVisitor& visitor) const override {
+    const WriteBuffer::Value* value = buffer_.find_value(view_, key);
+    if (value == nullptr) return base_->visit_value(key, visitor);
+    if (*value) visitor(**value);
+    return {};
+  }
+
+  Result<std::string> read_metadata() const override {
+    const WriteBuffer::Value* value = buffer_.find_value(view_, kMetadataKey);
+    return value != nullptr ? **value : base_->read_metadata();
+  }
+
+  Result<void> scan_range(std::string_view start_key, std::string_view end_key,
+                          const RecordVisitor& visitor) const override {
+    start_key = std::max(start_key, kLowestRecordKey);
+    const WriteBuffer::Changes changes = buffer_.list_changes(view_, start_key, end_key);
+    if (changes.empty()) return base_->scan_range(start_key, end_key, visitor);
+    return scan_overlay(*base_, changes, std::identity(), start_key, end_key, visitor);
+  }
+
+ private:
+  const WriteBuffer& buffer_;  // base_ keeps it alive.
+  WriteBuffer::View view_;
+  std::optional<RocksSnapshot> base_;
 };
 
 // Writes table files directly, which bypasses the memtable and all compaction.
@@ -324,7 +379,8 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(const std::filesystem
   SEQLINK_RETURN_IF_ERROR(result->last_batch_file_.open_file(directory));
   SEQLINK_RETURN_IF_ERROR(
       result->garbage_collector_.emplace(*result->database_, garbage_slack_bytes)
-          .start_thread([listener = result->damage_listener_] { return !listener->get_status().ok(); }));
+          .start_thread([listener = result->damage_listener_] { return !listener->get_status().ok(); },
+                        [self = result.get()] { std::ignore = self->drain_buffer(); }));
   return result;
 }
 
@@ -407,6 +463,7 @@ Result<void> RocksDatabase::verify_metadata_exists() {
 }
 
 RocksDatabase::~RocksDatabase() {
+  insert_thread_ = {};
   garbage_collector_.reset();
   database_.reset();
   // A directory that remains after an error is unreferenced, and the next recovery deletes it.
@@ -420,32 +477,91 @@ Result<void> RocksDatabase::check_status(const rocksdb::Status& status, std::str
 }
 
 std::shared_ptr<const Snapshot> RocksDatabase::create_snapshot() {
-  return std::make_shared<RocksSnapshot>(shared_from_this());
+  return std::make_shared<BufferedSnapshot>(shared_from_this());
+}
+
+void RocksDatabase::visit_cached_value(std::string_view key, const ValueVisitor& visitor) const {
+  const WriteBuffer::View view = buffer_.get_view();
+  const WriteBuffer::Value* value = buffer_.find_value(view, key);
+  if (value == nullptr) {
+    write_cache_.visit_value(key, UINT64_MAX, visitor);
+  } else if (*value && (*value)->size() <= WriteCache::kMaxCachedValueBytes) {
+    visitor(**value);
+  }
 }
 
 Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability durability) {
-  // The level is thread-local. By default each key comparison updates a counter that the monitor never reads.
-  rocksdb::SetPerfLevel(rocksdb::PerfLevel::kDisable);
-  std::size_t batch_bytes = kRecordOverheadBytes + batch.metadata.size();
-  for (const auto& [key, value] : batch.mutations) {
-    batch_bytes += kRecordOverheadBytes + key.size() + (value ? value->size() : 0);
+  std::size_t batch_bytes = 0;
+  for (const auto& [key, value] : batch.mutations) batch_bytes += key.size() + (value ? value->size() : 0);
+  if (batch_bytes >= kDrainBufferBytes || is_read_only_) {
+    SEQLINK_RETURN_IF_ERROR(drain_buffer(&batch));
+  } else if (const std::size_t buffer_bytes = buffer_.add_batch(batch); buffer_bytes >= kDrainBufferBytes) {
+    SEQLINK_RETURN_IF_ERROR(buffer_bytes >= kMaxBufferBytes ? drain_buffer() : request_drain());
   }
-  rocksdb::WriteBatch native_batch(batch_bytes);
-  for (const auto& [key, value] : batch.mutations) {
-    SEQLINK_RETURN_IF_ERROR(
-        check_status(value ? native_batch.Put(key, *value) : native_batch.Delete(key), "write"));
-  }
-  SEQLINK_RETURN_IF_ERROR(check_status(native_batch.Put(kMetadataKey, batch.metadata), "write"));
-  write_cache_.add_batch(batch, database_->GetLatestSequenceNumber() + 1);
-  const rocksdb::Status status = database_->Write(make_write_options(), &native_batch);
-  if (!status.ok()) write_cache_.remove_batch(batch);
-  SEQLINK_RETURN_IF_ERROR(check_status(status, "write"));
   SEQLINK_RETURN_IF_ERROR(last_batch_file_.record_batch(batch.metadata));
   if (batch.live_bytes) garbage_collector_->set_live_bytes(*batch.live_bytes);
   return durability == Durability::synced ? sync_writes() : Result<void>{};
 }
 
-Result<void> RocksDatabase::sync_writes() { return check_status(database_->Flush({}), "sync"); }
+Result<void> RocksDatabase::request_drain() {
+  if (!insert_thread_.joinable())
+    insert_thread_ = std::jthread(std::bind_front(&RocksDatabase::run_insert_thread, this));
+  const std::lock_guard lock(drain_mutex_);
+  if (!std::exchange(is_drain_requested_, true)) drain_condition_.notify_one();
+  return insert_result_;
+}
+
+void RocksDatabase::run_insert_thread(const std::stop_token& stop_token) {
+  ::pthread_setname_np(::pthread_self(), "monitor-insert");
+  std::unique_lock lock(drain_mutex_);
+  while (drain_condition_.wait(lock, stop_token, [this] { return is_drain_requested_; })) {
+    lock.unlock();
+    std::ignore = drain_buffer();  // The next request or sync returns the error.
+    lock.lock();
+    is_drain_requested_ = false;
+  }
+}
+
+Result<void> RocksDatabase::drain_buffer(const WriteBatch* batch) {
+  const std::lock_guard insert_lock(insert_mutex_);
+  SEQLINK_RETURN_IF_ERROR(insert_result_);  // Its writers hold both mutexes.
+  ChangeList changes;
+  if (const std::shared_ptr<const WriteBuffer::Generation> generation = buffer_.seal_generation()) {
+    changes.reserve(generation->size());
+    for (const auto& [key, versions] : *generation) changes.emplace_back(key, &versions.front().value);
+    if (Result<void> inserted = insert_changes(changes); !inserted) {
+      const std::lock_guard lock(drain_mutex_);
+      return insert_result_ = std::move(inserted);
+    }
+    buffer_.release_sealed_generation();
+  }
+  if (batch == nullptr) return {};
+  const std::optional<std::string> metadata = batch->metadata;
+  changes = {{kMetadataKey, &metadata}};
+  for (const auto& [key, value] : batch->mutations) changes.emplace_back(key, &value);
+  return insert_changes(changes);
+}
+
+Result<void> RocksDatabase::insert_changes(const ChangeList& changes) {
+  // The level is thread-local. By default each key comparison updates a counter that the monitor never reads.
+  rocksdb::SetPerfLevel(rocksdb::PerfLevel::kDisable);
+  std::size_t batch_bytes = 0;
+  for (const auto& [key, value] : changes)
+    batch_bytes += kRecordOverheadBytes + key.size() + (*value ? (*value)->size() : 0);
+  rocksdb::WriteBatch native_batch(batch_bytes);
+  for (const auto& [key, value] : changes) {
+    SEQLINK_RETURN_IF_ERROR(
+        check_status(*value ? native_batch.Put(key, **value) : native_batch.Delete(key), "write"));
+  }
+  write_cache_.add_batch(changes, database_->GetLatestSequenceNumber() + 1);
+  const rocksdb::Status status = database_->Write(make_write_options(), &native_batch);
+  if (!status.ok()) write_cache_.remove_batch(changes);
+  return check_status(status, "write");
+}
+
+Result<void> RocksDatabase::sync_writes() {
+  return drain_buffer().and_then([this] { return check_status(database_->Flush({}), "sync"); });
+}
 
 Result<void> RocksDatabase::verify_checksums() { return check_status(database_->VerifyChecksum(), "verify"); }
 

@@ -1,17 +1,21 @@
 // One RocksDB instance as a Database, without a write-ahead log: the replicated log is one.
 //
 // The metadata record has the empty key, in the same column family as the records. A memtable holds whole
-// batches, so every flush saves both at the same batch, whatever has started it.
+// batches, so every flush saves both at the same batch, whatever has started it. Small batches first collect
+// in a WriteBuffer.
 #pragma once
 
 #include <rocksdb/db.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <filesystem>
+#include <thread>
 
 #include "monitor/storage/garbage_collector.h"
 #include "monitor/storage/last_batch_file.h"
 #include "monitor/storage/storage.h"
+#include "monitor/storage/write_buffer.h"
 #include "monitor/storage/write_cache.h"
 
 namespace seqlink::monitor {
@@ -28,9 +32,7 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   void mark_for_removal() { is_marked_for_removal_ = true; }
 
   std::shared_ptr<const Snapshot> create_snapshot() override;
-  void visit_cached_value(std::string_view key, const ValueVisitor& visitor) const override {
-    write_cache_.visit_value(key, UINT64_MAX, visitor);
-  }
+  void visit_cached_value(std::string_view key, const ValueVisitor& visitor) const override;
   Result<void> write_batch(const WriteBatch& batch, Durability durability) override;
   Result<void> sync_writes() override;
   std::unique_ptr<BulkLoader> create_bulk_loader() override;
@@ -40,6 +42,7 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   Result<LastBatch> read_last_batch() const override { return LastBatchFile::read_batch(directory_); }
 
  private:
+  class BufferedSnapshot;
   class DamageListener;
   class RocksSnapshot;
   class TableLoader;
@@ -54,6 +57,11 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   [[nodiscard]] Result<void> verify_blob_files();
   [[nodiscard]] Result<void> verify_metadata_exists();
   [[nodiscard]] Result<LiveFiles> list_live_files();
+  // Gives RocksDB the buffered batches, and then `batch` if that is not null.
+  [[nodiscard]] Result<void> drain_buffer(const WriteBatch* batch = nullptr);
+  [[nodiscard]] Result<void> insert_changes(const ChangeList& changes);
+  [[nodiscard]] Result<void> request_drain();
+  void run_insert_thread(const std::stop_token& stop_token);
   [[nodiscard]] Result<void> check_status(const rocksdb::Status& status, std::string_view operation) const;
 
   std::filesystem::path directory_;
@@ -62,6 +70,13 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   std::unique_ptr<rocksdb::DB> database_;
   std::optional<std::string> unmigrated_metadata_;  // Of a read-only store of format 2 or 3.
   WriteCache write_cache_;
+  WriteBuffer buffer_;
+  std::mutex insert_mutex_;  // Held while RocksDB takes a write.
+  std::mutex drain_mutex_;   // Guards the next two.
+  bool is_drain_requested_ = false;
+  Result<void> insert_result_;  // After an error, nothing more is inserted.
+  std::condition_variable_any drain_condition_;
+  std::jthread insert_thread_;  // Starts when the buffer first fills.
   std::optional<GarbageCollector> garbage_collector_;
   LastBatchFile last_batch_file_;
   std::atomic<bool> is_marked_for_removal_ = false;

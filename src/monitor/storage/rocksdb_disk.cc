@@ -20,10 +20,10 @@ namespace {
 constexpr std::size_t kBlockCacheBytes = std::size_t{64} << 20;
 
 Result<std::optional<std::string>> read_optional_file(const std::filesystem::path& path) {
-  Result<std::string> contents = read_file(path);
-  if (!contents && contents.error().code == ErrorCode::not_found) return std::nullopt;
-  SEQLINK_RETURN_IF_ERROR(contents);
-  return std::move(*contents);
+  Result<SalvagedFile> file = salvage_file(path);
+  if (!file && file.error().code == ErrorCode::not_found) return std::nullopt;
+  SEQLINK_RETURN_IF_ERROR(file);
+  return std::move(file->contents);
 }
 
 class RocksDisk final : public Disk {

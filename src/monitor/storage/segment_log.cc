@@ -210,7 +210,7 @@ class SegmentLog final : public LogStorage {
   static tl::unexpected<Error> make_read_error(std::string_view operation, const fs::path& path,
                                                int error_number) {
     auto error = make_system_error(fmt::format("{} {}", operation, path.string()), error_number);
-    if (error_number == ENOENT) error.value().code = ErrorCode::corrupt_data;
+    if (error_number == ENOENT || error_number == EIO) error.value().code = ErrorCode::corrupt_data;
     return error;
   }
 
@@ -259,9 +259,11 @@ class SegmentLog final : public LogStorage {
   }
 
   Result<void> load_segment(std::uint64_t number, UnsealedSegments& unsealed) {
-    const Result<std::string> contents = read_file(get_path(number));
-    SEQLINK_RETURN_IF_ERROR(contents);
-    const std::string_view segment = *contents;
+    const Result<SalvagedFile> file = salvage_file(get_path(number));
+    SEQLINK_RETURN_IF_ERROR(file);
+    const std::string_view segment = file->contents;
+    if (file->unreadable_end > 0)
+      describe_damage(make_read_error("read", get_path(number), EIO).value().message);
     SegmentOffset write_start{number, 0};
     SegmentOffset write_end = write_start;
     for (std::optional position = write_end; position;) {
@@ -277,14 +279,14 @@ class SegmentLog final : public LogStorage {
       position = write_end = {number, records.back().start.offset + records.back().byte_count};
     }
     const bool is_sealed = segment.substr(write_end.offset).starts_with(encode_log_seal(write_end));
-    if (!is_sealed && contains_later_write(segment, write_end)) {
+    if (!is_sealed && (file->unreadable_end > write_end.offset || contains_later_write(segment, write_end))) {
       damage_.is_end_lost = true;
       describe_damage(make_checksum_error(write_end).value().message);
     }
     if (write_end.offset == 0) {
       spare_numbers_.push_back(number);
     } else if (!contains_later_write(segment, write_start)) {
-      unsealed[number] = contents->substr(0, write_end.offset) + encode_log_seal(write_end);
+      unsealed[number] = file->contents.substr(0, write_end.offset) + encode_log_seal(write_end);
     }
     return {};
   }

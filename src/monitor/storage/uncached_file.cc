@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -24,6 +25,29 @@ tl::unexpected<Error> make_read_error(std::string_view operation, const std::fil
 }
 
 }  // namespace
+
+Result<SalvagedFile> salvage_file(const std::filesystem::path& path) {
+  constexpr std::uint64_t kPageBytes = 4096;
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status{};
+  if (!file || ::fstat(file.get(), &status) != 0) return make_system_error("open " + path.string());
+  SalvagedFile result{std::string(static_cast<std::size_t>(status.st_size), '\0')};
+  for (std::uint64_t offset = 0; offset < result.contents.size();) {
+    const auto read_through = [&](std::uint64_t end) {
+      return TEMP_FAILURE_RETRY(
+          ::pread(file.get(), &result.contents[offset], end - offset, static_cast<off_t>(offset)));
+    };
+    const std::uint64_t page_end =
+        std::min<std::uint64_t>((offset / kPageBytes + 1) * kPageBytes, result.contents.size());
+    ssize_t byte_count = read_through(result.contents.size());
+    if (byte_count < 0 && errno == EIO) byte_count = read_through(page_end);
+    if (byte_count < 0 && errno != EIO) return make_system_error("read " + path.string());
+    if (byte_count == 0) result.contents.resize(offset);
+    if (byte_count < 0) result.unreadable_end = page_end;
+    offset = byte_count < 0 ? page_end : offset + static_cast<std::uint64_t>(byte_count);
+  }
+  return result;
+}
 
 Result<UncachedFile> UncachedFile::open(const std::filesystem::path& path, const ReadPacer& pacer) {
   UncachedFile result(path, pacer);

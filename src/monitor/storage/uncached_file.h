@@ -40,6 +40,13 @@ class UncachedFile {
   std::uint64_t window_end_ = 0;
 };
 
+struct SalvagedFile {
+  std::string contents;              // With zeros for each unreadable page.
+  std::uint64_t unreadable_end = 0;  // Of the last such page, or 0.
+};
+// Reads through the page cache, and continues after each page that fails twice with EIO.
+[[nodiscard]] Result<SalvagedFile> salvage_file(const std::filesystem::path& path);
+
 // Runs `verify` again after corrupt_data, so that neither a transient read error nor the concurrent
 // replacement of a file counts as damage.
 template <typename Verify>

@@ -3,9 +3,6 @@
 namespace seqlink::monitor {
 namespace {
 
-// Copying a larger value costs more than the search that it would save.
-constexpr std::size_t kMaxCachedValueBytes = std::size_t{16} << 10;
-
 struct CachedRecord {
   std::uint64_t sequence_number = 0;
   std::string value;
@@ -15,8 +12,9 @@ void delete_record(const rocksdb::Slice& /*key*/, void* record) { delete static_
 
 }  // namespace
 
-void WriteCache::add_batch(const WriteBatch& batch, std::uint64_t sequence_number) {
-  for (const auto& [key, value] : batch.mutations) {
+void WriteCache::add_batch(const ChangeList& batch, std::uint64_t sequence_number) {
+  for (const auto& [key, change] : batch) {
+    const std::optional<std::string>& value = *change;
     // Not left to Insert, which keeps the old record if it has no space for the new one.
     cache_->Erase(key);
     if (!value || value->size() > kMaxCachedValueBytes) continue;
@@ -27,8 +25,8 @@ void WriteCache::add_batch(const WriteBatch& batch, std::uint64_t sequence_numbe
   }
 }
 
-void WriteCache::remove_batch(const WriteBatch& batch) {
-  for (const WriteBatch::Mutation& mutation : batch.mutations) cache_->Erase(mutation.key);
+void WriteCache::remove_batch(const ChangeList& batch) {
+  for (const auto& [key, change] : batch) cache_->Erase(key);
 }
 
 bool WriteCache::visit_value(std::string_view key, std::uint64_t sequence_number,

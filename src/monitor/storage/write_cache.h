@@ -11,12 +11,18 @@
 
 namespace seqlink::monitor {
 
+// Each key with its new value, which is empty for a deletion.
+using ChangeList = std::vector<std::pair<std::string_view, const std::optional<std::string>*>>;
+
 class WriteCache {
  public:
+  // Copying a larger value costs more than the search that it would save.
+  static constexpr std::size_t kMaxCachedValueBytes = std::size_t{16} << 10;
+
   // Snapshots at or above `sequence_number` will contain `batch`, and no snapshot below it will.
-  void add_batch(const WriteBatch& batch, std::uint64_t sequence_number);
+  void add_batch(const ChangeList& batch, std::uint64_t sequence_number);
   // Call if RocksDB refuses a batch that was added.
-  void remove_batch(const WriteBatch& batch);
+  void remove_batch(const ChangeList& batch);
 
   // Returns false, and calls nothing, if the record is not cached, or is newer than a snapshot at
   // `sequence_number`.

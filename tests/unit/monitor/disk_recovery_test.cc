@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -20,6 +21,24 @@
 #include "monitor/storage/write_marker_file.h"
 #include "unit/monitor/node_cluster.h"
 #include "unit/monitor/test_helpers.h"
+
+namespace {
+
+// The first page of this file cannot be read.
+std::atomic<ino_t> unreadable_inode = 0;
+
+}  // namespace
+
+// Replaces the C library's function, also for RocksDB.
+extern "C" ssize_t pread(int fd, void* buffer, std::size_t byte_count,
+                         off_t offset) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  if (struct stat status{}; unreadable_inode != 0 && offset < 4096 && ::fstat(fd, &status) == 0 &&
+                            status.st_ino == unreadable_inode) {
+    errno = EIO;
+    return -1;
+  }
+  return ::syscall(SYS_pread64, fd, buffer, byte_count, offset);
+}
 
 namespace seqlink::monitor {
 namespace {
@@ -310,6 +329,61 @@ TEST_F(DiskRecoveryTest, RepeatedWriteTakesNoSpace) {
   const std::string segment = require_value(read_file(list_segments().back()));
   for (int count = 0; count < 5; ++count) write_log_through(1);
   EXPECT_TRUE(require_value(read_file(list_segments().back())) == segment);
+}
+
+class BadSectorTest : public DiskRecoveryTest {
+ protected:
+  ~BadSectorTest() override { unreadable_inode = 0; }
+
+  static void make_unreadable(const fs::path& path) {
+    struct stat status{};
+    ASSERT_EQ(::stat(path.c_str(), &status), 0);
+    unreadable_inode = status.st_ino;
+  }
+};
+
+TEST_F(BadSectorTest, StartRepairsALogSegmentAndArchivesIt) {
+  write_log_through(2);
+  const fs::path damaged_path = list_segments().back();
+  flush_through(2);
+  restart_volume();
+  write_log_through(3, 3);
+  make_unreadable(damaged_path);
+  EXPECT_EQ(get_error_code(volume->get_log().read_entries({{1}, {1}}, 1)), ErrorCode::corrupt_data);
+  restart_volume();
+  EXPECT_THAT(volume->get_initial_damage(), HasSubstr("Input/output error"));
+  EXPECT_EQ(volume->list_archive_names().size(), 1);
+  EXPECT_EQ(require_value(take_backup()), 3);
+}
+
+TEST_F(BadSectorTest, UnreadableEndOfTheLogIsNoTornWrite) {
+  write_log_through(1);
+  restart_volume();
+  write_log_through(2);
+  fs::remove(directory / "db-1/LAST_WRITE");  // A power loss can take its last update.
+  make_unreadable(list_segments().back());
+  restart_volume();
+  EXPECT_TRUE(require_value(volume->get_log().read_metadata()).is_abstaining);
+}
+
+TEST_F(BadSectorTest, StartReplacesAStoreWithAnUnreadableTable) {
+  write_log_through(2, 2);
+  flush_through(2);
+  volume.reset();
+  for (const auto& entry : fs::directory_iterator(directory / "db-2")) {
+    if (entry.path().extension() == ".sst") make_unreadable(entry.path());
+  }
+  restart_volume();
+  EXPECT_THAT(volume->get_initial_damage(), HasSubstr("Input/output error"));
+  EXPECT_EQ(require_value(take_backup()), 2);
+}
+
+TEST_F(BadSectorTest, StartUsesTheCopyOfTheSuperblock) {
+  write_log_through(2, 2);
+  make_unreadable(directory / "superblock");
+  restart_volume();
+  unreadable_inode = 0;  // The new file can get the old number.
+  EXPECT_EQ(require_value(take_backup()), 2);
 }
 
 TEST_F(DiskRecoveryTest, StartFreesThePaddingOfThePreviousSegment) {

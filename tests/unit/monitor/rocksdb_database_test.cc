@@ -103,6 +103,46 @@ TEST_F(RocksDatabaseTest, DamagedFileLeavesAConsistentStoreOrIsCorruption) {
   verify_each_damaged_file();
 }
 
+// The batches fill the buffer many times, and some bypass it. The reader keeps some snapshots meanwhile.
+TEST_F(RocksDatabaseTest, EachSnapshotIsOneBatchWhileTheBufferDrains) {
+  constexpr std::uint64_t kKeyCount = 50;
+  constexpr std::uint64_t kBatchCount = 3000;
+  const auto store = require_value(open_store(OpenMode::create));
+  const auto get_expected_value = [](std::uint64_t batch_index) -> std::optional<std::string> {
+    if (batch_index % 7 == 0) return std::nullopt;
+    return encode_integer(batch_index) + std::string(batch_index % 500 == 1 ? 1 << 20 : 3000, 'v');
+  };
+  const auto check_snapshot = [&](const Snapshot& snapshot) {
+    const StoreState state = require_value(read_store_state(snapshot));
+    ASSERT_EQ(require_value(compute_digest(snapshot)), state.digest);
+    const std::uint64_t last_index = state.applied.index.value;
+    for (std::uint64_t index = last_index; index > 0 && index + kKeyCount > last_index; --index) {
+      const std::string key = make_store_key(Family::key_value, encode_integer(index % kKeyCount));
+      ASSERT_EQ(require_value(snapshot.read_value(key)), get_expected_value(index)) << index;
+    }
+  };
+  const std::jthread reader([&](const std::stop_token& stop_token) {
+    std::shared_ptr<const Snapshot> old_snapshot = store->create_snapshot();
+    for (int count = 1; !stop_token.stop_requested() && !HasFailure(); ++count) {
+      check_snapshot(*store->create_snapshot());
+      if (count % 50 == 0) check_snapshot(*std::exchange(old_snapshot, store->create_snapshot()));
+    }
+  });
+  for (std::uint64_t index = 1; index <= kBatchCount; ++index) {
+    const std::string key = encode_integer(index % kKeyCount);
+    StoreTransaction transaction = require_value(StoreTransaction::begin(*store));
+    require_value(transaction.write_value(Family::key_value, key, get_expected_value(index)));
+    transaction.set_applied({{1}, {index}});
+    require_value(std::move(transaction).commit());
+    store->visit_cached_value(make_store_key(Family::key_value, key),
+                              [&](std::string_view value) { EXPECT_EQ(value, get_expected_value(index)); });
+  }
+  require_value(store->sync_writes());
+  const auto saved = require_value(open_store(OpenMode::read_only))->create_snapshot();
+  EXPECT_EQ(require_value(read_store_state(*saved)).applied.index.value, kBatchCount);
+  check_snapshot(*saved);
+}
+
 TEST_F(RocksDatabaseTest, DamagedLegacyManifestLeavesAConsistentStoreOrIsCorruption) {
   create_legacy_store(/*has_metadata=*/true);
   const std::string current = require_value(read_file(directory / "store/CURRENT"));
