@@ -15,7 +15,8 @@ for value_bytes in 64 1024 262144; do
   run_comparison --scenario throughput --value-bytes "$value_bytes"
 done
 run_comparison --scenario throughput --keys 200000 --in-flight 256
-run_comparison --scenario throughput --clients 256 --in-flight 256
+run_comparison --scenario throughput --clients 256 --in-flight 256 --duration 3
+run_comparison --scenario lone-write
 run_comparison --scenario fan-out
 run_comparison --scenario watches --system seqlink
 run_comparison --scenario large-values --system seqlink --clients 64 --duration 1

@@ -14,7 +14,8 @@ namespace fs = std::filesystem;
 
 const std::map<std::string, decltype(&measure_sync)> kScenarios{
     {"throughput", measure_throughput},     {"failover", measure_failover}, {"sync", measure_sync},
-    {"large-values", measure_large_values}, {"fan-out", measure_fan_out},   {"watches", measure_watches}};
+    {"large-values", measure_large_values}, {"fan-out", measure_fan_out},   {"watches", measure_watches},
+    {"lone-write", measure_lone_write}};
 const std::map<std::string, decltype(&create_etcd_cluster)> kSystems{{"seqlink", create_seqlink_cluster},
                                                                      {"etcd", create_etcd_cluster}};
 
@@ -52,9 +53,10 @@ void print_table(const Samples& samples, const std::vector<std::string>& systems
 
 // Returns nothing, and keeps `directory`, if the run fails.
 std::optional<Figures> run_scenario(const std::string& scenario, const std::string& system,
-                                    const ScenarioOptions& options, const fs::path& directory) {
+                                    ScenarioOptions options, const fs::path& directory) {
   try {
     fs::create_directories(directory);
+    options.directory = directory;
     Figures figures = kScenarios.at(scenario)(*kSystems.at(system)(directory, options.client_count), options);
     fs::remove_all(directory);
     return figures;

@@ -1,6 +1,9 @@
 #include "scenarios.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -200,7 +203,81 @@ double measure_one_failover(StoreCluster& cluster, bool is_pause, std::mt19937& 
   return *first_commit_ms;
 }
 
+void require_success(bool is_successful, const char* operation) {
+  if (!is_successful) throw std::system_error(errno, std::generic_category(), operation);
+}
+
+double measure_median_us(const std::function<void(off_t index)>& run_operation) {
+  std::vector<double> samples_us;
+  for (off_t index = 0; index < 1000; ++index) {
+    const TimePoint start_time = Clock::now();
+    run_operation(index);
+    samples_us.push_back(get_seconds_since(start_time) * 1e6);
+  }
+  return compute_percentile(samples_us, 0.5);
+}
+
+// Each of `writer_count` threads overwrites allocated blocks of its own file, as a monitor's log does.
+double measure_fdatasync_us(const std::filesystem::path& directory, std::size_t writer_count) {
+  const auto measure_file = [&](std::size_t file_index) {
+    const std::filesystem::path path = directory / fmt::format("probe-{}", file_index);
+    test::unwrap_result(write_file_atomically(path, std::string(kValueBytes * 1000, '\0')));
+    const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+    // Large folios would make each fdatasync write more than one page.
+    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    const std::string value = make_value(0, kValueBytes);
+    return measure_median_us([&](off_t index) {
+      require_success(::pwrite(file.get(), value.data(), value.size(), index * std::ssize(value)) > 0,
+                      "pwrite");
+      require_success(::fdatasync(file.get()) == 0, "fdatasync");
+    });
+  };
+  std::vector<std::future<double>> others;
+  while (others.size() + 1 < writer_count)
+    others.push_back(std::async(std::launch::async, measure_file, others.size() + 1));
+  return measure_file(0);
+}
+
+double measure_round_trip_us() {
+  const FileDescriptor listener(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof(address);
+  require_success(::bind(listener.get(), generic_address, size) == 0 && ::listen(listener.get(), 1) == 0 &&
+                      ::getsockname(listener.get(), generic_address, &size) == 0,
+                  "listen");
+  std::jthread echo_thread;  // It ends when `client` closes.
+  const FileDescriptor client(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  require_success(::connect(client.get(), generic_address, size) == 0, "connect");
+  echo_thread = std::jthread([server = FileDescriptor(::accept(listener.get(), nullptr, nullptr))] {
+    for (char byte = 0; ::read(server.get(), &byte, 1) == 1 && ::write(server.get(), &byte, 1) == 1;) {
+    }
+  });
+  return measure_median_us([&](off_t) {
+    char byte = 0;
+    require_success(::write(client.get(), &byte, 1) == 1 && ::read(client.get(), &byte, 1) == 1, "echo");
+  });
+}
+
 }  // namespace
+
+Figures measure_lone_write(StoreCluster& cluster, const ScenarioOptions& options) {
+  const double fdatasync_us = measure_fdatasync_us(options.directory, 1);
+  const double shared_fdatasync_us = measure_fdatasync_us(options.directory, kMemberCount);
+  const double round_trip_us = measure_round_trip_us();
+  start_members(cluster);
+  const Operation write = make_write_operation(cluster, "key", kKeyCount, kValueBytes);
+  run_operation_count(write, 256, kKeyCount);
+  const double write_us =
+      1000 *
+      compute_percentile(ClosedLoop().run_operations(write, 1, UINT64_MAX, 3 * options.duration_s), 0.5);
+  return {{"lone_write_us", write_us},
+          {"fdatasync_us", fdatasync_us},
+          {"fdatasync_of_five_writers_us", shared_fdatasync_us},
+          {"round_trip_us", round_trip_us},
+          {"lone_write_ratio", write_us / (fdatasync_us + 2 * round_trip_us)},
+          {"lone_write_ratio_on_a_shared_disk", write_us / (shared_fdatasync_us + 2 * round_trip_us)}};
+}
 
 double compute_percentile(std::vector<double> samples, double fraction) {
   std::ranges::sort(samples);

@@ -12,6 +12,7 @@ namespace seqlink::benchmark {
 using Figures = std::map<std::string, double>;
 
 struct ScenarioOptions {
+  std::filesystem::path directory;  // The cluster's.
   double duration_s = 1;
   std::size_t value_bytes = 1024;
   std::size_t key_count = 10000;
@@ -27,6 +28,8 @@ struct ScenarioOptions {
 
 // Closed-loop writes, reads and two-key transactions of value_bytes, at each of the concurrencies.
 Figures measure_throughput(StoreCluster& cluster, const ScenarioOptions& options);
+// The median of sequential writes, beside those of an fdatasync and of a round trip over loopback TCP.
+Figures measure_lone_write(StoreCluster& cluster, const ScenarioOptions& options);
 // The write rate at 256 in flight beside watch_count watches on other prefixes, and before and after them.
 Figures measure_watches(StoreCluster& cluster, const ScenarioOptions& options);
 // From the start of a write until the last of watch_count watches has its value, and the rate of deliveries
