@@ -15,6 +15,8 @@ the configuration file.
 | How do structs grow? | Inputs start with `struct_size`, and unknown members must be zero. Outputs are allocated by the library, in arrays of pointers | One `seqlink_message` for both directions. An old program that copies a received one would pass on the newer library's `struct_size` |
 | Where does a watch start? | At a version that the caller gives | "Now", which has no meaning while the first request is in flight |
 | Leases, locks and map changes | A thread for each request, because C++ has only blocking forms | A second implementation of the lock's queue. One shared worker, on which a waiting lock would delay all others |
+| The loss of a lock | One callback from a timer at the lease's expiry. It always runs, so it can free its `user_data` | A thread in `wait_until_lost` for each lock |
+| A messenger without monitors | A struct in the options | A `seqlink.toml` without `[[monitors]]`. Every other program would then accept that file, and fail later |
 | How is it built? | The static libraries' objects, which were already position-independent, and a version script | A second build with hidden visibility, which doubles the compile time |
 | How many shards? | The program's `shard_count` | The file's `dispatch_threads`. The peers of a shard without a loop would hang |
 
@@ -41,3 +43,29 @@ These are the client's CPU microseconds for one `get` of 64 bytes with 256 in fl
 | Closures of two pointers and a reused vector, which need no allocation. The client also had one session with the monitors by then | 9.1 |
 
 The guess was that the rest is system calls. The profile shows `malloc` and cache misses instead: each request is allocated on one thread and freed on another.
+
+### Returning the requests to the store's thread
+
+The loop still built and sent each request, so two cores shared the router's maps, the protobuf messages and the session's queue. Now the requests that callbacks start
+go back to the store's thread in one task. Each row is the median of 7 to 11 alternating runs on a busy machine. Rates of different rows are not comparable, and ratios vary by about 0.1.
+
+| `get` | Variant | Rate against C++ | CPU µs, C and C++ |
+| --- | --- | --- | --- |
+| 64 B, 256 in flight | Before | 0.73 | 10.5, 5.0 |
+| | Only batches of 16 or more results | 0.83, 1.02 and 0.80 in three series | 6.6, 5.0 |
+| | Every batch (kept, because it needs no threshold) | 0.85 and 0.89 | 7.6, 5.8 |
+| | Also wake the loop for each result | 0.80 | 10.9, 6.1 |
+| | Also wake it for a round's first and 64th result | 0.83 | 8.1, 5.8 |
+| 1 MiB, 4 in flight | Only batches of 16 or more, so as before | 0.77 to 0.88 | 800, 593 |
+| | Every batch | 0.89 and 0.71 | 700, 593 |
+| | Also wake the loop for each result | 0.96 | 668, 593 |
+| | Also wake it for a round's first and 64th result | 0.74 | 821, 624 |
+| 64 B, 8 in flight | Every batch | 0.85 and 0.66 | 22, 14 |
+
+**Pipelined gets still miss the target of a tenth.** Calls, puts and lone gets meet it. Two costs remain, and a C++ program that handles results on its own loop has both:
+
+- Each batch needs two wake-ups, while the C++ benchmark's callback runs on the thread that has read the response.
+- Two values of 1 MiB can be alive at once, and glibc trims the heap when both are freed: 7,000 to 47,000 page faults in a run, against 3,000. With `MALLOC_TRIM_THRESHOLD_` and
+  `MALLOC_TOP_PAD_` raised, the ratio went from 0.84 to 0.89. The library does not change its host's allocator.
+
+Only running the monitors' messenger on the caller's loop removes the handoff. "Threads" says why that was not built.

@@ -58,3 +58,21 @@ dictionary. The same held for `notice.unconfirmed`, `member_names`, `labels` and
 The first version also cached `payload` on its first access. 1 MiB messages went from 1,123-1,223 to 1,017-1,054 MiB/s in the same
 runs, which also held other changes. The likely cause is that a batch then keeps every copy alive, and that also doubles the memory of a
 held delivery. A large value is now kept only from its second access. The published figures are from before that change.
+
+## Transactions, leases, locks, map values and fences
+
+`benchmarks/interfaces/measure_features.py` times these through each interface. On a busy machine, C and Python were within the noise of C++ on every input, or up to 5 ms above it.
+A command adds about 30 ms. 12 ms of that is CPU time before `main` has parsed its arguments, 40% of it in the dynamic loader.
+
+The first version of the benchmark showed 20 ms for each change of the map, against 1.5 ms for a write. That was no gap: the leader commits one epoch in 10 ms, and the requests followed each other at once.
+With a pause between them, a change takes 3 to 4 ms.
+
+The worst gap was `seqlink lock KEY -- true`. It read all of `/proc` to find inherited children, and polled for its program's exit every 10 ms. It now asks `waitid` first, and waits on a pidfd.
+The two changes were measured only together, in three alternating series of 15 runs on one core, with 770 processes on the machine:
+
+| | Elapsed | CPU time |
+| --- | --- | --- |
+| Before | 72 to 93 ms | 47 to 59 ms |
+| After | 56 to 67 ms | 32 to 41 ms |
+
+Most of the rest is the start of two processes, the command and its helper.

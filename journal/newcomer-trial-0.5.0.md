@@ -19,7 +19,7 @@ Each figure is the time of the one write that met the fault. The client wrote ev
 
 The manual promised 150 ms "under load". The trial got that reliably only with calls from two hosts. The manual now says so; the explanation is inferred from these runs.
 
-## Product findings, not fixed
+## Product findings
 
 1. `seqlink cluster issue daemon.x` in a loopback cluster writes `listen_address = "0.0.0.0:0"` and no `host`. The daemons of `cluster init` get a loopback
    address and their own host. The README and the C guide use the first form.
@@ -31,6 +31,17 @@ The manual promised 150 ms "under load". The trial got that reliably only with c
    The transaction that followed one of them succeeded.
 6. `slow-calls` showed an incoming call of 295 ms that had waited for outgoing calls of 300 ms.
 7. A fenced client's `last_connection_error` was "the peer does not have the resumption secret". Its calls correctly failed with `fenced`.
+
+All but the third have been fixed since:
+
+| Finding | Fix |
+| --- | --- |
+| 1 | If every monitor has a loopback address, the daemon gets that IP address, and its name as its host |
+| 2 | The client logs the refusal once, and C has `seqlink_copy_session_status`. The calls still time out, because the session can be admitted later |
+| 4 | A refused read of the queue is followed by the write, and the monitors check a transaction's writes before its conditions |
+| 5 | The leader enables the version in a commit of its own. `cluster up` waits for that: 25 of 25 new clusters |
+| 6 | [Bug 542](bug-542-slow-call-shorter-than-its-handler.md) |
+| 7 | The error was that of the earlier attempt to resume. A fence now replaces it |
 
 ## Changes to the manual
 
@@ -47,9 +58,8 @@ No code block changed.
 
 ## Remaining gaps
 
-- The failover example moves a write between replicas. No page shows a client that changes its primary, or how a replica that returns catches up.
+- The manual says that a replica that returns must catch up, but only the object store's source shows how.
 - Grants are on a page whose file is `renewing-certificates.md`.
-- `quota set --help` gives "no limit" as the default where the manual says "A fair share".
 
 ## What matched the manual
 

@@ -18,6 +18,8 @@ namespace seqlink::c_api {
 
 // Set on the application's threads around all code that can run a callback.
 inline constinit thread_local bool is_dispatching = false;
+// Set permanently once a thread has attached a loop or closed a context, and so can run a shard.
+inline constinit thread_local bool is_application_thread = false;
 
 // Ends a function of the C API with `error`. Only run_function catches it.
 [[noreturn]] void throw_error(Error error);

@@ -1,14 +1,12 @@
 #include "c_api/completion_queue.h"
 
+#include <algorithm>
+
 #include "c_api/boundary.h"
 #include "messenger/shard.h"
-#include "seqlink/send_batch.h"
 
 namespace seqlink::c_api {
 namespace {
-
-// A shorter batch would lose more by the wake-up of the store's thread than it gains.
-constexpr std::size_t kMinSubmissionBatchSize = 16;
 
 constinit thread_local const CompletionQueue* batching_queue = nullptr;
 
@@ -16,7 +14,7 @@ constinit thread_local const CompletionQueue* batching_queue = nullptr;
 
 void CompletionQueue::add_completion(std::function<void()> completion) {
   const MutexLock lock(mutex_);
-  queue_completion(std::move(completion));
+  queue_completion(std::move(completion), is_application_thread ? nullptr : detail::Shard::get_current());
 }
 
 std::uint64_t CompletionQueue::add_pending(std::function<void(bool)> completion) {
@@ -28,17 +26,15 @@ std::uint64_t CompletionQueue::add_pending(std::function<void(bool)> completion)
 void CompletionQueue::finish_pending(std::uint64_t id, bool result) {
   const MutexLock lock(mutex_);
   if (const auto node = pending_completions_.extract(id))
-    queue_completion(std::bind_front(std::move(node.mapped()), result));
+    queue_completion(std::bind_front(std::move(node.mapped()), result), nullptr);
 }
 
-void CompletionQueue::queue_completion(std::function<void()> completion) {
+void CompletionQueue::queue_completion(std::function<void()> completion, detail::Shard* store_shard) {
   if (messenger_ == nullptr) return;
   completions_.push_back(std::move(completion));
   if (completions_.size() > 1) return;
-  detail::Shard* store_shard = is_dispatching ? nullptr : detail::Shard::get_current();
   if (store_shard == nullptr) return wake_loop();
-  // The store's thread first finishes its round, so that one wake-up and one write serve all of its
-  // responses.
+  // The store's thread first finishes its round, so that one wake-up serves all of its responses.
   store_shard->schedule_task({}, [this] {
     const MutexLock task_lock(mutex_);
     wake_loop();
@@ -81,8 +77,7 @@ void CompletionQueue::run_completions() {
     const MutexLock lock(mutex_);
     running_completions_.swap(completions_);
   }
-  const SendBatch batch;  // The monitors have another messenger, so a handler's batching omits them.
-  if (running_completions_.size() >= kMinSubmissionBatchSize) batching_queue = this;
+  batching_queue = this;
   for (std::function<void()>& completion : running_completions_) std::exchange(completion, nullptr)();
   running_completions_.clear();
   batching_queue = nullptr;

@@ -3,7 +3,7 @@
 // A messenger discards its tasks at shutdown, but each callback must run. So they wait here, and the last
 // ones run when the context closes.
 //
-// The requests that a long batch of results starts return to the store's thread as one batch. If the loop
+// The requests that the callbacks start return to the store's thread as one batch. If the loop
 // built and sent them, two cores would share all their state, which doubles their CPU time. See
 // journal/c-api.md.
 #pragma once
@@ -36,7 +36,9 @@ class CompletionQueue {
   void close_queue();
 
  private:
-  void queue_completion(std::function<void()> completion) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // `store_shard` is null unless it is that of the calling thread.
+  void queue_completion(std::function<void()> completion, detail::Shard* store_shard)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void wake_loop() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void run_completions();
 

@@ -161,7 +161,7 @@ seqlink_status seqlink_close_context(seqlink_context* context) {
     check_outside_callback();
     if (const std::size_t count = context->loop_count; count > 0)
       throw_invalid_argument("context has {} attached loops; call seqlink_detach_loop first", count);
-    is_dispatching = true;
+    is_dispatching = is_application_thread = true;
     delete context;
     is_dispatching = false;
   });
@@ -225,6 +225,7 @@ seqlink_status seqlink_attach_loop(seqlink_context* context, size_t shard_index,
     output =
         new seqlink_loop{*context, take_or_throw(ApplicationLoop::attach_thread(messenger, shard_index))};
     ++context->loop_count;
+    is_application_thread = true;
   });
 }
 

@@ -14,6 +14,7 @@ TEST_F(ClusterCommandTest, StartsStopsAndRestartsWithItsData) {
   const auto report = run_json({"cluster", "up", "--daemons", "3"});
   EXPECT_EQ(report.at("started").size(), 8U);
   EXPECT_EQ(report.at("status").at("voter_count"), 5);
+  EXPECT_GT(report.at("status").at("feature_version"), 1);
   EXPECT_EQ(report.at("status").at("daemons").at("up"), 3);
   run_json({"kv", "put", "key", "value"});
   EXPECT_TRUE(run_json({"cluster", "up"}).at("started").empty());
