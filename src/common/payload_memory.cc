@@ -41,7 +41,7 @@ ProcessMemory& get_process_memory() {
   return memory.get_or_create_instance();
 }
 
-// For blocks below kMinExtentBytes.
+// Slabs hold only blocks below kMinExtentBytes.
 template <typename T>
 struct SmallAllocator {
   using value_type = T;
@@ -82,6 +82,32 @@ BacklogBlockHeader* try_allocate_backlog_slot(std::size_t block_bytes) try {
   return nullptr;
 }
 
+std::shared_ptr<std::byte[]> allocate_mapped_payload(std::size_t size, std::size_t alignment_bytes) {
+  if (size >= kMinExtentBytes) {
+    const auto free_extent = [size](std::byte* address) {
+      ProcessMemory& memory = get_process_memory();
+      memory.pool.free_extent(address, size);
+      memory.release_unretained_extents();
+    };
+    return {get_process_memory().pool.allocate_extent(size), free_extent};
+  }
+  const SmallAllocator<std::byte> unaligned(&get_process_memory());
+  if (alignment_bytes == 1) return std::allocate_shared_for_overwrite<std::byte[]>(unaligned, size);
+  SmallAllocator<std::byte> aligned(unaligned.memory, alignment_bytes);
+  return {aligned.allocate(size), [aligned, size](std::byte* block) { aligned.deallocate(block, size); },
+          unaligned};
+}
+
+std::shared_ptr<std::byte[]> allocate_heap_payload(std::size_t size, std::size_t alignment_bytes) {
+  // An aligned operator new leaves as many bytes unused, and needs a second block for the reference count.
+  std::size_t padded_size = size + alignment_bytes - 1;
+  auto block =
+      std::allocate_shared_for_overwrite<std::byte[]>(SmallAllocator<std::byte>(nullptr), padded_size);
+  if (alignment_bytes == 1) return block;
+  void* address = block.get();
+  return {std::move(block), static_cast<std::byte*>(std::align(alignment_bytes, size, address, padded_size))};
+}
+
 }  // namespace
 
 void* allocate_backlog_block(std::size_t size) {
@@ -99,28 +125,15 @@ void free_backlog_block(void* block, std::size_t size) {
 }
 
 std::shared_ptr<std::byte[]> allocate_payload_memory(std::size_t size, std::size_t alignment_bytes) {
-  if (size >= kMinExtentBytes) {
-    const auto free_extent = [size](std::byte* address) {
-      ProcessMemory& memory = get_process_memory();
-      memory.pool.free_extent(address, size);
-      memory.release_unretained_extents();
-    };
-    return {get_process_memory().pool.allocate_extent(size), free_extent};
+  if (size >= kMinExtentBytes || get_heap_block_bytes() > kMaxHeapBlockBytes) {
+    try {
+      return allocate_mapped_payload(size, alignment_bytes);
+    } catch (const std::bad_alloc&) {
+      if (size > PTRDIFF_MAX) throw;
+      // At the process's limit, malloc can keep all freed memory permanently, and no mapping then succeeds.
+    }
   }
-  const bool uses_slabs = get_heap_block_bytes() > kMaxHeapBlockBytes;
-  const SmallAllocator<std::byte> unaligned(uses_slabs ? &get_process_memory() : nullptr);
-  if (alignment_bytes == 1) return std::allocate_shared_for_overwrite<std::byte[]>(unaligned, size);
-  if (!uses_slabs) {
-    // An aligned operator new leaves as many bytes unused, and needs a second block for the reference count.
-    std::size_t padded_size = size + alignment_bytes - 1;
-    auto block = std::allocate_shared_for_overwrite<std::byte[]>(unaligned, padded_size);
-    void* address = block.get();
-    return {std::move(block),
-            static_cast<std::byte*>(std::align(alignment_bytes, size, address, padded_size))};
-  }
-  SmallAllocator<std::byte> aligned(unaligned.memory, alignment_bytes);
-  return {aligned.allocate(size), [aligned, size](std::byte* block) { aligned.deallocate(block, size); },
-          unaligned};
+  return allocate_heap_payload(size, alignment_bytes);
 }
 
 void adopt_heap_block(std::size_t size) {

@@ -1,6 +1,7 @@
 // The memory of payloads, and its return to the operating system. Payloads of 128 KiB or more come from one
 // ExtentPool. Smaller ones come from the heap, and above 16 MiB in all from slabs of that pool. The heap
-// belongs to the host process, and is never trimmed. Thread-safe. See journal/payload-memory.md.
+// also serves those for which no memory can be mapped. It belongs to the host process, and is never trimmed.
+// Thread-safe. See journal/payload-memory.md.
 #pragma once
 
 #include <cstddef>

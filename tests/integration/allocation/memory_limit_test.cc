@@ -185,6 +185,22 @@ TEST_P(MemoryLimitTest, HostAllocationsStillThrow) {
   });
 }
 
+TEST_P(MemoryLimitTest, LargeMessageUsesTheFreeMemoryThatMallocKeeps) {
+  run_in_forked_child([&] {
+    start_messengers();
+    sender->update_peer("daemon.2", {.address = receiver->get_listen_address()});
+    ::mallopt(M_MMAP_MAX, 0);
+    ::mallopt(M_TRIM_THRESHOLD, -1);
+    const Message message = make_message(0, 512 * kKiB);
+    set_limit();
+    MemoryConsumer().take_free_memory();
+    ASSERT_TRUE(session.send(message));
+    EXPECT_TRUE(session.flush(kTestTimeout));
+    EXPECT_EQ(delivered_count, 1U);
+    EXPECT_EQ(error_count, 0);
+  });
+}
+
 TEST_P(MemoryLimitTest, DeliveryContinuesAfterTheHostHasTakenTheReserveToo) {
   run_in_forked_child([&] {
     start_messengers();
