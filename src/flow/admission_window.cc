@@ -139,7 +139,7 @@ void AdmissionWindow::update_sample(TimePoint now) {
   if (delay <= target_delay_) learned_delay_ -= learned_delay_ / 8;
   if (state_ == State::capped && !is_late) state_ = State::open;
   if (is_limited() && refused_at_ >= sample_.started_at) update_limit(delay);
-  if (state_ != State::capped || !is_held_by_memory()) return;
+  if (state_ != State::capped || delay < get_tolerated_delay() || !is_held_by_memory()) return;
   start_limiting();
   refused_at_ = now;
   last_refused_count_ = position_.accepted_count;
@@ -150,8 +150,7 @@ void AdmissionWindow::update_sample(TimePoint now) {
 bool AdmissionWindow::is_held_by_memory() const {
   const std::uint64_t count =
       std::min(sample_.initial_outstanding_count, count_outstanding_messages(position_.accepted_count));
-  return sample_.has_memory_refusal && 2 * count >= sample_.max_outstanding_count &&
-         static_cast<double>(sample_.max_outstanding_count) >= get_tolerated_count();
+  return sample_.has_memory_refusal && 2 * count >= sample_.max_outstanding_count;
 }
 
 void AdmissionWindow::start_limiting() {
@@ -220,12 +219,12 @@ void AdmissionWindow::handle_stall(TimePoint now) {
            std::max(limit_, static_cast<double>(count_outstanding_messages(position_.accepted_count)));
 }
 
-double AdmissionWindow::get_tolerated_count() const {
-  return throughput_.get_rate() * to_seconds(get_base_delay() + kToleratedTargetCount * target_delay_);
+Duration AdmissionWindow::get_tolerated_delay() const {
+  return get_base_delay() + kToleratedTargetCount * target_delay_;
 }
 
 double AdmissionWindow::get_limit() const {
-  return is_limited() ? limit_ : std::max(limit_, get_tolerated_count());
+  return is_limited() ? limit_ : std::max(limit_, throughput_.get_rate() * to_seconds(get_tolerated_delay()));
 }
 
 // Replies and forwards are in the backlog too, but are never refused. They cannot starve new messages,

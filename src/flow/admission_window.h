@@ -102,6 +102,7 @@ class AdmissionWindow {
   [[nodiscard]] bool advance_position(const Position& position);
   [[nodiscard]] Duration get_base_delay() const { return std::max(path_delay_, learned_delay_); }
   [[nodiscard]] Duration get_timely_delay() const { return get_base_delay() + target_delay_; }
+  [[nodiscard]] Duration get_tolerated_delay() const;
   void update_refusal(const Position& position, TimePoint now);
   void update_sample(TimePoint now);
   [[nodiscard]] bool is_held_by_memory() const;
@@ -111,7 +112,6 @@ class AdmissionWindow {
   [[nodiscard]] bool update_learned_delay(Duration delay);
   void update_limited_state(TimePoint now);
   void handle_stall(TimePoint now);
-  [[nodiscard]] double get_tolerated_count() const;
   [[nodiscard]] double get_limit() const;
   [[nodiscard]] bool has_room(std::uint64_t accepted_count, double limit_factor) const;
 
