@@ -22,3 +22,9 @@ The two changes were measured only together. One core with 200 peers on a shared
 
 A second set had 0.77 for 0.4.0. Three more sets of the new code had 1.05, 0.88 and 0.91. In the last, of 15 runs, alignment cost 6% more CPU time.
 The cause of that remainder is unknown. The lists were also expected to speed up unaligned payloads. On one core they did not.
+
+## Unused blocks
+
+A cache kept the largest burst of each size, and the surplus of a thread that frees more blocks than it allocates. That is bounded, but it took the
+[soak](lock-cycle-soak.md) half an hour to approach the bound, so it looked like a leak. A cache that has held more than 128 KiB throughout 32,768 stores is now emptied.
+Freeing only the unused amount was rejected, because it needs a minimum for each class.

@@ -36,9 +36,10 @@ class ApplicationLoop {
   [[nodiscard]] int get_descriptor() const;
 
   // Reads the sockets once, runs a bounded amount of handlers and tasks, and writes what they have sent. If
-  // that is for many peers, later calls write the rest. Does not wait, except for the closing connections at
-  // shutdown. A call with nothing to do is harmless. Errors: shutting_down (the last handler has run; stop
-  // polling the descriptor), called_in_handler, used_after_fork.
+  // that is for many peers, the descriptor stays readable and later calls write the rest. Does not wait,
+  // except for the closing connections at shutdown. A call with nothing to do is harmless.
+  // Errors: shutting_down (the last handler has run; stop polling the descriptor), called_in_handler,
+  // used_after_fork.
   [[nodiscard]] Expected<void, ErrorCode> process_events();
 
  private:

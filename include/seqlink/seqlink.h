@@ -264,7 +264,8 @@ seqlink_status seqlink_detach_loop(seqlink_loop* loop);
 // level-triggered. The loop owns it, so neither read nor close it. Returns -1 for NULL.
 int seqlink_get_descriptor(const seqlink_loop* loop);
 // Loop thread, but not in a callback. Reads the sockets, runs a bounded number of callbacks, and writes what
-// they have sent. It does not wait. To its peers, a process that stops calling this is paused.
+// they have sent. If that is for many peers, the descriptor stays readable and later calls write the rest. It
+// does not wait. To its peers, a process that stops calling this is paused.
 seqlink_status seqlink_process_events(seqlink_loop* loop);
 
 // ---- Payloads ----

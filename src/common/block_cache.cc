@@ -27,6 +27,10 @@ namespace {
 constexpr std::size_t kMaxThreadCacheBytes = std::size_t{2} << 20;
 // Above this total no block is cached, so idle threads cannot take the whole heap from the busy ones.
 constexpr std::size_t kMaxCachingHeapBytes = kMaxHeapBlockBytes / 4 * 3;
+// A cache is emptied if it has not fallen to kMaxUnusedBytes during this many stores. Otherwise it would keep
+// the largest burst of each size, and the surplus of a thread that frees more blocks than it allocates.
+constexpr std::uint32_t kStoresPerInterval = 1U << 15;
+constexpr std::size_t kMaxUnusedBytes = std::size_t{128} << 10;
 constexpr int kLog2ClassesPerDoubling = 3;
 constexpr int kLog2MinStepBytes = 4;
 
@@ -75,6 +79,8 @@ class ThreadCache {
       return false;
     }
     if (!is_memory_reserve_complete()) return false;  // Other threads may be waiting for this block.
+    if (++store_count_ % kStoresPerInterval == 0) [[unlikely]]
+      end_interval();
     FreeBlock*& head = lists_[size_class.index];
     head = new (block) FreeBlock{head, size_class.block_bytes};
     ASAN_POISON_MEMORY_REGION(head + 1, head->size - sizeof(FreeBlock));
@@ -92,6 +98,7 @@ class ThreadCache {
   FreeBlock* pop_block(FreeBlock*& head) {
     ASAN_UNPOISON_MEMORY_REGION(head, head->size);
     cached_bytes_ -= head->size;
+    min_cached_bytes_ = std::min(min_cached_bytes_, cached_bytes_);
     __builtin_prefetch(head->next, /*rw=*/1);
     return std::exchange(head, head->next);
   }
@@ -103,6 +110,11 @@ class ThreadCache {
         delete_block(block, block->size);
       }
     }
+  }
+
+  void end_interval() {
+    if (min_cached_bytes_ > kMaxUnusedBytes) delete_blocks();
+    min_cached_bytes_ = cached_bytes_;
   }
 
   // Not a destructor, because glibc ends the process if it has no memory to register that of a thread_local.
@@ -125,7 +137,9 @@ class ThreadCache {
 
   bool is_registered_ = false;
   std::bitset<kClassCount> allocated_classes_;  // A thread that only frees a size does not cache it.
+  std::uint32_t store_count_ = 0;
   std::size_t cached_bytes_ = 0;
+  std::size_t min_cached_bytes_ = 0;  // In this interval.
   std::array<FreeBlock*, kClassCount> lists_{};
 };
 

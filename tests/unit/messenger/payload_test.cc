@@ -47,6 +47,18 @@ TEST(PayloadTest, ThreadCachesABoundedAmountAndFreesItAtExit) {
   EXPECT_EQ(get_heap_block_bytes(), initial_bytes);
 }
 
+TEST(PayloadTest, ThreadFreesTheCachedBlocksOfABurstWhileItUsesOthers) {
+  const std::size_t initial_bytes = get_heap_block_bytes();
+  std::thread([&] {
+    std::vector<PayloadBuffer> buffers(100);
+    for (PayloadBuffer& buffer : buffers) buffer = PayloadBuffer(4096);
+    buffers.clear();
+    EXPECT_GT(get_heap_block_bytes(), initial_bytes + 100 * 4096);
+    for (int count = 0; count < 100'000; ++count) std::ignore = PayloadBuffer(100);
+    EXPECT_LT(get_heap_block_bytes(), initial_bytes + 4096);
+  }).join();
+}
+
 TEST(PayloadTest, EveryRangeOfAGatheredPayloadHasTheBytesOfItsSegments) {
   const Payload inner =
       Payload::gather_segments(std::array{Payload::copy_from("d"), Payload::copy_from("efg")});
