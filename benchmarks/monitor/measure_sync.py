@@ -10,8 +10,10 @@ import argparse
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -171,6 +173,7 @@ def main() -> None:
     parser.add_argument("--value-bytes", type=int, default=65536)
     parser.add_argument("--runs", type=int, default=3)
     arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # The cleanup then runs.
     with ExitStack() as cleanup:
         benchmark = SyncBenchmark(arguments, cleanup)
         benchmark.load_store()

@@ -84,6 +84,7 @@ seqlink_add_library(monitor
     server/successor_check.cc
     server/update_sender.cc
     server/verification_thread.cc
+    storage/blob_prefetch.cc
     storage/data_directory.cc
     storage/flat_layout.cc
     storage/garbage_collector.cc

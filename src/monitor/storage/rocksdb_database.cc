@@ -19,6 +19,7 @@
 
 #include "common/log.h"
 #include "common/result.h"
+#include "monitor/storage/blob_prefetch.h"
 #include "monitor/storage/overlay_scan.h"
 #include "monitor/storage/rocksdb_file_checks.h"
 #include "monitor/storage/uncached_file.h"
@@ -27,6 +28,7 @@ namespace seqlink::monitor {
 namespace {
 
 constexpr std::size_t kMebibyte = std::size_t{1} << 20;
+constexpr std::size_t kMinBlobBytes = std::size_t{4} << 10;
 constexpr std::size_t kTableFileBytes = 64 * kMebibyte;
 // Table files that a bulk load flushes, verifies and ingests in parallel.
 constexpr std::size_t kMaxSealingTableCount = 4;
@@ -111,7 +113,7 @@ rocksdb::ColumnFamilyOptions make_family_options(const std::shared_ptr<rocksdb::
   options.target_file_size_base = kTableFileBytes;
   // Compaction then moves only a reference to a large value. See GarbageCollector.
   options.enable_blob_files = true;
-  options.min_blob_size = 4 << 10;
+  options.min_blob_size = kMinBlobBytes;
   options.blob_file_size = kTableFileBytes;
   options.blob_cache = block_cache;
   options.table_properties_collector_factories = {rocksdb::NewCompactOnDeletionCollectorFactory(
@@ -238,11 +240,31 @@ class RocksDatabase::RocksSnapshot final : public Snapshot {
     const rocksdb::Slice upper_bound(end_key);
     if (!end_key.empty()) options.iterate_upper_bound = &upper_bound;
     const std::unique_ptr<rocksdb::Iterator> iterator(owner_->database_->NewIterator(options));
-    return owner_->check_status(scan_iterator(*iterator, std::max(start_key, kLowestRecordKey), visitor),
+    // Only a copy of the whole store has no bound.
+    Clock::time_point read_start_time = Clock::now();
+    const auto visit_with_prefetch = [&](std::string_view key, std::string_view value) {
+      prefetch_if_slow(key, value.size(), Clock::now() - read_start_time);
+      const bool should_continue = visitor(key, value);
+      read_start_time = Clock::now();
+      return should_continue;
+    };
+    return owner_->check_status(scan_iterator(*iterator, std::max(start_key, kLowestRecordKey),
+                                              end_key.empty() ? visit_with_prefetch : visitor),
                                 "scan");
   }
 
  private:
+  void prefetch_if_slow(std::string_view key, std::size_t value_bytes, Duration read_duration) const {
+    // A cached value takes less, and the device reads a larger one at nearly its full rate.
+    constexpr Duration kMinDeviceReadDuration = std::chrono::microseconds(100);
+    if (read_duration < kMinDeviceReadDuration || value_bytes < kMinBlobBytes || value_bytes > kMebibyte)
+      return;
+    const std::lock_guard lock(prefetch_mutex_);
+    if (key >= next_prefetch_key_) next_prefetch_key_ = prefetch_blobs(*owner_->database_, key);
+  }
+
+  mutable std::mutex prefetch_mutex_;
+  mutable std::string next_prefetch_key_;  // Guarded by prefetch_mutex_.
   std::shared_ptr<RocksDatabase> owner_;
   rocksdb::ReadOptions options_ = make_read_options();
 };

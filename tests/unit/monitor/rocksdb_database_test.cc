@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "common/file.h"
+#include "monitor/storage/blob_prefetch.h"
 #include "monitor/storage/encoding.h"
 #include "support/messenger/wait_until.h"
 #include "unit/monitor/test_helpers.h"
@@ -141,6 +142,22 @@ TEST_F(RocksDatabaseTest, EachSnapshotIsOneBatchWhileTheBufferDrains) {
   const auto saved = require_value(open_store(OpenMode::read_only))->create_snapshot();
   EXPECT_EQ(require_value(read_store_state(*saved)).applied.index.value, kBatchCount);
   check_snapshot(*saved);
+}
+
+// The window ends after 16 MiB only if the sizes of the blobs are decoded.
+TEST_F(RocksDatabaseTest, PrefetchFindsTheBlobsOfTheNextRecords) {
+  auto store = require_value(open_store(OpenMode::create));
+  for (std::uint64_t index = 1; index <= 40; ++index) write_value(*store, index, 1 << 19);
+  require_value(store->sync_writes());
+  store.reset();
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::OpenForReadOnly({}, directory / "store", &opened).ok());
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  const auto make_key = [](std::uint64_t index) {
+    return make_store_key(Family::key_value, encode_integer(index));
+  };
+  EXPECT_EQ(prefetch_blobs(*database, make_key(0)), make_key(16));
+  EXPECT_EQ(prefetch_blobs(*database, make_key(40)), make_key(40));
 }
 
 TEST_F(RocksDatabaseTest, DamagedLegacyManifestLeavesAConsistentStoreOrIsCorruption) {
