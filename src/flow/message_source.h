@@ -10,15 +10,14 @@
 namespace seqlink::flow {
 
 // Thread-safe.
-struct InboxPressure : std::enable_shared_from_this<InboxPressure> {
+struct InboxPressure {
   std::atomic<bool> is_under_pressure = false;
   std::atomic<std::size_t> blocked_count = 0;  // The channels whose senders wait for stalled messages.
 };
 
 // Its one owner destroys it when the received message is released.
 struct MessageSource {
-  // SourceInboxes keeps it alive for a call. A reference count here would be shared by all cores.
-  const InboxPressure* inbox = nullptr;
+  std::shared_ptr<const InboxPressure> inbox;
 };
 
 // Whether the release of the source would free memory for which a sender waits.
@@ -30,12 +29,9 @@ struct MessageSource {
 // The inboxes that may hold the sources of one session's calls.
 class SourceInboxes {
  public:
-  // Precondition: the source's inbox exists.
   void add_source(const std::weak_ptr<const MessageSource>& weak_source) {
     const auto source = weak_source.lock();
-    if (source &&
-        std::ranges::none_of(inboxes_, [&](const auto& inbox) { return inbox.get() == source->inbox; }))
-      inboxes_.push_back(source->inbox->shared_from_this());
+    if (source && std::ranges::count(inboxes_, source->inbox) == 0) inboxes_.push_back(source->inbox);
   }
 
   [[nodiscard]] bool is_under_pressure() const {

@@ -1,6 +1,5 @@
 // The public Delivery and DeferredConfirmation, and their shared state.
 #include "common/allocation.h"
-#include "common/backlog_allocator.h"
 #include "common/fallback_memory.h"
 #include "common/payload_memory.h"
 #include "common/result.h"
@@ -99,8 +98,7 @@ std::weak_ptr<const flow::MessageSource> PendingDelivery::get_source() {
   return link.run_locked([&] {
     if (!source_ && !is_released_) {
       const flow::MemoryBudget& inbox = *link.get_shard().get_peer_settings().inbox_budget;
-      source_ = std::allocate_shared<flow::MessageSource>(BacklogAllocator<flow::MessageSource>(),
-                                                          flow::MessageSource{inbox.get_pressure().get()});
+      source_ = std::make_shared<flow::MessageSource>(flow::MessageSource{inbox.get_pressure()});
     }
     return std::weak_ptr(source_);
   });

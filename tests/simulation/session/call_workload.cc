@@ -123,7 +123,7 @@ void CallWorkload::handle_event(SessionRecord& session, Event& event) {
               get_call_id(event.message.call_tag), event.message.payload.size()});
   ++held_request_count_;
   request->source =
-      std::make_shared<flow::MessageSource>(flow::MessageSource{process_.inbox_budget.get_pressure().get()});
+      std::make_shared<flow::MessageSource>(flow::MessageSource{process_.inbox_budget.get_pressure()});
   if (is_above_limit) return reject_request(request);
   if (is_request_tag(event.message.call_tag)) return handle_request(request, event.message);
   handle_reply(session, event);
