@@ -44,7 +44,7 @@ Four cores, medians of four alternating runs, of a later build with `-O3` and a 
 | Also moving the submitted messages, with prefetches | 186 | 728 |
 
 **The submission queues gain nothing measurable here.** An earlier set of runs had them 4% behind. A probe on an EPYC machine had gained 1.49 times from
-mailboxes, and transfers between its cores may cost more. If the queues gain nothing there either, delete them, with `PeerMutex` and `reserve_send_capacity`.
+mailboxes, and transfers between its cores may cost more. A more precise method later showed a gain of 5 to 8% on this machine, and none on an EPYC ([datapath-tuning.md](datapath-tuning.md)), so they stay.
 
 ## Wrong guesses
 
@@ -69,4 +69,4 @@ Reading 32 sockets at a time, and a flush bound of 6 ms, changed the rate by les
 On one core, the kernel's time equals that of bare TCP, about 11 us for each replicated write. User time is 12.4 us against 2.8. With 12 peers, whose state
 fits in the cache, the library takes 8.8 us instead of 10.5. Callgrind counts roughly 18,000 instructions and 140 atomic operations for a write, without
 encryption, and no function of the library exceeds 2% of the profile. So the limit is the general path through the session layer. Reaching 0.8 of bare TCP needs
-a path for healthy channels with about a third of that work.
+a path for healthy channels with about a third of that work, or [fewer system calls](datapath-tuning.md).

@@ -7,8 +7,15 @@
 #include "backends.h"
 #include "common/assert.h"
 #include "seqlink/messenger.h"
-#include "seqlink/send_batch.h"
 #include "support/cluster/unwrap_result.h"
+
+// scripts/build-baseline.sh also builds this file with release 0.4.0, which has neither batches nor busy
+// polling.
+#if __has_include("seqlink/send_batch.h")
+#include "seqlink/send_batch.h"
+#else
+struct SendBatch {};
+#endif
 
 namespace seqlink::datapath {
 namespace {
@@ -29,6 +36,10 @@ Message make_message(const Payload& payload, const Header& header) {
 
 void assert_success(const auto& result) {
   SEQLINK_ASSERT(result.has_value(), "{}", to_string(result.error()));
+}
+
+void set_busy_poll_time(auto& config, Duration time) {
+  if constexpr (requires { config.busy_poll_time; }) config.busy_poll_time = time;
 }
 
 // The daemon, or one peer.
@@ -232,12 +243,13 @@ class MessengerDriver final : public BackendDriver {
   }
 
   [[nodiscard]] MessengerConfig make_config(const std::string& name, const Address& address) const {
-    return {.name = name,
-            .credentials = unwrap_result(issue_credentials(authority_, name)),
-            .data_directory = data_directory_ / name,
-            .listen_address = address,
-            .security = context_.options.is_encrypted ? Security::encrypted : Security::crc,
-            .busy_poll_time = std::chrono::microseconds(context_.options.busy_poll_us)};
+    MessengerConfig config{.name = name,
+                           .credentials = unwrap_result(issue_credentials(authority_, name)),
+                           .data_directory = data_directory_ / name,
+                           .listen_address = address,
+                           .security = context_.options.is_encrypted ? Security::encrypted : Security::crc};
+    set_busy_poll_time(config, std::chrono::microseconds(context_.options.busy_poll_us));
+    return config;
   }
 
   const TrialContext& context_;
