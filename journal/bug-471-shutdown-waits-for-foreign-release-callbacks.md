@@ -10,4 +10,14 @@ messenger waited for the callback.
 **Open.** A messenger of the application still waits for the callbacks of the others, and the guide says so. To tell them apart, each `send` would have to
 mark its payloads and their segments, and each messenger would need its own queue. That cost was not measured.
 
+Three cheaper fixes were considered, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| A messenger waits only for the payloads whose last copy it has destroyed | A program often destroys the last copy itself, just before the shutdown, and then frees what the callback uses. That would turn a deadlock into a rare use after free |
+| A messenger that has never sent a wrapped payload skips the wait | It needs the same check in each `send`, and two messengers that both send them still deadlock |
+| The wait has a timeout | The callback could then run after its memory is freed |
+
+With any fix, a thread that holds the callback's lock still deadlocks in the shutdown of the messenger that has sent the payload. So the rule to release that lock first would stay.
+
 **Tests.** `IsolationTest.ClientEndsWhileAReleaseCallbackOfTheProcessIsBlocked`, and the expected failure `CallerBufferKnownIssueTest`.

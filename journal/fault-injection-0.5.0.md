@@ -26,9 +26,9 @@ delays of up to 800 ms, 30% loss, 2 Mbit/s, pauses, kills, an empty disk, and a 
 | A tenant's stored bytes, and its quota at each version | A sum over the history, on three leaders and after a restore |
 | Each administrative change has one event exactly if it took effect | The quotas and the map, likewise |
 
-Eleven runs of 30 to 120 s, with three and with five monitors, found nothing. One of them began on release 0.4.0 and upgraded each monitor among the faults. Another removed and added monitors.
+Fourteen runs of 30 to 120 s, with three and with five monitors, found nothing. One of them began on release 0.4.0 and upgraded each monitor among the faults. Another removed and added monitors, and one wrote without pause on 16 cores.
 
-In half of the runs, the monitors were built to declare their leader busy at once, so that reads went to followers. A build whose followers ignored the last three entries of a read index
+In five of the runs, the monitors were built to declare their leader busy at once, so that reads went to followers. A build whose followers ignored the last three entries of a read index
 failed the check once in 40 s, so the check sees such a fault, but a rarer one could pass.
 
 **Lasting faults.** Twelve cuts of 16 s each left every client some path to a quorum, such as one follower. No request failed and no lease of 5 s became invalid.
@@ -42,13 +42,18 @@ revoked, and tenant limits changed.
 
 Each process also closed its context at random times with requests outstanding, moved its loops between threads, and used handles after the close. Each release callback freed its buffer.
 
-Seven runs of 40 to 120 s at a light load found nothing besides bug 550. With clients that sent without pause, the first run found bug 552. The second excused requests of a closed context,
-and applied 800,000 others without a late write, a lost callback or a memory error.
+Eight runs of 40 to 120 s at a light load found nothing besides bug 550, and one under ThreadSanitizer found no race in the library. With clients that sent without pause, the first run found bug 552.
+After its fix, a release build applied 886,000 requests under the same seed's faults without a late write or a lost callback.
 
 ## Verdicts
 
 Eight idle daemons stayed `up` through 150 s of faults of the monitors, cuts between daemons and monitors, and stops of the detector's thread alone for up to 12 s.
 A daemon that was paused for 8 s, and returned while that thread was stopped, was not marked down afterward.
+
+## Restarts
+
+A daemon with 150 peers was killed and restarted beside a busy process on its core. The last peer's message arrived after 3.4 to 4.7 s. That was so whether or not the daemon dialed,
+and with a round trip of 200 ms or with 3% loss. Its first start, which is not paced and had no busy process beside it, took 1 s.
 
 ## Suspected by reading, and sound
 
@@ -60,3 +65,5 @@ A daemon that was paused for 8 s, and returned while that thread was stopped, wa
 | A backlogged link misses a reset or a timeout | Its backlog turn is always queued, and takes those first |
 | Pacing delays a handshake without end | Every start time is capped by the end of its 5 s |
 | A monitor of 0.4.0 stores a new field of the map differently | It stores each record's bytes as they came |
+| A snapshot of the store mixes its write buffer with a later state of RocksDB | It is taken again if a generation was sealed or released meanwhile |
+| A sender of 0.4.0 refuses the lower position after a revocation has dropped queued messages | It accepts any position from its last confirmed message on |
