@@ -11,9 +11,9 @@ All of it ran at idle priority beside other work, at load averages of 80 to 190 
 | 151 scripts of earlier bugs, which are [not part of this repository](regression-scripts-0.5.0.md) | 133 passed unchanged and 15 as a port. 077, 081 and 210 failed |
 | `make audit`, seed 1 | 19 of 25 scenarios passed. No scenario lost, duplicated or reordered a message or a write |
 | `make upgrade-test`, which runs `test_previous_release` | Passed |
-| The disks and backups of 0.1.0 to 0.4.0 (`test_released_formats`) | Passed |
+| The disks and backups of 0.1.0 to 0.4.0 (`test_released_formats`) | Passed, on e34479d0 |
 | `make power-loss` | All 27 passed, three of them only in a second run |
-| Monitor simulator, from seed 5,000,000 | `node`: 20,000 passed. `damage`: 10 of 20,000 failed. |
+| Monitor simulator, from seed 5,000,000 | `node`: 20,000 passed. `damage`: 10 of 20,000 failed. `fence`: 1 of 10,000. `core`: 2 of 100,000 |
 | Cluster simulator, from seed 5,000,000 | 2 of 60,000 failed |
 
 ### Every failing run
@@ -33,8 +33,10 @@ All of it ran at idle priority beside other work, at load averages of 80 to 190 
 | Audit `replication` | 12 gaps of 1.0 to 1.4 s in healthy large writes; the limit is 1 s | The same load, and a known issue |
 | Power loss: ext4 `sync_switch` and `writes`, btrfs `first_start` | No quorum within 120 s | Five emulated guests shared one scheduling group, and a disk's verification took up to 50 s. Each passed with a group of its own. Two more guests were stopped by hand for that change |
 | `damage`, 10 seeds | `last_copy`, `no_progress`, `unrepaired_disk` | [Errors of the simulator](changed-checks-0.5.0-final.md#changes-of-this-review), corrected |
+| `core` seeds 5012376 and 5052626 | `crossed_history` | [Bug 566](bug-566-sync-enters-a-later-history.md), fixed |
+| `fence` seed 5006677 | `less_recent_source`, after an interrupted recovery | No write was lost: the more recent log had the same entries, and then only the fork of that recovery. Not corrected, and later commits changed the seed's schedule |
 | Cluster seed 5044356, and the earlier 72114 and 73766 | A message waited for 15 s between healthy daemons | The simulator counted time that had not passed. Corrected |
-| Cluster seed 5040756 | An address had no answer for 15 s, and the cluster was healthy | Open |
+| Cluster seed 5040756 | An address had no answer for 15 s, and the cluster was healthy | The check sampled every 100 ms, and missed a gap of one step between two faults. Corrected |
 
 The ports are those of [the earlier run](regression-scripts-0.5.0.md#ports), written again, and the three above. A second model read all of them and found them as strict, except that
 090 has an easier fault, for which [bug 90](bug-090-limit-exceeded-beside-reconnects.md) has the control. The port of 205 fails on 0.4.0, with 36 dials a second.

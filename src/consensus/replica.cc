@@ -178,8 +178,11 @@ class RaftReplica final : public Replica {
     state_.end_sync();
     if (applied.index > returned_index_) {
       if (applied.term > state_.get_term()) leader_.reset();
+      const Forks forks = state_.get_membership().forks;
       state_.adopt_store(store);
       returned_index_ = applied_index_ = store_durable_index_ = applied.index;
+      // The provider has entered a later history since the request, and a manifest lists no forks.
+      if (state_.get_membership().forks != forks && get_role() != Role::recovering) start_recovery({});
     }
     if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->restart_probing();
   }

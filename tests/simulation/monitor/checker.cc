@@ -137,7 +137,8 @@ void Checker::observe_fence(MonitorId id, Term term, const ReplicaStatus& status
   fenced_logs_[term].try_emplace(id % name_count_, status.is_initialized ? status.last_position : Position{});
 }
 
-// A monitor enters a history only as its source, or by a recovery. It votes only inside its history.
+// A monitor enters a history only as its source, or by a recovery, which a sync can start. It votes only
+// inside its history.
 void Checker::check_history(MonitorId id, const ReplicaStatus& previous, const MemberSets& previous_members) {
   const ReplicaStatus& status = *monitors_[id].status;
   const consensus::HistoryId history = get_last_history(monitors_[id].members);
@@ -152,7 +153,7 @@ void Checker::check_history(MonitorId id, const ReplicaStatus& previous, const M
       scheduler_.report_violation(
           fmt::format("two_sources: monitor {} repeats history {}", id, history.value));
     if (!has_grown) check_source(id, previous.last_position);
-  } else if (previous.role != Role::recovering) {
+  } else if (previous.role != Role::recovering && !(previous.is_syncing && status.role == Role::recovering)) {
     scheduler_.report_violation(
         fmt::format("crossed_history: follower {} accepts an entry of another history", id));
   }

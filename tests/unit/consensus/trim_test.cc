@@ -73,6 +73,17 @@ TEST_F(TrimTest, SyncingFollowerProvidesNothingAndStartsNoElection) {
   EXPECT_EQ(get_last_sent(1, MessageType::append_reply).index, LogIndex{25});
 }
 
+// Seeds 5012376 and 5052626: the leader became the only member, and added another, during the sync.
+TEST_F(TrimTest, FollowerThatInstallsAStoreOfALaterHistoryRecovers) {
+  start_follower();
+  start_sync(make_position(1, 20));
+  Membership membership = config.configured_membership;
+  membership.index = {23};
+  membership.forks = {{.parent = make_position(1, 22), .term = {1}, .id = {7}}};
+  replica->finish_sync({make_position(1, 25), membership}, now);
+  EXPECT_EQ(get_status().role, Role::recovering);
+}
+
 TEST_F(TrimTest, AsksAgainAfterAFailedSync) {
   start_follower();
   start_sync(make_position(1, 20));
