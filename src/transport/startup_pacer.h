@@ -38,7 +38,7 @@ class StartupPacer {
 
  private:
   // With spare CPUs, a wake-up waits for under 0.1 ms.
-  static constexpr int kIntervalPerWait = 40;
+  static constexpr int kIntervalPerWait = 10;
   static constexpr int kSmoothingCount = 8;
 
   RunQueueDelay last_delay_;

@@ -82,7 +82,7 @@ Duration measure_startup(std::size_t dial_count, Duration wait, Duration first_d
 
 TEST(StartupPacerTest, SpreadsDialsOnlyWhileTheyWaitForACpu) {
   EXPECT_LT(measure_startup(200, 20us), 300ms);
-  EXPECT_GT(measure_startup(200, 1ms), 4s);
+  EXPECT_GT(measure_startup(200, 4ms), 4s);
 }
 
 TEST(StartupPacerTest, DelaysNoDialBeyondItsDurationAndFewDialsHardly) {
