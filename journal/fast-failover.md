@@ -130,3 +130,18 @@ Old and new ran side by side, on 8 cores each of a busy machine. Each cell has t
 
 The cost: the report counts each flag of the saturated host as a false verdict, 20 against 7. Its own writes stay slow until a flag has relieved its link.
 A plain quantile of the peers' delays was not built: the limit on `PING`s leaves few samples, and most catch only the end of a spike, so the timeout would fall below the spikes.
+
+The two false mark-downs of `fleet.toml`, and its recovery of over 55 s, were all on one host. It received the busiest session of a `peak` source, which was refused in quiet seconds too, so its link had no capacity for the backlog of a partition.
+
+On 494 machines, 262 false verdicts fell on hosts that had been silent towards two other hosts and the leader, mostly for 0.3 to 1 s, and often on the same ones. A failure looks the same, so only a slower failover would avoid them.
+
+## The guards on 32 cores
+
+`storm-overlap` with `failover = true` for 15 s, seed 21, one run each. "Off" is a build without probes.
+
+| Load | Completed operations, on and off | Retried, on | False verdicts, on | Refused, on and off |
+| --- | --- | --- | --- | --- |
+| As in the workload | 1,947,465 and 1,947,886 | 0.2% | 0 | 0 |
+| Twice that | 3,852,199 and 3,856,566 | 1.1% | 3 | 44,557 and 40,027 |
+
+A pause of 30 s of two hosts of 20 reset no session. Three of nine shortened `zone-loss` runs had one false verdict each; their times were not recorded.

@@ -129,3 +129,14 @@ was not halved.** What did help is [fewer handshakes](dial-congestion.md#crossin
 | The follower dials first, which saves one flight | From 5% less to 6% more in six pairs of runs |
 | A name map without OpenSSL's legacy names | Up to 5% by the profile. It needs a flag for the whole process, which also broke the check of signature strength |
 | A TLS 1.3 state machine of our own, with OpenSSL's X.509 (not built) | About 28% by the profile. That does not halve the cost either, and nobody has reviewed such code |
+
+## The cold start of release 0.5.0
+
+The target was three quarters of release 0.4.0's time, and **it is missed.** 160 daemons of 150 peers on two cores of a busy machine, one run each:
+
+| Release | Time, s | CPU time, s | Handshakes | Connector and TLS threads | Loops | Process start |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 38.1 | 62.7 | 12,000 | 62% | 29% | 7% |
+| 0.5.0 | 39.4 | 63.8 | 12,001 | 56% | 33% | 7% |
+
+Each session has exactly one handshake, and no function has over 1.5% of the time. Only a cheaper handshake than OpenSSL's would save a quarter.

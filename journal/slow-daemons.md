@@ -73,3 +73,9 @@ unless it reports a shortage of CPU.
 | --- | --- |
 | TCP's round-trip time | It includes delayed acks of up to 40 ms, which a busy receiver causes too |
 | A comparison with the daemon's earlier load | A daemon that was fast at 95% of its capacity handles about as many messages when it is saturated |
+With that rule, the same seed was flagged after 1,959 ms, and `peak` then had a p99 of 3.5 ms, against a quiet 2.7 ms. The slow handlers were flagged after 1,762 ms, with 3.3 ms afterwards.
+
+## Two witnesses
+
+Three identical daemons of `examples/object_store`, on one core and without a fault, had a brief flag in one of two runs. A witness with two peers has no measure of their spread, and two witnesses
+sufficed with one report each. The evidence now needs 8 reports, so two witnesses must agree for 3 s more. Four runs afterwards had no flag. Nothing changes for 8 or more witnesses.

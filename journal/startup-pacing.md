@@ -73,3 +73,36 @@ Surviving writes' worst-second p99 of the worse stream, in ms. Each pair is the 
 One run of 9087a9c6 lost about a quarter of its CPU time to the host. `failover` then took 176 and 247 ms, no `slow` daemon had a complete verdict, and `zone-loss` refused 38,042 writes of `peak`.
 In another such run, `storm-full` refused nearly all of `peak`, and `storm-overlap` two thirds.
 On quiet cores (7cfdb2b9, seed 7541), `storm-overlap` had no violation but refused 21,409 writes. 267fb7c refused none, and had 4,977 violations.
+
+## The recovery time, and what remains of the wait
+
+32 cores, with copies of the workloads that have outages of 2 and 7 s. Each row is one run, and `failover` has two restarts in it. Waits are the worse stream's, in ms.
+
+| `failover`, seed 11 | Wait | Recovery, s |
+| --- | --- | --- |
+| Before: 40 times the wait (two runs) | 99, 107; 76, 23 | 3.4, 3.8; 3.1, 3.0 |
+| The connector at nice +4 | 101, 45 | 3.9, 4.2 |
+| The same without pacing | 90, 29 | 2.2, 2.2 |
+| The connector as `SCHED_IDLE`, without pacing | 66, 94 | 2.6, 2.9 |
+| All dials in the first part of the window; 20 times, and polling only from the second saturated window | 71, 80 | 2.3, 2.5 |
+| **All dials in the first part; 10 times** (two runs) | 90, 69; 109, 82 | 1.8, 1.9; 1.9, 1.9 |
+| The same without log lines | 78, 76 | 1.7, 1.7 |
+| The same with log lines, and without rule 4 | 128, 147 | 1.9, 2.1 |
+
+The pace decides the recovery, and not the wait. The second of the crash has 20 to 84 ms, and the seconds of the handshakes under 25 ms. **The wait is in the first 0.15 s of the restart, and misses 80 ms
+in about half of the restarts.** The busiest loop was then runnable, and got almost no CPU time for 80 to 160 ms. Each of the 20 processes needs 25 ms to start, on the machine that also runs the survivors:
+22% for the TLS context, 18% for issuing its certificate, and 12% for dynamic linking. No part is large enough to decide the target. On 25 machines, a restart had no higher p99 than a quiet second.
+
+| `zone-loss` | Seed | Wait at the return | Recovery, s | Refused |
+| --- | --- | --- | --- | --- |
+| Before | 11; 7521 | 587; 1,074 | 5.5; 5.8 | 0 |
+| A limit of 8 s | 11 | 529 | 7.6 | 10,487 |
+| A limit of 7 s, at nice +4 | 11 | 529 | 7.5 | 1,849 |
+| `SCHED_IDLE`, without pacing | 11 | 478 | 9.1 | 7,354 |
+| Nice +4, without pacing | 12 | 3,154 | 4.8 | 0 |
+| **Chosen** | 7521 | 872 | 5.1 | 0 |
+
+With the limit of 5 s, none of nine runs refused a write, and the longest wait was 1,107 ms. The refusals of the slower variants were not among the survivors' writes: a restarted `peak` daemon waits longer for its own sessions.
+The machine has 1 to 3 idle cores during the return. Where it has none, as on 16 cores beside other work, the busiest loop gets 5% of a core, and its writes wait for seconds.
+
+**Wrong guess:** that a lower priority for the handshakes would replace pacing. The load daemons already run at nice 15, so +4 is all that remains, and `SCHED_IDLE` starves the handshakes.

@@ -314,3 +314,18 @@ Shortly before 1088ecc:
 - The isolation matrix: 26 cases on fb290f9 (6% steal time) and 41 on ac5db7f (none), which cover all 60. All 67 runs met their targets. The least margin was with
   100 clients of 4 MiB and no retry: 1.03 s, against 0.21.
 - `storm` on ac5db7f, seed 9390, with 3.7% steal time: 2.69/3.8, 7.86/18.9 and 12.6/29.9.
+
+## Release 0.5.0: the second of a reset
+
+On 32 cores, `mark_down` has 1.5; 2.4 ms against a quiet 1.4; 1.9 (`replication`; `peak`). **`mark_down_reset` misses three times that,** with 11.8; 15.2 ms.
+
+`WakeupLimiter` polls at 6 ms after one saturated window, which is after a reset's burst has ended. Each row is one run of seed 11 with two resets and one drop.
+
+| Variant | Reset | Reset | Drop | A restart in `failover` |
+| --- | --- | --- | --- | --- |
+| Unchanged | 12.3; 15.5 | 12.6; 11.5 | 11.5; 11.5 | 109, 82 |
+| Without that rule | 7.3; 8.0 | 5.5; 14.9 | 5.1; 7.1 | 128, 147 |
+| 1.5 ms after the first window, and a lifetime of one window | 8.3; 11.8 | 6.8; 15.7 | 5.0; 12.8 | 120, 103 |
+| Only from the second window | 9.2; 16.8 | 6.7; 13.1 | 5.0; 16.0 | 71, 80, with another pace |
+
+The rule doubles the wait of `replication`. But no variant brings `peak` to the target, and the restart needs the rule, so it stays. The limit is the one that release 0.3.0 found: the burst of 350 ms of CPU time, and the busiest loop's equal share.

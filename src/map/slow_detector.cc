@@ -14,6 +14,8 @@ namespace {
 // Each witness counts with one period only, or those of a short stall would add up.
 constexpr Duration kResponseReportLifetime = kStatusInterval + 2 * kForwardInterval;
 constexpr std::uint64_t kMinResponseCount = 32;
+// Each witness reports once in kStatusInterval. Few of them can agree by chance for one or two periods.
+constexpr int kMinReportCount = 8;
 // A daemon is busy if it handles this multiple of the median daemon's messages.
 constexpr std::uint64_t kBusyMultiple = 3;
 // A delay on its path also slows its own requests by this share, and a queue before its handlers does not.
@@ -127,7 +129,10 @@ std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {
       const double weight = evidence->second.weight_sum / static_cast<double>(evidence->second.witness_count);
       *daemon.evidence_duration += std::chrono::duration_cast<Duration>(weight * elapsed);
     }
-    const bool is_proven = daemon.evidence_duration >= min_evidence_duration;
+    const bool is_proven =
+        has_evidence && *daemon.evidence_duration >= min_evidence_duration &&
+        (*daemon.evidence_duration + kStatusInterval) * static_cast<int>(evidence->second.witness_count) >=
+            kMinReportCount * kStatusInterval;
     slow_count += is_proven || daemon.entry->is_slow ? 1 : 0;
     if (is_proven && !daemon.entry->is_slow) {
       verdicts.push_back({daemon.entry->name, true,

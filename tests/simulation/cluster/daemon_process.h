@@ -45,7 +45,7 @@ struct DaemonSlot {
   bool is_certificate_refused = false;   // By the monitors and by the probes of its keys.
   bool ignores_crash_queries = false;    // As if each were lost.
   Duration probe_timeout = 100ms;
-  std::uint64_t load_factor = 1;  // Multiplies the messages that it receives.
+  std::uint64_t load_factor = 1;  // Multiplies the messages and responses that it receives.
   // Each of its sessions has this many unwritten messages, and one more for each step until that time.
   std::uint64_t constant_backlog_count = 0;
   TimePoint backlog_end_time;

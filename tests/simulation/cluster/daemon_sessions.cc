@@ -206,7 +206,7 @@ void DaemonProcess::run_peer_probe(std::size_t peer_index, bool can_answer) {
     sample.has_answered_peer = peer.remote->has_traffic(slot_.index);
     peer.delivered_count += sample.has_answered_peer || has_traffic(peer_index) ? slot_.load_factor : 0;
     if (!has_traffic(peer_index)) return;
-    ++sample.response_count;
+    sample.response_count += static_cast<std::uint32_t>(slot_.load_factor);
     const DaemonSlot& slot =
         slot_.is_slowness_on_path && slot_.slowness_count > 0 ? slot_ : slots_[peer_index];
     sample.min_response_time =

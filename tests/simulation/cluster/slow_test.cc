@@ -47,6 +47,15 @@ TEST_P(SlowDaemonTest, ShortStallsAreNoSlowness) {
   }
 }
 
+TEST_P(SlowDaemonTest, TwoWitnessesMustAgreeForSeveralSeconds) {
+  start_settled_cluster({.host_count = 3, .daemons_per_host = 1});
+  for (const std::size_t index : make_indexes(3)) world->get_slot(index).load_factor = 2;
+  world->slow_down_daemon(0, 3s);
+  EXPECT_FALSE(wait_until_slow(true, 10s));
+  world->slow_down_daemon(0, 10s);
+  EXPECT_TRUE(wait_until_slow(true, kSlowBound + 3s));
+}
+
 TEST_P(SlowDaemonTest, BacklogAfterAPauseIsNoSlowness) {
   start_settled_cluster();
   world->pause_daemon(0, 2s);
