@@ -69,9 +69,13 @@ void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer) {
 }
 
 // A link gets one time slice for each multiple of the lowest weight in its channel's weight. What the
-// handlers of a slice have sent leaves at its end.
+// handlers of a full slice have sent leaves at its end.
 TimePoint Shard::dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePoint now) {
-  TimePoint slice_end = now + TurnAllocator::kTimeSlice;
+  const TimePoint started_at = now;
+  const bool is_short = turn == Turn::regular && !backlogged_.empty();
+  const Duration slice = is_short ? TurnAllocator::kShortTimeSlice : TurnAllocator::kTimeSlice;
+  TimePoint slice_end = now + slice;
+  std::uint32_t event_count = 0;
   std::uint32_t slice_count = 0;
   bool is_turn_over = false;
   bool needs_backlog_turn = false;
@@ -79,14 +83,16 @@ TimePoint Shard::dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePo
     const Channel channel = event->message.channel;
     run_handler([&] { dispatch_event(handlers_, *event); });
     now = Clock::now();
-    if (now < slice_end) continue;
-    now = flush_output();
-    slice_end = now + TurnAllocator::kTimeSlice;
+    ++event_count;
+    if (now < slice_end || (is_short && event_count < TurnAllocator::kMinShortTurnEventCount)) continue;
+    if (!is_short) now = flush_output();
+    slice_end = now + slice;
     const std::uint32_t relative_weight =
         config_.channel_weights[channel] / std::ranges::min(config_.channel_weights);
     is_turn_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices);
   }
   if (needs_backlog_turn) backlogged_.push_back(std::move(link));
+  if (needs_backlog_turn && turn == Turn::regular) turn_allocator_.record_new_backlog(now - started_at);
   return flush_output_if_due(now);
 }
 

@@ -8,7 +8,7 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
+#include <cstdint>
 
 #include "seqlink/types.h"
 
@@ -21,8 +21,15 @@ enum class Turn : std::uint8_t { regular, backlog };
 class TurnAllocator {
  public:
   static constexpr Duration kTimeSlice = std::chrono::microseconds(500);
+  // Of regular turns beside a backlog. The queues of many flooded links can run empty and fill again
+  // together, and a full slice for each would make that round as long as if there were no backlog turns.
+  static constexpr Duration kShortTimeSlice = std::chrono::microseconds(100);
+  // A link's channels alternate, so this reaches the message beside a flooded channel.
+  static constexpr std::uint32_t kMinShortTurnEventCount = 2;
 
   void record_regular_turn() { ++regular_turn_count_; }
+  // A regular turn of that duration has left a backlog, so it was no other work.
+  void record_new_backlog(Duration duration) { round_started_at_ += duration; }
   // Call after a round's other work. Backlog turns may start until the result, and the first one always does.
   [[nodiscard]] TimePoint get_backlog_deadline(TimePoint now) const {
     // A sleep or a delay of the thread itself is no work.

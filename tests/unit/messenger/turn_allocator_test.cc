@@ -26,6 +26,17 @@ TEST(TurnAllocatorTest, FloodOfALoopThatKeepsUpGetsNoSecondSlice) {
   EXPECT_LT(get_backlog_time(10, 400us), TurnAllocator::kTimeSlice);
 }
 
+TEST(TurnAllocatorTest, TurnsThatStartABacklogAreNoOtherWork) {
+  TurnAllocator allocator;
+  const TimePoint started_at = TimePoint() + 1h;
+  allocator.end_round(started_at);
+  for (int count = 0; count < 12; ++count) {
+    allocator.record_regular_turn();
+    allocator.record_new_backlog(200us);
+  }
+  EXPECT_EQ(allocator.get_backlog_deadline(started_at + 2500us), started_at + 2600us);
+}
+
 TEST(TurnAllocatorTest, SleepOrDelayOfTheThreadFreesNoSlice) {
   EXPECT_EQ(get_backlog_time(0, 1s), 0s);
   EXPECT_EQ(get_backlog_time(2, 1s), 2 * TurnAllocator::kTimeSlice);
