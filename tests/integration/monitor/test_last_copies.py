@@ -10,15 +10,15 @@ from test_damaged_files import SEGMENT_PATTERN, SEQLINK_MONITOR, Cluster, flip_b
 from volumes import remove_write_marker
 
 
-# The log shows "archived-key" as committed only if two further writes follow it.
-@pytest.mark.parametrize("following_keys", [["next-key", "last-key"], ["last-key"]])
-def test_archive_outlasts_an_undetected_rollback_of_another_disk(process_group, tmp_path, following_keys):
+# The log is cut either after later writes, or before the first record that shows "archived-key" as committed.
+@pytest.mark.parametrize("cut_marker", [b"last-key", b"SQLG"])
+def test_archive_outlasts_an_undetected_rollback_of_another_disk(process_group, tmp_path, cut_marker):
     cluster = Cluster(process_group, tmp_path / "cluster", 3)
     cluster.stop_monitors()
     data_directory = cluster.get_volume(1).parent
     shutil.copytree(data_directory, tmp_path / "copy")
     cluster.start_monitors([0, 1])
-    for key in ("first-key", "archived-key", *following_keys):
+    for key in ("first-key", "archived-key", "next-key", "last-key"):
         cluster.put_value(key)
     cluster.stop_monitors(signal_number=signal.SIGKILL)
     shutil.rmtree(data_directory)
@@ -26,7 +26,8 @@ def test_archive_outlasts_an_undetected_rollback_of_another_disk(process_group, 
     remove_write_marker(data_directory)
     cluster.flip_bit_in_log(0, b"first-key")
     segment = max(cluster.get_volume(0).glob(SEGMENT_PATTERN))
-    segment.write_bytes(segment.read_bytes().partition(b"last-key")[0])
+    contents = segment.read_bytes()
+    segment.write_bytes(contents[: contents.index(cut_marker, contents.index(b"archived-key"))])
     # This creates a second archive, which is judged with the first and holds no lost write.
     shutil.copytree(cluster.get_volume(2) / "db-2", cluster.get_volume(0) / "db-9")
     cluster.start_monitors()
