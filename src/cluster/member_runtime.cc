@@ -51,7 +51,7 @@ MemberRuntime::MemberRuntime(ClusterConfig config, ClusterHandlers cluster_handl
       config_(std::move(config)),
       cluster_handlers_(std::move(cluster_handlers)),
       prober_(config_.messenger.listen_address.ip, get_revoked_keys(),
-              [this] { return messenger_->list_sessions(); }) {}
+              [this] { return list_sessions(/*include_round_trip_time=*/true); }) {}
 
 MemberRuntime::~MemberRuntime() { shutdown(); }
 
@@ -299,7 +299,8 @@ TimePoint MemberRuntime::run_timers(TimePoint now) {
 
 // The entry of an ended session has no peer_name, because it is no evidence about a path.
 std::vector<SessionStatus> MemberRuntime::list_sessions(bool include_round_trip_time) const {
-  std::vector<SessionStatus> sessions = messenger_->list_sessions(include_round_trip_time);
+  std::vector<SessionStatus> sessions =
+      detail::ProbeAccess::list_active_sessions(*messenger_, include_round_trip_time);
   for (SessionStatus& ended_session : messenger_->list_unfinished_sessions())
     sessions.emplace_back(std::move(ended_session)).peer_name.clear();
   return sessions;

@@ -57,7 +57,8 @@ bool PeerObserver::match_sessions(const std::vector<SessionStatus>& sessions) {
     if (next == peers_.end() || next->first != session.peer_name) {
       const map::MapEntry* entry = map_.find_entry(session.peer_name);
       if (entry == nullptr) continue;
-      next = peers_.try_emplace(entry->name, PeerState{.entry = entry}).first;
+      next = peers_.try_emplace(entry->name, PeerState{.entry = entry, .history = &histories_[entry->name]})
+                 .first;
     }
     next++->second.session = &session;
   }
@@ -169,7 +170,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
   for (auto& [name, peer] : peers_) {
     const SessionStatus& session = *peer.session;
     const map::MapEntry& entry = *peer.entry;
-    PathHistory& history = histories_[name];
+    PathHistory& history = *peer.history;
     history.record_session(session, entry, now);
     peer.state_epoch = entry.state_epoch;
     peer.evidence_start_time = history.get_start_time();
@@ -220,7 +221,7 @@ void PeerObserver::report_congested_paths_as_slow(TimePoint now) {
     PathFlags timeout_flags = peer.flags & (map::kSilent | map::kNoProgress);
     if ((peer.flags & map::kMisaddressed) == 0) timeout_flags |= peer.flags & map::kUnreachable;
     if ((peer.flags & map::kClientMisaddressed) == 0) timeout_flags |= peer.flags & map::kClientUnreachable;
-    PathHistory& history = histories_.at(name);
+    PathHistory& history = *peer.history;
     history.record_path_state(peer.session->round_trip_time,
                               peer.entry->state == DaemonState::up && timeout_flags != 0, now);
     if (!history.may_be_congested(now)) continue;

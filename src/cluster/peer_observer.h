@@ -70,6 +70,7 @@ class PeerObserver {
   struct PeerState {
     const map::MapEntry* entry = nullptr;
     const SessionStatus* session = nullptr;  // During measure_paths only.
+    PathHistory* history = nullptr;          // In histories_, where it expires only without a session.
     MapEpoch state_epoch;
     TimePoint evidence_start_time;  // When this daemon first saw the peer at state_epoch.
     bool is_selected = false;       // By select_observed_peers.

@@ -136,6 +136,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   [[nodiscard]] const std::string& get_name() const ABSL_NO_THREAD_SAFETY_ANALYSIS {
     return peer_.get_name();  // Immutable.
   }
+  // A stale address only wastes the prefetch.
+  void prefetch_session() const { prefetch_object(latest_session_.load(std::memory_order_relaxed)); }
   [[nodiscard]] Runtime& get_runtime() const { return *runtime_; }
   [[nodiscard]] Shard& get_shard() const { return shard_; }
 
@@ -214,6 +216,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
 
   const std::shared_ptr<Runtime> runtime_;
   Shard& shard_;
+  std::atomic<const session::SessionState*> latest_session_ = nullptr;  // It may have been destroyed.
   std::atomic<bool> is_blocklisted_ = false;  // Permanent: a client has one link for each session.
 
   // A submission changes only these two, so they have cache lines of their own.

@@ -255,9 +255,11 @@ void LivenessTracker::update_silence(TimePoint now) {
 // While TCP delivers a backlog, the peer cannot have answered what is at its end, so the connection is kept.
 // That is no sign of life: the kernel of a paused peer acknowledges too, but within one tick.
 void LivenessTracker::update_send_progress(TimePoint now) {
-  const Duration stall =
-      context_.session->has_data_in_flight() ? context_.session->get_transmit_stall(now) : Duration::zero();
-  if (!is_streaming() || std::max(silence_, stall) < keepalive_interval_ / 2) {
+  const bool has_data = context_.session->has_data_in_flight();
+  const Duration stall = has_data ? context_.session->get_transmit_stall(now) : Duration::zero();
+  // An idle peer's keepalive takes nearly a whole interval, and a sample costs two system calls.
+  const bool needs_early_sample = has_data || base_round_trip_time_ == Duration::max();
+  if (!is_streaming() || std::max(silence_, stall) < keepalive_interval_ / (needs_early_sample ? 2 : 1)) {
     connection_.send_position = {};
     return;
   }

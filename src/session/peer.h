@@ -63,6 +63,8 @@ class Peer {
                        ReleasedBy released_by = ReleasedBy::handler);
   // Precondition: handle_local_pause has reported any pause before `now`.
   [[nodiscard]] SessionStatus get_status(const SessionState& session, TimePoint now) const;
+  // If the peer is a client whose session has no oldest_work_number, returns its messages_delivered.
+  [[nodiscard]] std::optional<std::uint64_t> get_idle_client_delivery_count() const;
   void add_metrics(MessengerMetrics& metrics) const;
   void add_tenant_status(TenantStatuses& statuses) const { flow_.add_tenant_status(statuses); }
   // Whether it has neither a connection nor a handshake in progress.

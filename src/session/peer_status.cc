@@ -65,6 +65,13 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
   return status;
 }
 
+std::optional<std::uint64_t> Peer::get_idle_client_delivery_count() const {
+  const auto has_work = [](const ChannelState& channel) { return channel.receiver.get_work_number() != 0; };
+  if (!context_.is_peer_client || !context_.session || context_.session->channels.has_channel(has_work))
+    return std::nullopt;
+  return context_.counters.messages_delivered;
+}
+
 void Peer::add_metrics(MessengerMetrics& metrics) const {
   metrics.messages_accepted += context_.counters.messages_accepted;
   metrics.messages_delivered += context_.counters.messages_delivered;
