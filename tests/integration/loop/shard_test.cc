@@ -185,7 +185,7 @@ TEST(OutputBacklogTest, DescriptorStaysReadableUntilEveryLinkHasSent) {
   std::vector<Session> sessions;
   for (std::size_t index = 1; index <= 2 * detail::FlushLimiter::kMinLinkCount + 1; ++index) {
     sessions.push_back(
-        node.connect_to(peers.emplace_back(environment.make_config(fmt::format("daemon.{}", index)))));
+        node.connect_to(peers.emplace_back(environment.make_config("daemon." + std::to_string(index)))));
     ASSERT_TRUE(sessions.back().send(make_message(0)));
     ASSERT_TRUE(loops.run_until([&] { return peers.back().get_delivery_count() == 1; }));
   }
