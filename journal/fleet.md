@@ -337,3 +337,8 @@ got at most 0.02 cores, and its files could be fetched only at the second attemp
 With that host listed as cut off for the whole run, the report has no violation. That is weaker than a pass, because an external fault in every second also empties the `healthy_*` figures.
 It does answer the question: the longest other reconnect took 7.7 s, against 13.1 s before the fix, and surviving writes waited 0.59 s in the power loss, against 2.6 s. The other hosts had 262 false verdicts.
 The power loss came at 29 s instead of 38, by a mistake in the schedule.
+
+### The questions for 200 machines, a third time
+
+The three questions stand. Since the last run, admission counts TCP's round-trip time and refuses only against a queue that refusals shorten, and a host with a saturated link can be flagged.
+Both were reproduced on one machine first, with uneven packet rate limits.
