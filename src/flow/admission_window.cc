@@ -205,8 +205,10 @@ void AdmissionWindow::update_limited_state(TimePoint now) {
   const auto admitted_count = static_cast<double>(position_.accepted_count - last_refused_count_);
   if (now - refused_at_ >= kLimitTimeout + last_delay_ && !has_queue) {
     state_ = State::open;
-  } else if (admitted_count > 2 * (limit_ + kMinSampledCount)) {
-    state_ = State::capped;  // Otherwise a short pause in each second would keep the limit.
+  } else if (admitted_count > 2 * (limit_ + kMinSampledCount) && last_delay_ <= target_delay_ / 8) {
+    // Otherwise a short pause in each second would keep the limit. While a shared queue remains, the larger
+    // backlog that a cap tolerates would only lengthen it.
+    state_ = State::capped;
   }
 }
 
