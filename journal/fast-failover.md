@@ -125,6 +125,8 @@ Old and new ran side by side, on 8 cores each of a busy machine. Each cell has t
 | 1 | Rule 1 | 1,328; 1,163 | 7,516; 2,143 | 683 | 488 |
 | 2 | Before | 2,542; 5,616 | Refused; 5,369 | 2,043 | 1,882 |
 | 2 | Both rules | 1,305; 1,155 | 2,819; 1,040 | 618 | 219 |
+| 1 | And admission that allows for TCP's round trip | 1,328; 1,511 | 1,275; 1,544 | 27 | 16 |
+| 2 | The same | 1,344; 1,189 | 1,342; 1,074 | 56 | 9 |
 | 2, without the slow host | Before | 1,285; 1,140 | 1,023; 1,040 | 0 | 0 |
 | 2, without the slow host | Both rules | 1,280; 1,125 | 1,040; 990 | 0 | 0 |
 
@@ -143,5 +145,8 @@ On 494 machines, 262 false verdicts fell on hosts that had been silent towards t
 | --- | --- | --- | --- | --- |
 | As in the workload | 1,947,465 and 1,947,886 | 0.2% | 0 | 0 |
 | Twice that | 3,852,199 and 3,856,566 | 1.1% | 3 | 44,557 and 40,027 |
+
+The `fleet` profile ran only with 160 daemons, as `saturated-link.toml` without its slow host (seed 31). It completed 359,662 and 359,552 operations, retried 0.5%, and had no false verdict.
+Seed 2 had one in the warm-up, on a busy machine, both before and after these changes. Its cause is unknown.
 
 A pause of 30 s of two hosts of 20 reset no session. Three of nine shortened `zone-loss` runs had one false verdict each; their times were not recorded.
