@@ -65,8 +65,27 @@ What failed:
 - Counting the calls that wait for a stuck replica refused the next burst of their session. Overtaken calls do not count, and an idle window opens.
 - The length of the loop's own round was considered as a signal. Just below the capacity, the rounds of single processes reach 450 ms, so it cannot tell overload from the kernel's scheduling.
 
-**Open: the start of a sudden overload.** Nothing may be refused before a delay of 300 ms, because waits below the capacity reach that too. At four times the capacity, that admits 1.2 s of work,
-and a source on the dispatch thread adds one or two rounds. So the first messages cannot meet 1 s unless loads just below the capacity are refused now and then.
+## The start of a sudden overload
+
+**This misses the aim of 1 s.** A trace of 60 daemons at four times their capacity showed why. A source on the dispatch thread starts what is due once in each round, so each round is four times as long as the last.
+The first late sample came after 0.5 s, with 12 to 16 writes in each of 3,540 sessions, which is already over a second of work. The margin of 8 above that count then admitted as much again.
+
+Client writes on four cores, with all 32 busy, so that the capacity was about 48,000 a second. Two runs each; admitted p99 from second 1, in ms:
+
+| Cap | 2.5 times | 5 times | Refused at the capacity |
+| --- | --- | --- | --- |
+| Margin 8, enforced at twice the target | 2,819; 1,544 | 3,691; 3,288 | 4,675; 9 |
+| Margin 8, with the tolerance of bug 520 | 2,013; 1,913 | 4,161; 2,751 | 1,449; 0 |
+| No margin once a sample takes 375 ms | 1,778; 1,376 | 1,812; 3,490 | 5,553; 2,417 |
+| And a margin of 4 before that | 2,349; 1,107 | 2,416; 2,684 | 11,454; 5,586 |
+| And samples from 4 messages on | 1,242; 1,275 | 1,409; 1,879 | 17,516; 1,753 |
+
+Each step trades refusals near the capacity for the first waits. The margin now falls with the sample's age, from 8 to 2 at four times the target, which lies between the second and third rows.
+
+| Rejected by reasoning | Why |
+| --- | --- |
+| Refuse a large batch before any sample is late | It would also refuse the burst that follows a short stall, at any load |
+| One window for the whole process | Its counts would need no margin. But the first late sample still comes after the second round, and a load just below the capacity looks the same until then |
 
 A delay with another cause than a queue is the subject of [bug 520](bug-520-refusals-without-a-queue.md), which also changed when the first message is refused.
 

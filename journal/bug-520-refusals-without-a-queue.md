@@ -25,10 +25,25 @@ One session offers 1,000 messages a second in the simulator's CPU model, far bel
 2. Nothing is refused until the backlog exceeds what the session completes in 750 ms. This replaces the rule that a sample must take twice the target, and so also
    refuses a sudden overload earlier: at four times the capacity, the first seconds' p99 fell from 1,350 to 835 ms for one session, and from 2,498 to 1,681 ms for client writes.
    It needs the throughput from before the backlog, so a busy session keeps its window.
-3. The limit ends once the sender has stayed below it for two windows, not only after a second.
+3. The limit ends once the sender has stayed below it for two windows and a message was prompt, not only after a second. Without the second condition, sessions of a lasting dense overload kept returning to the
+   tolerance of rule 2: 32 daemons on two cores had a p99 of 1,107 and 1,476 ms, against 570 to 654 with it, and 445 to 554 before all these changes.
 4. If two or more samples stay late under a limit that is far below the earlier throughput, their delay becomes the base, and at least 600 ms.
 
 The last column is from the order of the experiments and the traces. The changes were not each removed from the final code.
+
+Traces of real processes then showed two more causes. 40 daemons ran on a path with round trips of 40 to 80 ms and stalls of 150 to 450 ms, with a partition of 21 s.
+
+| Cause | Change | Refused operations, one run each |
+| --- | --- | --- |
+| | Before all of this, in 83 s | 433 to 504 |
+| | Rules 1 to 4, in 50 s | 205 |
+| The memory limits refused briefly while the outage's backlog drained, which started the limit | The backlog must stay large for a whole sample of 750 ms | 107 to 146, with the next row |
+| TCP's estimate is stale during a retransmission timeout | The time since the last acknowledgement counts then, and a much longer path ends a cap | |
+
+The remaining limits began within 1.3 s after the partition, or at its start. Plain TCP refused nothing there, and needed 20 to 27 s to recover, against 2 to 5 s.
+
+`storm-overlap` on 32 cores, shortened to 15 s, refused 122,310 `peak` writes before and 32,304 after rules 1 to 4. Under heavy steal time it refused 879,718 and 113,826, and the second run had 132 writes of over 5 s.
+Its `peak` sources are really overloaded for a while, so it cannot both refuse nothing and keep waits under 1 s.
 
 ## What failed
 
@@ -47,4 +62,4 @@ which are all late at their minimum. It is refused only once its backlog would t
 
 **Cost.** At 1.1 times the capacity, the backlog now grows to 750 ms before each cut, so the p99 is 730 ms instead of 160. The share that is refused is the same.
 
-**Tests.** `DelayWithoutQueueTest`, and `SlowLoopTest.SendersThatJoinInTurnRaiseNoBaseDelay`.
+**Tests.** `LightSessionKnownIssueTest` is the expected failure. `DelayWithoutQueueTest`, and `SlowLoopTest.SendersThatJoinInTurnRaiseNoBaseDelay`.

@@ -17,6 +17,19 @@ Which of the narrowed promises on memory can be restored. These are arguments, e
 | A lossy link evicts healthy clients while memory is short | A client that loses two retransmissions is silent for over 0.6 s, as is one that is cut off. The daemon has seen the same in both cases, and the second must free its memory within 1 s |
 | A client with writes for a stuck and a healthy replica can have a second gap | Its next request needs inbox memory before the daemon can see its target. Until then it equals the retries of the other rejected clients, so no order of their turns serves it first in every run |
 
+## A second reading
+
+Another model read these arguments against the code, for the rows of the known issues.
+
+| Row | Result |
+| --- | --- |
+| A `send` behind deferred messages; evictions on a lossy link; the second gap | The arguments hold. They are now [limits in the manual](../docs/reference/session-limits.md#limits-of-isolation) |
+| A forward to a stuck peer | Holds for a message that may not fail. A call may, and is the remedy. Now in the manual |
+| Many readers | A limit of the interface: their replies may not be dropped, none of them is stuck, and any further request may have a reply of the maximum size. So dispatch stops, or replies fail. Now in the manual |
+| A replica whose workers hang | Only its first second is proven. It stays a known issue |
+| Deferred replies to paused daemons that hold the inbox | Not proven: it follows from the promise that a request stays unconfirmed until its reply is accepted, and that promise could change. It stays |
+| Small payloads that keep pages; a large reset notice without memory; a path that lengthens during a replay; Python servers with many replies | Each has a part that is a limit, and a part that is only not built. They stay |
+
 ## Reserved replies
 
 A call that declares `max_reply_bytes` could wait for its reply's memory before its dispatch, so that many readers could not fill the send limit. It is not built.
@@ -26,9 +39,9 @@ A call that declares `max_reply_bytes` could wait for its reply's memory before 
 | The request's credit | It changes a message's cost, which both sides must agree on, also for messages that were accepted before the session connected. It needs the sweep of a million seeds |
 | The inbox, at the dispatch | Undispatched requests can fill the inbox while they wait for it: a deadlock |
 | A third budget, at the dispatch | No deadlock, and the smallest change. But it adds a set of rules and removes none, because calls without a declaration must keep working |
-| A size learned from earlier replies | It misses the first burst, which is the case of `BacklogKnownIssueTest.ManyReadersThatKeepUpStopNoWrite` |
+| A size learned from earlier replies | It misses the first burst, which is the case of `BacklogLimitTest.ManyReadersThatKeepUpStopNoWrite` |
 
-None of them ends a known issue for a program that does not change.
+None of them ends a known issue for a program that does not change. A program that can declare its replies' sizes can also bound them in flight, which is today's remedy. So it stays unbuilt.
 
 ## Review
 

@@ -128,7 +128,12 @@ longer occurred in 150,000 seeds, and has no test. The other 71 are detected.
 | `replay_batch_ignores_pong` | 5 | P3 |
 | `finished_dial_is_not_cancelled` | 95 | P3 |
 
-## Seed 3073913
+## Seeds that failed in later sweeps
 
-A call failed with `unavailable`, and the checker saw no shortage of memory. The library was right: a grant of 1,176 bytes made memory short, and the four withdrawals that followed ended the shortage
+**3073913.** A call failed with `unavailable`, and the checker saw no shortage of memory. The library was right: a grant of 1,176 bytes made memory short, and the four withdrawals that followed ended the shortage
 within the same step. The checker sampled only between steps. It now also samples whenever the library reads the clock, which each withdrawal does before it releases its memory.
+
+**4074899.** A stuck client was evicted although no worker waited for it any more. The library learns the end of such a wait only when the deferral gate opens, so the checker accepts a wait within the last 750 ms.
+That left out the rounding of a tick, and is now 800 ms.
+
+**4108857** still fails, also without the changes to admission. It is [the second gap](bug-147-second-gap-after-a-rejection.md) of a client with mixed writes: 1,500 ms, above even that scenario's wider bound.

@@ -1,4 +1,5 @@
 // Admission by delay, in processes that are short of CPU time.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -98,6 +99,33 @@ INSTANTIATE_TEST_SUITE_P(Patterns, MeshOverloadTest,
                          testing::Values(LoadPattern::echo, LoadPattern::client_write), [](const auto& test) {
                            return test.param == LoadPattern::echo ? "Echo" : "ClientWrite";
                          });
+
+// The capacity is about 3,500 writes a second.
+TEST(SuddenOverloadKnownIssueTest, FirstWritesWaitForAtMostOneSecond) {
+  LoadCluster cluster(2, {.daemon_count = kDaemonCount, .core_count = 1});
+  for (std::size_t index = 0; index < kDaemonCount; ++index) {
+    cluster.add_source({.process_index = index,
+                        .pattern = LoadPattern::client_write,
+                        .operations_per_second = 4 * 3500.0 / kDaemonCount});
+  }
+  cluster.run_for(4s);
+  const Duration p99_wait = cluster.take_results().get_wait_percentile(99);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_wait / 1ms, 1000), "p99_wait");
+}
+
+// With so few messages in flight, the session looks like one of a dense overload.
+TEST(LightSessionKnownIssueTest, LimitThatDoesNotShortenTheDelayEnds) {
+  LoadCluster cluster(1, {.record_cost = 5us, .handler_cost = 5us});
+  cluster.enable_sender_threads(0);
+  cluster.add_source({.operations_per_second = 60});
+  for (const Duration delay : {0ms, 300ms, 1000ms, 1000ms}) {
+    std::ignore = cluster.take_results();
+    cluster.set_scheduling_delay(1, delay);
+    cluster.run_for(4s);
+  }
+  const std::size_t refused_count = cluster.take_results().refused_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+}
 
 // Each round of a loop takes about a second.
 TEST(DenseOverloadTest, RareProgressDoesNotEndTheLimit) {

@@ -113,9 +113,10 @@ void Link::update_eviction_state() {
     return account.get_used_bytes() > account.get_standing_bytes();
   };
   eviction_state_.is_send_memory_short |= owner.send_budget.is_short();
-  // The library learns that a thread has stopped waiting only when the deferral gate opens.
+  // The library learns that a thread has stopped waiting only when the deferral gate opens. The
+  // eviction follows that wait after kStuckTimeout and the rounding of one tick.
   eviction_state_.has_send_waiter |=
-      owner.application.get_calls().get_worker_wait_time(*current_session) >= get_time() - 750ms ||
+      owner.application.get_calls().get_worker_wait_time(*current_session) >= get_time() - 800ms ||
       owner.send_budget.has_other_waiter(*this);
   eviction_state_.is_blocking_inbox |= owner.inbox_budget.get_pressure()->blocked_count > 0 &&
                                        current_session->channels.has_channel(holds_requests);

@@ -62,7 +62,7 @@ TEST(StuckReplicaSeedTest, ManyStuckReplicasDelayNoHealthyClient) {
 
 // Every second write of the client is for a stuck replica. After the first rejection, its next write waits
 // for the inbox among the retries of 22 other clients.
-TEST(RejectedClientKnownIssueTest, WritesToAHealthyReplicaHaveOneGapOfAtMostOneSecond) {
+TEST(RejectedClientLimitTest, WritesToAHealthyReplicaHaveOneGapOfAtMostOneSecond) {
   constexpr std::uint64_t kSeed = 1251155;
   Options options = draw_options(kSeed);
   ASSERT_EQ(options.primary_trouble, PrimaryTrouble::mixed_writes);
@@ -97,6 +97,9 @@ TEST(SessionRegressionTest, LostResumeDoesNotRestartSessionTimeout) { EXPECT_NO_
 
 // A grant made memory short, and the withdrawals that followed ended the shortage within the same step.
 TEST(SessionRegressionTest, ShortageWithinOneStepExplainsAWithdrawal) { EXPECT_NO_THROW(run_seed(3073913)); }
+
+// A client was evicted 759 ms after it had paused, for a worker that had stopped waiting meanwhile.
+TEST(SessionRegressionTest, EvictionCheckAllowsTheRoundingOfATick) { EXPECT_NO_THROW(run_seed(4074899)); }
 
 TEST(SessionDeterminismTest, SeedReproducesItsTrace) {
   const auto capture_trace = [](std::uint64_t seed) {
