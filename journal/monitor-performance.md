@@ -286,3 +286,38 @@ A lone write still takes one `fdatasync`, three round trips and eight wake-ups i
 
 On 16 shared cores, two alternating runs with 256 clients gave 18,400 and 20,300 writes/s against etcd's 11,200 and 11,500, and 15,300 and 16,300 two-key transactions/s against 5,300.
 A sync of 768 MiB under 1,000 writes/s ran at 644 and 683 MiB/s with 59 MiB resident in the requester, where `dd` wrote 739 MiB/s.
+
+## Release 0.5.0: the write buffer and the allocator
+
+**Profile.** With 256 clients, each monitor's apply thread was 65% busy at 30 us a write. RocksDB's skip list took 40% of that, and the write cache 15%. The leader's two loops were each a third busy, so no thread was saturated:
+256 requests in flight pass the stages one after another, and the rate is their number divided by the sum of the stages. On tmpfs the rate was the same, so the disk was no limit.
+
+All figures here are from 16 cores of a machine whose other cores were compiling. Each cell lists alternating runs.
+
+| Change | Writes/s without, and with it | Two-key transactions/s | Kept |
+| --- | --- | --- | --- |
+| `WriteBuffer`: another thread inserts 1 MiB of batches at once, and only the last version of each retry record | 20,600, 18,900, 19,700; 20,600, 21,800, 21,300. On a quieter machine 26,400, 30,500; 33,700, 33,300 | 23,500, 24,100; 26,900, 26,900 | Yes |
+| Then applying 16 or 48 entries at a time, so that the stages overlap | 33,700, 33,300; 34,500, 34,300 and 32,800, 33,200 | No change | No, as in release 0.1.0 |
+| Then jemalloc, preloaded into the clients too. `malloc` and `free` had become 30% of the apply thread, and 19% of the clients' loop | 32,800, 33,200; 33,000, 40,800 | 25,600, 26,800; 33,900, 33,100 | Yes, for `seqlink-monitor` alone |
+
+The buffer took a lone write from 1,470 and 1,392 us to 1,330 and 1,262 us. It costs up to about 8 MiB, and a scan merges it. With jemalloc, the largest monitor of 10,000 starting daemons peaked at 142 and 146 MiB, against 130 and 137.
+
+**Wrong at first.** Deletions that stayed in the buffer had lowered the collector's limit, but freed no file; it now drains the buffer first. And a snapshot that compared only the active generation could have hidden a later large batch
+behind a sealed one, which reading the code showed.
+
+### The sync from a cold disk
+
+Earlier figures read the store from the page cache. From the device, 64 KiB values were copied at 30 to 46% of the rate of `dd`: the values lie in the order of their writes, and an iterator waits for each.
+
+| Option | Result |
+| --- | --- |
+| Several threads scan separate ranges | Not built. It needs split points and a reordering buffer |
+| Read the blob files ahead as a whole | Not built. It fails once the store exceeds the memory |
+| After a slow read, list the next 16 MiB of blob references and pass them to `posix_fadvise` | Kept. 3 GiB: 236 to 435 MiB/s, or 46 to 93% of `dd` (one run each). 1 GiB on two cores: 168 and 159 to 285 and 313 MiB/s |
+
+With values of 4,200 bytes, 512 MiB were copied at 155 MiB/s, or 28% (one run). Each needs its own small read.
+
+### Not contained
+
+- **A second process under a voter's name.** The messenger admits one incarnation of a name, so both processes cannot be connected while consensus decides. That needs a second name for a recovering monitor.
+- **A large value on saturated CPUs.** The log write and the apply take an entry whole, and later entries follow it in order. Only a value that is split over several entries avoids that, which is a new log format.

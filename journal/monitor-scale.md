@@ -52,3 +52,15 @@ A second run, while other work left the monitors about 4.3 of their 8 CPUs, took
 during the restart of all monitors, so that phase is unmeasured at this size.
 
 With all changes, 10,000 daemons on six CPUs started in 9.3 s, with a slowest write of 201 ms, and were answered 8.8 s after a restart of all monitors (one run).
+
+## The slowest write of 10,000 boots
+
+A later profile, on the same busy machine, put 43% of the monitors' time in the handshakes' threads, at 2.1 ms for each daemon, 38% in the loops and 8% in sending maps. No symbol of the loops had 4%.
+Both the monitors' three CPUs and the generator's were over 80% busy, and a write needs eight wake-ups in sequence on them.
+
+| Variant, alternating | Boot, s | Slowest write, ms |
+| --- | --- | --- |
+| The C library's allocator | 12.8, 18.0 | 228, 245 |
+| jemalloc | 27.1, 8.8; later 20.6, 17.2, 15.3, 16.2, 25.2 | 344, 141; later 291, 153, 208, 145, 333 |
+
+The other work on that machine decided more than the change. A lower priority for the threads that send maps was not tried, because they also carry the verdicts of a failover.
