@@ -149,4 +149,4 @@ On 494 machines, 262 false verdicts fell on hosts that had been silent towards t
 The `fleet` profile ran only with 160 daemons, as `saturated-link.toml` without its slow host (seed 31). It completed 359,662 and 359,552 operations, retried 0.5%, and had no false verdict.
 Seed 2 had one in the warm-up, on a busy machine, both before and after these changes. Its cause is unknown.
 
-A pause of 30 s of two hosts of 20 reset no session. Three of nine shortened `zone-loss` runs had one false verdict each; their times were not recorded.
+A pause of 30 s of two hosts of 20 reset no session. Three of nine shortened `zone-loss` runs had one false verdict each. Their times were not recorded. In a run at half size, the one false verdict came as the zone returned.

@@ -103,6 +103,6 @@ in about half of the restarts.** The busiest loop was then runnable, and got alm
 | **Chosen** | 7521 | 872 | 5.1 | 0 |
 
 With the limit of 5 s, none of nine runs refused a write, and the longest wait was 1,107 ms. The refusals of the slower variants were not among the survivors' writes: a restarted `peak` daemon waits longer for its own sessions.
-The machine has 1 to 3 idle cores during the return. Where it has none, as on 16 cores beside other work, the busiest loop gets 5% of a core, and its writes wait for seconds.
+The machine has 1 to 3 idle cores during the return. Where it has none, as on 16 cores beside other work, the busiest loop gets 5% of a core, and its writes wait for seconds. With the final code there, one of two runs still refused 4,341 writes.
 
 **Wrong guess:** that a lower priority for the handshakes would replace pacing. The load daemons already run at nice 15, so +4 is all that remains, and `SCHED_IDLE` starves the handshakes.
