@@ -87,6 +87,25 @@ Each step trades refusals near the capacity for the first waits. The margin now 
 | Refuse a large batch before any sample is late | It would also refuse the burst that follows a short stall, at any load |
 | One window for the whole process | Its counts would need no margin. But the first late sample still comes after the second round, and a load just below the capacity looks the same until then |
 
+### The figures that remain
+
+`client-write-4.toml` and `small-writes-4.toml` ran on four cores of a quiet machine, four at a time, on three seeds. The capacity is about 60,000 and 105,000 writes a second, and rises with the delay.
+These runs precede the second condition of rule 3 in [bug 520](bug-520-refusals-without-a-queue.md), which lowered the p99 from second 5 on.
+
+| Load | Offered, 1/s | Goodput from second 1 | Admitted p99 from second 1, ms | Goodput from second 5 | p99 from second 5, ms |
+| --- | --- | --- | --- | --- | --- |
+| Client writes | 45,000 | All | 226 to 386 | | |
+| | 120,000 | 45,600 to 84,600 | 956 to 1,946 | 70,500 to 84,300 | 956 to 1,107 |
+| | 240,000 | 47,500 to 85,400 | 1,007 to 2,282 | 58,100 to 85,400 | 973 to 1,040 |
+| Replicated writes | 83,000 | All | 107 to 206 | | |
+| | 224,000 | 128,200 to 183,100 | 872 to 1,023 | 116,400 to 164,400 | 1,107 to 1,443 |
+| | 448,000 | 106,300 to 174,400 | 990 to 1,644 | 129,300 to 172,400 | 856 to 1,040 |
+
+After 3 s at four times the capacity, both refused writes for one more second, and the p99 of the next was normal.
+With that condition, on a busy machine, the p99 from second 5 was 990 and 1,074 ms for client writes, and 1,040 and 528 ms for replicated writes. While compilers took most of that machine, the first waits reached 7 s.
+
+Client writes stay near 1 s however low the limit is. Each of the 3,540 sessions keeps its guaranteed share of 6 writes, and 21,000 writes are a mean wait of about 0.4 s.
+
 A delay with another cause than a queue is the subject of [bug 520](bug-520-refusals-without-a-queue.md), which also changed when the first message is refused.
 
 ## Requests in progress

@@ -50,8 +50,12 @@ bool AdmissionController::is_overloaded(Channel channel) const {
 }
 
 bool AdmissionController::is_exempt(const ChannelAdmission& admission) const {
-  // The backlog of an outage is no overload.
-  if (context_.session->connection.state != ConnectionState::connected) return true;
+  // The backlog of an outage is no overload. But a limit that has outlasted the outage shows one, which would
+  // otherwise grow for the whole replay.
+  const ConnectionState state = context_.session->connection.state;
+  if (state == ConnectionState::disconnected ||
+      (state == ConnectionState::replaying && !admission.window->is_limited()))
+    return true;
   // A delay can have another cause than this sender, so a backlog within the guaranteed share always passes.
   const flow::MemoryAccount& account = admission.channel->sender.get_account();
   return account.get_used_bytes() + (admission.window->get_max_answer_count() + 1) * admission.last_cost <=
@@ -92,10 +96,11 @@ Result<void> AdmissionController::handle_report(const wire::DispatchReport& repo
 // paused or wait for a worker do not show that the dispatch thread is behind.
 flow::AdmissionWindow::Position AdmissionController::get_position(const ChannelAdmission& admission) const {
   const SendChannel& sender = admission.channel->sender;
+  const bool is_connected = context_.session->connection.state == ConnectionState::connected;
   flow::AdmissionWindow::Position position{.accepted_count = sender.get_last_accepted().value,
                                            .peer_dispatched_count = admission.get_peer_dispatched().value,
                                            .confirmed_count = sender.get_highest_confirmed().value,
-                                           .has_memory_refusal = sender.has_refusal()};
+                                           .has_memory_refusal = is_connected && sender.has_refusal()};
   for (const ChannelState& channel : std::as_const(context_.session->channels)) {
     if (channel.index < admission.channel->index) continue;
     position.inbox_dispatched_count += channel.receiver.get_dispatched().value;

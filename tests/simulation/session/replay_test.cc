@@ -378,6 +378,30 @@ TEST(OverloadedLinkTest, AdmissionLetsSessionsReconnectWithin10Seconds) {
   EXPECT_LE(early_count, 4U);
 }
 
+// Bug 522. The load is about four times the link's capacity.
+TEST(OverloadedLinkTest, LimitAppliesToTheReplayAfterAShortOutage) {
+  Simulation simulation(1, {.limit_bytes = MessengerConfig().send_queue_limit_bytes,
+                            .socket_buffer_bytes = 8 << 10,
+                            .uplink_bytes_per_second = 1'000'000,
+                            .send_interval = 1ms,
+                            .payload_bytes = 4096,
+                            .has_fixed_size = true});
+  const auto measure_peak_bytes = [&] {
+    std::size_t peak_bytes = 0;
+    for (int step = 0; step < 100; ++step) {
+      simulation.run_for(10ms);
+      peak_bytes = std::max(peak_bytes, simulation.get_process(0).queued_bytes);
+    }
+    return peak_bytes;
+  };
+  simulation.run_for(4s);
+  const std::size_t steady_bytes = measure_peak_bytes();
+  simulation.cut_all_connections();
+  // The outage itself refuses nothing, and lasts for under 100 messages.
+  EXPECT_LE(measure_peak_bytes(), steady_bytes + 100 * flow::get_message_cost(4096));
+  EXPECT_GT(simulation.finish_run().overload_refusals, 0U);
+}
+
 // Admission does not limit what handlers send, or a session with release 0.4.0. The link's queue is
 // unlimited, so handshakes time out in it.
 TEST(OverloadedLinkKnownIssueTest, SessionsReconnectWithin10Seconds) {
