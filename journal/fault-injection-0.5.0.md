@@ -26,7 +26,10 @@ delays of up to 800 ms, 30% loss, 2 Mbit/s, pauses, kills, an empty disk, and a 
 | A tenant's stored bytes, and its quota at each version | A sum over the history, on three leaders and after a restore |
 | Each administrative change has one event exactly if it took effect | The quotas and the map, likewise |
 
-Fourteen runs of 30 to 120 s, with three and with five monitors, found nothing. One of them began on release 0.4.0 and upgraded each monitor among the faults. Another removed and added monitors, and one wrote without pause on 16 cores.
+Seventeen runs of 30 to 120 s, with three and with five monitors, found nothing. Three of them began on release 0.4.0 and upgraded the monitors among the faults, two removed and added monitors, and one wrote without pause on 16 cores.
+
+Two further runs reported wrong lists, and the check was at fault: release 0.4.0 ends a page of keys after a large value, and it had ignored `has_more`. In three runs, watches reported a gap. The one that was traced was right:
+its clients were cut off while over 16 MiB, the configured retention, entered the log. Most of those bytes were writes that a quota refused, because a quota is decided when an entry is applied.
 
 In five of the runs, the monitors were built to declare their leader busy at once, so that reads went to followers. A build whose followers ignored the last three entries of a read index
 failed the check once in 40 s, so the check sees such a fault, but a rarer one could pass.
@@ -42,8 +45,8 @@ revoked, and tenant limits changed.
 
 Each process also closed its context at random times with requests outstanding, moved its loops between threads, and used handles after the close. Each release callback freed its buffer.
 
-Eight runs of 40 to 120 s at a light load found nothing besides bug 550, and one under ThreadSanitizer found no race in the library. With clients that sent without pause, the first run found bug 552.
-After its fix, a release build applied 886,000 requests under the same seed's faults without a late write or a lost callback.
+Nine runs of 40 to 120 s at a light load found nothing besides bug 550, and one under ThreadSanitizer found no race in the library. With clients that sent without pause, the first run found bug 552.
+After its fix, a release build applied 886,000 requests under the same seed's faults without a late write or a lost callback, and a later one under AddressSanitizer was clean too.
 
 ## Verdicts
 
