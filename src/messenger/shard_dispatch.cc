@@ -5,6 +5,8 @@
 #include "messenger/peer_link.h"
 #include "messenger/shard.h"
 
+#include "common/wakeup_prefetch.h"
+
 namespace seqlink::detail {
 namespace {
 
@@ -25,6 +27,9 @@ void Shard::run_handler(Function&& function) {
 }
 
 void Shard::collect_work(TimePoint now) {
+  record_hot_address(HotData::shard, this);
+  record_hot_address(HotData::shard_mutex, &mutex_);
+  record_hot_address(HotData::ready_links, dispatching_.data());
   dispatching_.swap(own_ready_);
   std::ranges::move(ready_, std::back_inserter(dispatching_));
   ready_.clear();

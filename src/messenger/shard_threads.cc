@@ -2,6 +2,7 @@
 
 #include "common/result.h"
 #include "common/thread.h"
+#include "common/wakeup_prefetch.h"
 #include "messenger/cpu_shortage_detector.h"
 
 namespace seqlink::detail {
@@ -31,6 +32,8 @@ void ShardThreads::join_threads() {
 void ShardThreads::run_dispatch_loop() {
   const Shard::DispatchScope dispatch_scope(shard_);
   if (config_.batch_scheduling) set_batch_policy();
+  record_hot_address(HotData::wakeup_limiter, &wakeup_limiter_);
+  record_hot_address(HotData::config, &config_.limit_wakeups);
   const RunQueueDelayReader delay_reader;
   CpuShortageDetector shortage_detector;
   StallTimer* stall_timer = config_.separate_handler_thread ? nullptr : &stall_timer_;

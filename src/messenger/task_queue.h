@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 
+#include "common/wakeup_prefetch.h"
 #include "seqlink/types.h"
 
 namespace seqlink::detail {
@@ -40,6 +41,7 @@ class TaskQueue {
   }
 
   [[nodiscard]] TimePoint get_next_time() const {
+    record_hot_address(HotData::next_task, tasks_.empty() ? nullptr : &*tasks_.begin());
     return tasks_.empty() ? TimePoint::max() : tasks_.begin()->first.time;
   }
 

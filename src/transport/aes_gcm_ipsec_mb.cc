@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "common/fork_safe_static.h"
+#include "common/wakeup_prefetch.h"
 
 namespace seqlink::transport {
 namespace {
@@ -68,6 +69,7 @@ AesGcm::Tag AesGcm::transform_with_ipsec_mb(bool is_encrypting, const Nonce& non
     return reinterpret_cast<const std::uint8_t*>(bytes.data());
   };
   const auto get_output = [](const Part& part) { return reinterpret_cast<std::uint8_t*>(part.output); };
+  record_hot_address(HotData::cipher_functions, &functions.encryption);
   gcm_context_data context;
   Tag tag{};
   if (parts.size() == 1) {
