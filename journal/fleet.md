@@ -342,3 +342,20 @@ The power loss came at 29 s instead of 38, by a mistake in the schedule.
 
 The three questions stand. Since the last run, admission counts TCP's round-trip time and refuses only against a queue that refusals shorten, and a host with a saturated link can be flagged.
 Both were reproduced on one machine first, with uneven packet rate limits.
+
+**Three runs of ba85644a (206 machines, 171 core-hours) failed again.** docs/performance-fleet.md has the table.
+
+| Run | Seed | Violations |
+| --- | --- | --- |
+| `fleet.toml` | 8002 | 128,140 `slow_operation`, 129,333 `undrained`, 10,889 `stalled`, 2,323 `slow_reconnect` of up to 55 s. 32,637 operations were reset outside a fault |
+| `fleet-failover.toml` | 8003 | 1,683 `slow_operation`, 164 `stalled`, 26 `slow_reconnect` of up to 15 s |
+| Plain TCP, 20 s | 8002 | 15,137 `slow_operation` |
+
+1. `fleet.toml` does not pass, and is worse than the last run. So is plain TCP, which refused 22% of `peak` against 4.8%. The machines and the seed differ, so these runs do not compare the two commits.
+2. Among each machine's 12 sockets with the most unsent data, the median round trip was 196 ms, and 1.2, 2.1 and 2.5 s on hosts 13, 12 and 198. Host 12 was in the partition, and had not reconnected
+   55 s later. The examples of `stalled` and `slow_reconnect` in `fleet-failover.toml` all name host 198.
+3. Surviving `replication` writes waited 1.0 s in the pause and 2.5 s in the partition, against 6.3 and 8.9 s before. Both are within four times the quiet p99 of 0.72 s.
+   `peak` misses that target, because it is refused with and without faults.
+
+**The limit that remains:** a machine whose link carries less than its load has no capacity for a replay, and these machines have a few such links in every run. The library refuses that machine's excess, but
+does not get it reconnected within 10 s. No run has had 200 machines whose network carries `fleet.toml`, so whether seqlink would pass there is not known.
