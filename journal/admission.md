@@ -102,7 +102,8 @@ These runs precede the second condition of rule 3 in [bug 520](bug-520-refusals-
 | | 448,000 | 106,300 to 174,400 | 990 to 1,644 | 129,300 to 172,400 | 856 to 1,040 |
 
 After 3 s at four times the capacity, both refused writes for one more second, and the p99 of the next was normal.
-With that condition, on a busy machine, the p99 from second 5 was 990 and 1,074 ms for client writes, and 1,040 and 528 ms for replicated writes. While compilers took most of that machine, the first waits reached 7 s.
+The final code ran once at each load on a busy machine. From second 5, client writes had a p99 of 990 and 1,023 ms, and replicated writes 654 and 570 ms. From second 1 at twice the capacity, they had 1,023 and 923 ms.
+In an earlier run, while compilers took most of that machine, the first waits reached 7 s.
 
 Client writes stay near 1 s however low the limit is. Each of the 3,540 sessions keeps its guaranteed share of 6 writes, and 21,000 writes are a mean wait of about 0.4 s.
 

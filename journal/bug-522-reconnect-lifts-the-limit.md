@@ -9,5 +9,6 @@
 **Fix.** A limit that has outlasted the outage applies to the replay. A long outage still ends it, as any stall does.
 
 With 48 daemons on two cores of a busy machine, the p99 was 990 to 2,146 ms in five runs before, and 688 to 973 ms in five runs after. Only two runs of each were alternated: 1,174 and 990 against 973 and 956.
+`overload-4.toml` at twice its rate then had an admitted p99 of 805 ms in two runs on four cores.
 
 **Test.** `OverloadedLinkTest.LimitAppliesToTheReplayAfterAShortOutage`: the backlog reached 4.3 MB before, and 0.5 MB after.

@@ -132,6 +132,7 @@ longer occurred in 150,000 seeds, and has no test. The other 71 are detected.
 
 **3073913.** A call failed with `unavailable`, and the checker saw no shortage of memory. The library was right: a grant of 1,176 bytes made memory short, and the four withdrawals that followed ended the shortage
 within the same step. The checker sampled only between steps. It now also samples whenever the library reads the clock, which each withdrawal does before it releases its memory.
+The changes to admission have since altered that seed's run, so it is no regression test.
 
 **4074899.** A stuck client was evicted although no worker waited for it any more. The library learns the end of such a wait only when the deferral gate opens, so the checker accepts a wait within the last 750 ms.
 That left out the rounding of a tick, and is now 800 ms.

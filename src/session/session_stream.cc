@@ -184,6 +184,9 @@ bool SessionStream::has_output() const {
 
 void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
   ChannelList& channels = context_.session->channels;
+  // The next sample can open a window and so cancel its request. The record would then be empty, which is
+  // invalid.
+  if (flow_.get_admission().has_output()) flow_.get_admission().write_frames(writer, now);
   flow_.sample_delays(now);
   channels.visit_changed_channels(Scan::acks, [&](ChannelState& channel) {
     channel.receiver.write_ack(writer);

@@ -95,8 +95,10 @@ TEST(SessionRegressionTest, ReconnectChecksAllowDocumentedDelays) {
 // Only a lost Resume reported a partial message, which the receiver then dropped.
 TEST(SessionRegressionTest, LostResumeDoesNotRestartSessionTimeout) { EXPECT_NO_THROW(run_seed(430813)); }
 
-// A grant made memory short, and the withdrawals that followed ended the shortage within the same step.
-TEST(SessionRegressionTest, ShortageWithinOneStepExplainsAWithdrawal) { EXPECT_NO_THROW(run_seed(3073913)); }
+// Bug 523.
+TEST(SessionRegressionTest, WindowThatOpensDuringAWriteLeavesNoEmptyRecord) {
+  EXPECT_NO_THROW(run_seed(6010150));
+}
 
 // A client was evicted 759 ms after it had paused, for a worker that had stopped waiting meanwhile.
 TEST(SessionRegressionTest, EvictionCheckAllowsTheRoundingOfATick) { EXPECT_NO_THROW(run_seed(4074899)); }
