@@ -3,6 +3,7 @@
 
 #include "cluster/delivery_stall_tracker.h"
 #include "integration/messenger/fixture.h"
+#include "messenger/probe_access.h"
 
 namespace seqlink::test {
 namespace {
@@ -74,12 +75,16 @@ class DeliveryStallTest : public MessengerTest {
     worker_queue.at(index).confirm();
   }
 
+  [[nodiscard]] std::vector<SessionStatus> list_active_sessions() const {
+    return detail::ProbeAccess::list_active_sessions(*server, /*include_round_trip_time=*/false);
+  }
+
   // Returns the highest stall in that time. `run_step` precedes each measurement.
   Duration advance_time(int second_count, const std::function<void(std::size_t second)>& run_step = {}) {
     Duration max_stall{};
     for (int second = 0; second < second_count; ++second) {
       if (run_step) run_step(second);
-      std::vector<SessionStatus> sessions = server->list_sessions();
+      std::vector<SessionStatus> sessions = list_active_sessions();
       std::ranges::move(server->list_unfinished_sessions(), std::back_inserter(sessions));
       max_stall = std::max(max_stall, tracker.measure_stall(sessions, now += 1s));
     }
@@ -96,6 +101,22 @@ class DeliveryStallTest : public MessengerTest {
   cluster::DeliveryStallTracker tracker;
   TimePoint now;
 };
+
+TEST_F(DeliveryStallTest, ClientsWithoutWorkShareOneEntry) {
+  start_server_with_worker_queue();
+  for (std::size_t index = 0; index < 3; ++index) {
+    send_from_new_client(1);
+    wait_for_queue_length(index + 1);
+  }
+  confirm_request(0);
+  confirm_request(2);
+  wait_for_handlers();
+  const std::vector<SessionStatus> sessions = list_active_sessions();
+  ASSERT_EQ(sessions.size(), 2U);
+  EXPECT_NE(sessions[0].oldest_work_number, 0U);
+  EXPECT_EQ(sessions[1].peer_name, "");
+  EXPECT_EQ(sessions[1].messages_delivered, 2U);
+}
 
 TEST_F(DeliveryStallTest, BacklogOfOneSessionIsNoStallUntilItsWorkerHangs) {
   start_server_with_worker_queue();
