@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
+from check_control import count_control_observations
 from check_fencing import FENCING_OBSERVATIONS
 from history import (
     CALL_RESULT,
@@ -91,6 +92,7 @@ def count_observations(history: History) -> Counter[str]:
         prefix = "withdrawal" if event.get("is_never_sent") else event["event"]
         counts[f"{prefix}_{event['result']}"] += 1
     counts.update(event["event"] for event in history.find_events("fence", *FENCING_OBSERVATIONS))
+    counts.update(count_control_observations(history))
     counts["dump"] = len(history.dumps)
     return +counts
 

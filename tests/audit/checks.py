@@ -10,6 +10,7 @@ import check_progress
 import check_resets
 import check_store
 from check_calls import check_calls
+from check_control import check_control, measure_flag_delays
 from check_execution import check_execution, count_observations, get_longest_sampling_gap
 from check_fencing import check_fences, check_locks
 from check_pipe import check_pipe_transfers
@@ -60,6 +61,7 @@ HISTORY_CHECKS = (
     check_replication,
     check_locks,
     check_fences,
+    check_control,
     check_execution,
 )
 PRINTED_VIOLATIONS_PER_CHECK = 4
@@ -87,6 +89,8 @@ def print_report(history: History) -> bool:
         print(line)
     if longest_gap := max(list_write_gaps(history), default=None):
         print("Longest gap in healthy writes:", longest_gap[1])
+    if flag_delays := list(measure_flag_delays(history)):
+        print("A paused daemon was available to a client for", format_time(max(flag_delays)))
     counts: Counter[str] = Counter()
     for violation in violations:
         counts[violation.check] += 1

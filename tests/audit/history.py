@@ -168,6 +168,7 @@ class History:
     required_observations: list[str] = field(default_factory=list)
     load_start_ns: int = 0
     load_end_ns: int = 0
+    quota_start_ns: int = 0
     shutdown_ns: int = NEVER
     # With `bottlenecks`: from the end of the fault until the send queues were short again.
     backlog_interval: Interval = (0, 0)

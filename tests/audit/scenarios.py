@@ -6,6 +6,7 @@ from functools import partial
 import cluster_scenarios
 import messenger_scenarios
 from bottleneck_scenarios import plan_replay, plan_replay_faults, plan_replay_isolation
+from control_scenario import plan_control, plan_with_delay
 from deployment import Deployment
 from fencing_scenario import plan_fencing
 from replication_scenario import plan_replication
@@ -21,6 +22,10 @@ SCENARIOS: dict[str, Callable[[Deployment], list[FaultThread]]] = {
     "overload": messenger_scenarios.plan_overload,
     "replication": plan_replication,
     "fencing": plan_fencing,
+    "control": plan_control,
+    "control_delay": partial(plan_with_delay, plan=plan_control),
+    "cluster_delay": partial(plan_with_delay, plan=cluster_scenarios.plan_cluster),
+    "fencing_delay": partial(plan_with_delay, plan=plan_fencing),
     "membership": cluster_scenarios.plan_membership,
     "paused_peers": messenger_scenarios.plan_paused_peers,
     "storm": cluster_scenarios.plan_storm,

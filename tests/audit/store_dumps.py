@@ -8,6 +8,8 @@ from deployment import Deployment
 from history import CORRUPT_VALUE_ID, GET, StoreDump, StoreRecord
 
 FIRST_KEY_NUMBER = 1_000_000
+# The keys of the fencing and control scenarios, which have their own checks.
+OTHER_PREFIXES = (b"lock/", b"data/", b"done/", b"lease/", b"quota/")
 
 
 def parse_entry(key_hex: str, version: str, value_hex: str) -> StoreRecord:
@@ -33,7 +35,7 @@ def dump_store(deployment: Deployment, name: str, directory: Path, is_final: boo
         return
     fields = {row[0]: row[-1] for row in rows}
     key_rows = [row[2:] for row in rows if row[:2] == ["entry", "kv"]]
-    entries = [parse_entry(*row) for row in key_rows if not bytes.fromhex(row[0]).startswith(b"lock/")]
+    entries = [parse_entry(*row) for row in key_rows if not bytes.fromhex(row[0]).startswith(OTHER_PREFIXES)]
     by_key = {entry.key_index: entry for entry in entries}
     label = f"{name}/{directory.name}"
     applied_index, version = int(fields["applied_index"]), int(fields["version"])
