@@ -10,12 +10,14 @@ from history import NEVER, SECOND, Event, History, Violation
 
 QUOTA_TENANT, QUOTA_BYTES, QUOTA_LEASE_COUNT = "client.limited", 4000, 3
 KEY_OVERHEAD_BYTES = 128
+LOCK_KEY = "lock/control"
 FLAG_LIMIT_NS = 3 * SECOND
 SHORT_FENCE_NS = 2 * SECOND
 MAP_TABLES = ("values", "blocklist", "daemons")
 CONTROL_OBSERVATIONS = (
     *("final_state", "transaction", "transaction_outcome_unknown", "key_change", "backup", "lease_valid"),
     *("client_fenced", "holder_fenced", "map_write", "followed_map", "quota_put_resource_exhausted"),
+    *("daemon_call", "daemon_call_fenced", "daemon_call_unavailable"),
 )
 
 
@@ -56,6 +58,37 @@ def check_holders(history: History, _: Event) -> Iterator[Violation]:
     for event in history.find_events("holder_write"):
         if event["version"] > versions.get(event["client_id"], NEVER):
             yield Violation("write_of_fenced_client", f"{event} follows {versions[event['client_id']]}")
+
+
+def check_lock_order(history: History, _: Event) -> Iterator[Violation]:
+    """The batch that creates the lock's key also deletes the key of the oldest waiter, if there is one."""
+    waiters_by_watch: dict[str, list[str]] = defaultdict(list)
+    due_keys: dict[str, str] = {}
+    for event in history.find_events("key_change"):
+        _version, key, value, is_last = event["change"]
+        waiters = waiters_by_watch[event["id"]]
+        if key == LOCK_KEY and value is not None and waiters:
+            due_keys[event["id"]] = waiters[0]
+        elif key.startswith(f"{LOCK_KEY}#waiter/") and value is not None and key not in waiters:
+            waiters.append(key)
+        elif value is None and key in waiters:
+            waiters.remove(key)
+        if is_last and due_keys.pop(event["id"], None) in waiters:
+            yield Violation("waiter_overtaken", f"{event}, with the waiters {waiters}")
+
+
+def check_daemon_calls(history: History, _: Event) -> Iterator[Violation]:
+    """Uses only what the clients saw. A reply shows that the daemon has had that call's min_map_epoch."""
+    replies = list_successes(history, "daemon_call")
+    daemon_epoch = ConfirmedMaximum(replies, "min_map_epoch")
+    fence_epochs = {event["target"]: event["epoch"] for event in history.find_events("client_fenced")}
+    map_reads = list_successes(history, "map_read")
+    for event in replies:
+        if daemon_epoch.get_before(event["start_ns"]) >= fence_epochs.get(event["client_id"], NEVER):
+            yield Violation("reply_to_fenced_client", str(event))
+        later_epochs = (read["epoch"] for read in map_reads if read["start_ns"] > event["time_ns"])
+        if min(later_epochs, default=NEVER) < event["min_map_epoch"]:
+            yield Violation("reply_before_epoch", str(event))
 
 
 def replay_map_history(history: History) -> dict[int, Event]:
@@ -187,7 +220,7 @@ def check_flags(history: History, _: Event) -> Iterator[Violation]:
             yield Violation("late_flag", f"a paused daemon was available for {delay_ns} ns")
     for epoch, cluster_map in replay_map_history(history).items():
         causes = [cause for _, _, cause, _ in cluster_map["daemons"].values()]
-        if 3 * causes.count("unanswered_probes") > len(history.node_names):
+        if 3 * causes.count("unanswered_probes") > len(causes):
             yield Violation("too_many_flags", f"epoch {epoch}: {cluster_map['daemons']}")
     maps = [event for event in history.find_events("followed_map") if event["time_ns"] < history.load_end_ns]
     daemons = max(maps, key=lambda event: event["epoch"])["daemons"]
@@ -197,7 +230,7 @@ def check_flags(history: History, _: Event) -> Iterator[Violation]:
 
 def check_control(history: History) -> Iterator[Violation]:
     yield from check_transactions(history)
-    checks = (check_leases, check_holders, check_map_reads, check_map_writes, check_events, check_quotas, check_flags)
+    checks = (check_leases, check_holders, check_lock_order, check_daemon_calls, check_map_reads, check_map_writes, check_events, check_quotas, check_flags)
     for final_state in history.find_events("final_state"):
         for check in checks:
             yield from check(history, final_state)

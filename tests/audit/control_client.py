@@ -14,7 +14,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +23,7 @@ import seqlink
 DATA_KEYS = [f"data/{directory}/{index}" for directory in "ab" for index in range(3)]
 LEASE_TTL_S = 2
 LOCK_KEY = "lock/control"
+DAEMON_NAME = "daemon.fencing"
 
 options = json.loads(sys.argv[1])
 config_path = options["config_path"]
@@ -172,7 +173,23 @@ def run_leases(client: seqlink.MonitorClient) -> None:
             write_event("lease_valid", lease_id=lease.id, until_ns=start_ns + LEASE_TTL_S * 10**9)
 
 
-def use_lock(client: seqlink.MonitorClient, is_hanging: bool) -> None:
+def call_daemon(client: seqlink.ClusterClient, min_map_epoch: int, timeout_s: float = 0.5) -> None:
+    def call() -> Fields:
+        client.receive(0)  # A new session opens only after the reset notice of the last.
+        client.open_session(DAEMON_NAME).call(b"", min_map_epoch=min_map_epoch, timeout=timeout_s)
+        return {}
+
+    record_call("daemon_call", call, client_id=client.client_id, min_map_epoch=min_map_epoch)
+
+
+def run_early_calls(_: seqlink.MonitorClient) -> None:
+    """Names epochs that do not exist yet. Some appear within the daemon's timeout of 4 s."""
+    with closing(seqlink.ClusterClient(config_path, client_index=2_000_000)) as client:
+        while not stop_request.wait(0.5):
+            call_daemon(client, client.get_map_epoch() + random.choice([0, 1, 3, 1000]), 6)
+
+
+def use_lock(client: seqlink.MonitorClient, cluster: seqlink.ClusterClient, is_hanging: bool) -> None:
     """Takes over as docs/guides/fencing.md describes, and keeps writing if the lock is lost."""
     with client.acquire_lock(LOCK_KEY, ttl=LEASE_TTL_S, timeout=5) as lock:
         token = lock.fencing_token
@@ -181,14 +198,17 @@ def use_lock(client: seqlink.MonitorClient, is_hanging: bool) -> None:
         result = client.commit_transaction([seqlink.GetValue("lock/holder")], conditions=conditions)
         if not result:
             return
+        epoch = 0
         if (holder := result.entries[0]) and (target := holder.value.decode()) != client.client_id:
+            write_event("fence_started", target=target)
             epoch = client.blocklist_client(target, 3600)
             version = client.put_value("lock/barrier", "").index
             write_event("client_fenced", target=target, epoch=epoch, version=version)
         client.commit_transaction([seqlink.PutValue("lock/holder", client.client_id)], conditions=conditions)
-        for index in range(40 if is_hanging else 5):
-            if is_hanging and index == 3:
+        for index in range(40 if is_hanging else 3):
+            if is_hanging and index == 2:
                 client.commit_transaction([seqlink.DeleteKey(LOCK_KEY)], conditions=conditions)
+            call_daemon(cluster, epoch)
             result = client.commit_transaction([seqlink.PutValue("lock/data", "")], conditions=conditions)
             write_event("locked_write", token=token, version=result.index, is_applied=result.is_applied)
             version = client.put_value("lock/unconditional", "").index
@@ -200,11 +220,15 @@ def run_locks(_: seqlink.MonitorClient) -> None:
     for client_index in itertools.count(1):
         if stop_request.wait(0.5):
             return
-        with create_client(client_index) as client:
+        cluster = seqlink.ClusterClient(config_path, client_index=client_index)
+        with closing(cluster), create_client(client_index) as client:
             try:
-                use_lock(client, random.random() < 0.5)
+                use_lock(client, cluster, random.random() < 0.5)
             except seqlink.Error as error:
                 write_event(f"holder_{error.code}", client_id=client.client_id)
+            for _call in range(4):
+                time.sleep(0.2)
+                call_daemon(cluster, 0)
 
 
 def change_map(client: seqlink.MonitorClient) -> None:
@@ -322,6 +346,8 @@ WORKLOADS: dict[str, Callable[[seqlink.MonitorClient], None]] = {
     "transactions": run_transactions,
     "data_watch": lambda client: follow_prefix(client, random.choice(["data/", "data/a/"])),
     "lease_watch": lambda client: follow_prefix(client, "lease/"),
+    "lock_watch": lambda client: follow_prefix(client, LOCK_KEY),
+    "early_calls": run_early_calls,
     "leases": run_leases,
     "locks": run_locks,
     "map_writes": run_map_writes,

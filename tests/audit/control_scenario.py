@@ -15,7 +15,7 @@ from monitor_faults import inject_monitor_fault
 from scenario_setup import FaultThread, add_daemons, add_monitors, make_random_threads
 
 Plan = Callable[[Deployment], list[FaultThread]]
-WORKER_COUNT = 4
+FAULTY_NODE_COUNT = 6  # The first of Deployment.replication_nodes.
 
 
 def add_control_client(deployment: Deployment, name: str, timeout_s: float, *workloads: str) -> None:
@@ -31,9 +31,9 @@ def add_control_client(deployment: Deployment, name: str, timeout_s: float, *wor
     deployment.replication_nodes.append(node)
 
 
-def inject_client_fault(deployment: Deployment, kind: str, max_duration_s: float) -> None:
+def inject_node_fault(deployment: Deployment, kind: str, max_duration_s: float) -> None:
     random = deployment.random
-    candidates = deployment.replication_nodes[: WORKER_COUNT + 1]
+    candidates = deployment.replication_nodes[:FAULTY_NODE_COUNT]
     duration_s = random.uniform(1, max_duration_s)
     with deployment.reserve_nodes(random.sample(candidates, len(candidates))) as nodes:
         if kind == "pause":
@@ -54,9 +54,12 @@ def plan_control(deployment: Deployment) -> list[FaultThread]:
     # The short timeout produces unknown outcomes, and the long ones retry across failovers.
     for index, timeout_s in enumerate([0.4, 2, 10, 10]):
         add_control_client(deployment, f"client.worker{index}", timeout_s, *workloads)
-    add_control_client(deployment, QUOTA_TENANT, 2, "quota", "quota")
+    add_control_client(deployment, QUOTA_TENANT, 2, "quota", "quota", "early_calls")
+    daemon = Node("daemon.fencing", "audit_fencing", "127.4.1.1", next(deployment.ports))
+    daemon.options = {"role": "daemon", "is_cluster_member": True}
+    deployment.replication_nodes.append(daemon)
     add_control_client(deployment, "admin.backup", 5, "backups")
-    add_control_client(deployment, "admin.observer", 10, "observe", "lease_watch", "map_follower")
+    add_control_client(deployment, "admin.observer", 10, "observe", "lease_watch", "lock_watch", "map_follower")
     deployment.history.required_observations += ["leader_change", *CONTROL_OBSERVATIONS]
 
     def configure_tenants() -> None:
@@ -79,7 +82,7 @@ def plan_control(deployment: Deployment) -> list[FaultThread]:
     network_kinds = ["partition", "one_way_partition", "packet_loss", "socket_destruction"]
     monitor_kinds = ["kill", "kill_all", "pause", "wipe", "rollback", *network_kinds]
     threads = [
-        *make_random_threads(deployment, inject_client_fault, ["kill", "pause", *network_kinds], 2, 5),
+        *make_random_threads(deployment, inject_node_fault, ["kill", "pause", *network_kinds], 2, 5),
         *make_random_threads(deployment, inject_monitor_fault, monitor_kinds, 1, 4),
         *make_random_threads(deployment, inject_daemon_fault, ["kill", "pause", "wipe", "partition"], 1, 8),
     ]

@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 from checks import find_violations
+from control_alterations import CONTROL_ALTERATIONS
 from history import (
     ABANDONED_FLAG,
     CALL_FLAG,
@@ -718,4 +719,5 @@ def test_every_check_has_an_alteration() -> None:
     check_names = set(re.findall(r'(?:Violation\(\s*|check = )"(\w+)"', source))
     altered_names = {name for name, _ in ALTERATIONS + REPLICATION_ALTERATIONS}
     altered_names |= {name for name, _ in FENCING_ALTERATIONS}
+    altered_names |= {name for name, _ in CONTROL_ALTERATIONS}
     assert check_names | {"send_queue_limit", "inbox_limit"} == altered_names
