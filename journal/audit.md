@@ -5,7 +5,7 @@ model, wrote none of the product or of its history checker, and read none of the
 the README and the requirements. The code is in `tests/audit`. The [second check](#the-second-check) also read the
 product's changes since 19c9532. The [audit of 0.2.0](#the-audit-of-020) is by another model that wrote none of the product. It also
 read the changes to the tests and the history checker, and product source only to locate a finding. So is the
-[audit of 0.3.0](audit-0.3.0.md).
+[audit of 0.3.0](audit-0.3.0.md), and the [outside check of 0.5.0](outside-check-0.5.0.md), which adds the `control` and `*_delay` scenarios.
 
 ## Design
 

@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
+from operator import itemgetter
 
 from check_transactions import ConfirmedMaximum, check_transactions, list_successes
 from history import NEVER, SECOND, Event, History, Violation
@@ -45,7 +46,7 @@ def check_leases(history: History, final_state: Event) -> Iterator[Violation]:
 
 
 def check_holders(history: History, _: Event) -> Iterator[Violation]:
-    acquisitions = sorted(history.find_events("lock_token"), key=lambda event: event["token"])
+    acquisitions = sorted(history.find_events("lock_token"), key=itemgetter("token"))
     tokens = [event["token"] for event in acquisitions]
     if len(set(tokens)) < len(tokens):
         yield Violation("shared_token", f"{len(tokens)} holders have {len(set(tokens))} tokens")
@@ -53,7 +54,7 @@ def check_holders(history: History, _: Event) -> Iterator[Violation]:
         next_token = [*tokens, NEVER][bisect_right(tokens, event["token"])]
         if event["is_applied"] and event["version"] > next_token:
             yield Violation("write_of_former_holder", f"{event} follows token {next_token}")
-    fences = sorted(history.find_events("client_fenced"), key=lambda event: -event["version"])
+    fences = sorted(history.find_events("client_fenced"), key=itemgetter("version"), reverse=True)
     versions = {event["target"]: event["version"] for event in fences}
     for event in history.find_events("holder_write"):
         if event["version"] > versions.get(event["client_id"], NEVER):
@@ -132,7 +133,7 @@ def check_map_writes(history: History, _: Event) -> Iterator[Violation]:
     results = {event["id"]: event for event in history.find_events("map_write")}
     epochs_by_value = defaultdict(list)
     for change in history.find_events("map_epoch"):
-        for entry in filter(None, change["values"].values()):
+        for entry in (entry for entry in change["values"].values() if entry):
             epochs_by_value[entry[1]].append(change["epoch"])
     for request in history.find_events("map_write_request"):
         result = results.get(request["id"], {"error": "outcome_unknown"})
@@ -169,12 +170,15 @@ def check_events(history: History, final_state: Event) -> Iterator[Violation]:
             is_set = event.get("is_applied") and event["value"]
             if is_set and actors.get(("map_value", event["key"], event["epoch"])) != process.name:
                 yield Violation("missing_event", f"{process}: {event}")
-    last_epoch = max(row[-1] for row in rows)
+    # A daemon can boot before the first leader has started the log: docs/operating/events.md.
+    first_epoch, last_epoch = next(row[-1] for row in rows if row[-1]), max(row[-1] for row in rows)
     for (_, old), (epoch, new) in pairwise(replay_map_history(history).items()):
-        changes = [("daemon", name) for name, entry in new["daemons"].items() if entry != old["daemons"].get(name)]
+        changes = [
+            ("daemon", name) for name, entry in new["daemons"].items() if entry != old["daemons"].get(name)
+        ]
         changes += [("blocklist", name) for name in old["blocklist"].keys() ^ new["blocklist"].keys()]
         for kind, name in changes:
-            if epoch <= last_epoch and (kind, name, epoch) not in actors:
+            if first_epoch <= epoch <= last_epoch and (kind, name, epoch) not in actors:
                 yield Violation("missing_event", f"{kind} {name} changed in epoch {epoch}: {old} to {new}")
 
 
@@ -197,7 +201,9 @@ def check_quotas(history: History, final_state: Event) -> Iterator[Violation]:
         if event["error"] == "resource_exhausted":
             yield Violation("delete_refused", str(event))
     if final_state["stored_bytes"].get(QUOTA_TENANT, 0) != count_bytes(final_state["quota"]):
-        yield Violation("wrong_usage", f"{final_state['stored_bytes']}, not {count_bytes(final_state['quota'])}")
+        yield Violation(
+            "wrong_usage", f"{final_state['stored_bytes']}, not {count_bytes(final_state['quota'])}"
+        )
 
 
 def measure_flag_delays(history: History) -> Iterator[int]:
@@ -223,14 +229,24 @@ def check_flags(history: History, _: Event) -> Iterator[Violation]:
         if 3 * causes.count("unanswered_probes") > len(causes):
             yield Violation("too_many_flags", f"epoch {epoch}: {cluster_map['daemons']}")
     maps = [event for event in history.find_events("followed_map") if event["time_ns"] < history.load_end_ns]
-    daemons = max(maps, key=lambda event: event["epoch"])["daemons"]
+    daemons = max(maps, key=itemgetter("epoch"))["daemons"]
     if not all(is_available for *_, is_available in daemons.values()):
         yield Violation("flag_remains", str(daemons))
 
 
 def check_control(history: History) -> Iterator[Violation]:
     yield from check_transactions(history)
-    checks = (check_leases, check_holders, check_lock_order, check_daemon_calls, check_map_reads, check_map_writes, check_events, check_quotas, check_flags)
+    checks = (
+        check_leases,
+        check_holders,
+        check_lock_order,
+        check_daemon_calls,
+        check_map_reads,
+        check_map_writes,
+        check_events,
+        check_quotas,
+        check_flags,
+    )
     for final_state in history.find_events("final_state"):
         for check in checks:
             yield from check(history, final_state)

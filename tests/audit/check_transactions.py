@@ -4,6 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import accumulate
+from operator import itemgetter
 from typing import Any
 
 from history import SECOND, Event, History, Violation
@@ -18,10 +19,10 @@ class ConfirmedMaximum:
     def __init__(self, results: Iterable[Event], field: str) -> None:
         rows = sorted((result["time_ns"], result[field]) for result in results)
         self._times = [time_ns for time_ns, _ in rows]
-        self._maxima = [0, *accumulate((value for _, value in rows), max)]
+        self._maxima: list[int] = list(accumulate((value for _, value in rows), max, initial=0))
 
     def get_before(self, time_ns: int) -> int:
-        return int(self._maxima[bisect_left(self._times, time_ns)])
+        return self._maxima[bisect_left(self._times, time_ns)]
 
 
 def list_successes(history: History, *names: str) -> list[Event]:
@@ -31,7 +32,8 @@ def list_successes(history: History, *names: str) -> list[Event]:
 def execute_transaction(state: State, request: Event, index: int) -> tuple[State, int | None, list[Any]]:
     """Returns the next state, the index of the failed condition, and the results of the gets."""
     results = [
-        state.get(key, [0, None])[kind == "value"] == expected for kind, key, expected in request["conditions"]
+        state.get(key, [0, None])[kind == "value"] == expected
+        for kind, key, expected in request["conditions"]
     ]
     failed_condition = None if all(results) else results.index(False)
     state, gets = dict(state), []
@@ -52,7 +54,7 @@ class StoreModel:
         self.indexes = [0]
         self.states: list[State] = [{}]
         self.violations: list[Violation] = []
-        for transaction_id, index in sorted(self.versions.items(), key=lambda item: item[1]):
+        for transaction_id, index in sorted(self.versions.items(), key=itemgetter(1)):
             request = self.requests[transaction_id]
             state, failed_condition, _ = execute_transaction(self.states[-1], request, index)
             if failed_condition is not None or index == self.indexes[-1]:
@@ -110,7 +112,9 @@ def check_batches(history: History, model: StoreModel) -> Iterator[Violation]:
             continue
         received, expected = changes[start["id"]], list(model.list_changes(start["prefix"], start["version"]))
         if received != expected[: len(received)]:
-            difference = next((pair for pair in zip(received, expected, strict=False) if pair[0] != pair[1]), "")
+            difference = next(
+                (pair for pair in zip(received, expected, strict=False) if pair[0] != pair[1]), ""
+            )
             yield Violation("wrong_batch", f"{start}: received and expected {difference}")
         elif (stop := stops.get(start["id"])) and len(expected) > len(received):
             due_index = max(stop["version"], confirmed.get_before(stop["time_ns"] - WATCH_DELAY_LIMIT_NS))

@@ -7,6 +7,7 @@ import pickle
 import sys
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +19,7 @@ Alteration = Callable[[History], object]
 
 def find_event(history: History, name: str, condition: Callable[[Event], object] = bool) -> Event:
     """Returns the middle one of the events that satisfy `condition`."""
-    events = sorted(filter(condition, history.find_events(name)), key=lambda event: event["time_ns"])
+    events = sorted(filter(condition, history.find_events(name)), key=itemgetter("time_ns"))
     return events[len(events) // 2]
 
 
@@ -79,7 +80,9 @@ def extend_lease(history: History) -> None:
 
 
 def repeat_token(history: History) -> None:
-    find_event(history, "lock_token")["token"] = min(event["token"] for event in history.find_events("lock_token"))
+    find_event(history, "lock_token")["token"] = min(
+        event["token"] for event in history.find_events("lock_token")
+    )
 
 
 def write_after_fence(history: History) -> None:
@@ -88,7 +91,9 @@ def write_after_fence(history: History) -> None:
 
 
 def keep_waiter(history: History) -> None:
-    find_event(history, "key_change", lambda e: "#waiter/" in e["change"][1] and e["change"][2] is None)["change"][2] = ""
+    find_event(history, "key_change", lambda e: "#waiter/" in e["change"][1] and e["change"][2] is None)[
+        "change"
+    ][2] = ""
 
 
 def add_false_map_condition(history: History) -> None:
@@ -139,7 +144,10 @@ CONTROL_ALTERATIONS: list[tuple[str, Alteration]] = [
     ("write_of_former_holder", update_event("locked_write", is_applied, version=NEVER - 1)),
     ("write_of_fenced_client", write_after_fence),
     ("waiter_overtaken", keep_waiter),
-    ("reply_to_fenced_client", update_event("daemon_call", lambda event: event["error"] == "fenced", error=None, start_ns=NEVER)),
+    (
+        "reply_to_fenced_client",
+        update_event("daemon_call", lambda event: event["error"] == "fenced", error=None, start_ns=NEVER),
+    ),
     ("reply_before_epoch", update_event("daemon_call", is_success, min_map_epoch=NEVER)),
     ("epoch_gap", lambda history: find_event(history, "map_epoch").update(epoch=1)),
     ("map_differs_from_history", update_event("followed_map", lambda event: event["values"], values={})),
@@ -176,7 +184,9 @@ def list_undetected_alterations(history: History) -> Iterator[str]:
     for check_name, alter in CONTROL_ALTERATIONS:
         altered = copy_record(history)
         alter(altered)
-        violations = (violation for violation in check_control(altered) if violation not in original_violations)
+        violations = (
+            violation for violation in check_control(altered) if violation not in original_violations
+        )
         if not any(violation.check == check_name for violation in violations):
             yield check_name
 

@@ -78,7 +78,9 @@ def encode_map(cluster_map: seqlink.ClusterMap | seqlink.MapChange) -> Fields:
     return {
         "epoch": cluster_map.epoch,
         "values": {item.key: item.value and [item.epoch, item.value.decode()] for item in cluster_map.values},
-        "blocklist": {entry.client_id: entry.epoch if entry.duration else None for entry in cluster_map.blocklist},
+        "blocklist": {
+            entry.client_id: entry.epoch if entry.duration else None for entry in cluster_map.blocklist
+        },
         "daemons": {
             daemon.name: [daemon.state, daemon.incarnation, daemon.unresponsive_cause, daemon.is_available]
             for daemon in cluster_map.daemons
@@ -237,7 +239,9 @@ def change_map(client: seqlink.MonitorClient) -> None:
         return
     key, value = random.choice("xyz"), None if random.random() < 0.1 else make_id()
     value_epoch = (snapshot["values"].get(key) or [0])[0]
-    conditions = random.choice([{}, {"expected_map_epoch": snapshot["epoch"]}, {"expected_value_epoch": value_epoch}])
+    conditions: Fields = random.choice(
+        [{}, {"expected_map_epoch": snapshot["epoch"]}, {"expected_value_epoch": value_epoch}]
+    )
 
     def set_value() -> Fields:
         result = client.set_map_value(key, value, **conditions)
@@ -286,7 +290,16 @@ def run_quota(client: seqlink.MonitorClient) -> None:
 def restore_backup(path: Path) -> Fields:
     """Starts a cluster of one monitor from the file, and reads it."""
     directory, programs = path.with_suffix(".cluster"), Path(options["binary_directory"])
-    arguments = ["cluster", "init", "--restore", str(path), "--monitor", "127.5.0.1:7100", "-d", str(directory)]
+    arguments = [
+        "cluster",
+        "init",
+        "--restore",
+        str(path),
+        "--monitor",
+        "127.5.0.1:7100",
+        "-d",
+        str(directory),
+    ]
     subprocess.run([programs / "seqlink", *arguments], check=True, capture_output=True)
     command = [str(programs / "seqlink-monitor"), "run", "--config", f"{directory}/monitor.0/seqlink.toml"]
     with subprocess.Popen(command, stdout=sys.stderr) as monitor:

@@ -50,7 +50,15 @@ def inject_node_fault(deployment: Deployment, kind: str, max_duration_s: float) 
 def plan_control(deployment: Deployment) -> list[FaultThread]:
     add_monitors(deployment, deployment.random.choice([3, 5]), {"retained_log_mib": 1}, 100)
     add_daemons(deployment, 6, {"dispatch_threads": 1}, ordinary_rate=100, call_rate=50, send_threads=1)
-    workloads = ["transactions", "transactions", "data_watch", "leases", "locks", "map_writes", "map_follower"]
+    workloads = [
+        "transactions",
+        "transactions",
+        "data_watch",
+        "leases",
+        "locks",
+        "map_writes",
+        "map_follower",
+    ]
     # The short timeout produces unknown outcomes, and the long ones retry across failovers.
     for index, timeout_s in enumerate([0.4, 2, 10, 10]):
         add_control_client(deployment, f"client.worker{index}", timeout_s, *workloads)
@@ -59,7 +67,9 @@ def plan_control(deployment: Deployment) -> list[FaultThread]:
     daemon.options = {"role": "daemon", "is_cluster_member": True}
     deployment.replication_nodes.append(daemon)
     add_control_client(deployment, "admin.backup", 5, "backups")
-    add_control_client(deployment, "admin.observer", 10, "observe", "lease_watch", "lock_watch", "map_follower")
+    add_control_client(
+        deployment, "admin.observer", 10, "observe", "lease_watch", "lock_watch", "map_follower"
+    )
     deployment.history.required_observations += ["leader_change", *CONTROL_OBSERVATIONS]
 
     def configure_tenants() -> None:

@@ -49,7 +49,9 @@ class Daemon {
  private:
   void run_worker(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
-    while (has_request_.wait(lock, stop_token, [this] { return !requests_.empty(); })) {
+    // The queue of fenced requests can outlast the timeout of a shutdown, so a stop abandons it.
+    while (has_request_.wait(lock, stop_token, [this] { return !requests_.empty(); }) &&
+           !stop_token.stop_requested()) {
       // The newest first, so that a new holder's write overtakes those of its predecessor.
       const auto [request, fields] = std::move(requests_.back());
       requests_.pop_back();
