@@ -53,3 +53,5 @@ The sweep of `monitor_simulator --subject damage` failed for 10 of 20,000 seeds.
 | 5008408: `unrepaired_disk` | The damaged record had an empty value, which the simulator took for no damage | The value is optional |
 
 `crossed_history` now accepts a new history from a sync, but only if the monitor recovers in the same step. That is the fix of [bug 566](bug-566-sync-enters-a-later-history.md), and both of its seeds fail without it.
+
+After [bug 565](bug-565-free-memory-that-malloc-keeps.md), the receiver of `MessageSurvivesTheReceiversMemoryLimit` found memory in its thread's arena. The test now has one arena, and the same assertions.

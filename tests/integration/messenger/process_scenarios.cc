@@ -127,6 +127,7 @@ void create_at_thread_limit() {
 }
 
 void receive_at_memory_limit() {
+  ::mallopt(M_ARENA_MAX, 1);  // Otherwise the payload fits the address space that a thread's arena reserves.
   const ConnectedPair pair;
   const Payload payload = Payload::adopt_string(std::string(16 * kMiB, 'x'));
   limit_address_space(read_memory_bytes("VmSize:") + 4 * kMiB);
