@@ -133,3 +133,20 @@ A daemon with 200 peers is unchanged: 0.22% of a core and 107 packets a second, 
 
 Behind a proxy that acknowledges and discards one direction, the client reconnects only when the server's close reaches it, after about 10 s.
 A monitor's sessions keep 2 s, because their clients change to another monitor when the connection times out.
+
+## The status pass and TCP's counters
+
+In [one cluster with both versions](message-cost.md#method), an idle daemon with 200 peers had come to use 5.5% more than on release 0.4.0. It now uses 2.0% less (standard error 0.6%): 0.22% of a core.
+Three changes gained 7% together. They were not measured separately, so the shares are those of the profile before them.
+
+| Change | Share before |
+| --- | --- |
+| An idle peer's keepalive takes 1.6 s of its 2 s, so each counted as late and sampled TCP's counters. Now only a session with data in flight does, or one without any sample | 3.9% |
+| A pass over all links also prefetches the next session | 6% for the status, and a part of the ticks' 19% |
+| The status finds a peer's history through a pointer, and not twice by name | A part of 5% |
+
+The status also builds no entry for a client without work. A daemon with 18,000 idle clients uses 0.077 cores in one run of 20 s, against 0.104 before and a target of 0.09. The status now has 0.009 of that.
+
+The target of half of 0.4.0's time with 200 peers is **missed**. The kernel alone has 49%, for 41 keepalives in each direction, three address probes and 14 wake-ups a second. The ticks with their packets have about 45%
+of the profile, the address probes 22%, and the status pass had 14%. Halving that needs fewer packets. But the idle interval of 6 s is what lets a dead connection be replaced within P3's 10 s, and the rate of address probes bounds
+the detection of a wrong address, so neither was changed.
