@@ -25,6 +25,7 @@ The cause of that remainder is unknown. The lists were also expected to speed up
 
 ## Unused blocks
 
-A cache kept the largest burst of each size, and the surplus of a thread that frees more blocks than it allocates. That is bounded, but it took the
-[soak](lock-cycle-soak.md) half an hour to approach the bound, so it looked like a leak. A cache that has held more than 128 KiB throughout 32,768 stores is now emptied.
+A cache kept the largest burst of each size, and the surplus of a thread that frees more blocks than it allocates. That is bounded, and under a light load
+heaptrack showed it as up to 650 KB of growth in 70 s. A cache that has held more than 128 KiB throughout 32,768 stores is now emptied.
 Freeing only the unused amount was rejected, because it needs a minimum for each class.
+The guess that this explained the growth in the [soak](lock-cycle-soak.md) was wrong: that did not change.

@@ -103,3 +103,22 @@ On one core, the library now spends in user space what it saves in the kernel. O
 Three quarters of the forwards and replies go to another shard. Each moves the target's mutex, a submission, reference counts and the payload between cores: an estimated 70 cache lines for a write, without the payloads.
 The references never do that, because each of their threads uses only its own peers. For the same reason, one descheduled core delays every write of seqlink, but only a quarter of theirs: beside compilers, the ratios on four cores fall by half.
 An application avoids both with `choose_shard`, if its replica sets allow it. Going further needs one session for each peer and shard, which would divide each batch by the number of shards.
+
+## Results
+
+Ratios from `seqlink-datapath-benchmark table` on the Xeon beside compilers: the medians of three sets of 2 or 3 runs. 0.4.0 has one set.
+
+| Case | 0.4.0 | 0.5.0 | Target |
+| --- | ---: | --- | ---: |
+| Replicated, 1 core, against bare TCP | 0.36 | 0.80, 0.81, 0.80 | 0.8 |
+| Replicated, 4 cores | 0.17 | **0.36, 0.45, 0.42**; 0.54 to 0.59 by CPU time on the EPYC | 0.5 |
+| Plain, 1 core | 0.57 | 0.95, **0.87**, 0.94 | 0.9 |
+| Plain, 4 cores | 0.25 | **0.53, 0.61, 0.64** | 0.65 |
+| Replicated, 1 core, against ZeroMQ | 1.17 | 2.56, 2.47, **1.74** | 2 |
+| Replicated, 4 cores, against ZeroMQ | 0.72 | **0.92, 1.79, 1.77** | 2 |
+| Plain, 1 core; 4 cores, against ZeroMQ | 1.58; 1.20 | 2.9 to 3.4; 2.2 to 3.0 | 2 |
+| From application threads, thousands a second | 223 | **308**, 452, **386** | 435 |
+| Receiving; sending 4 MiB | 0.87; 0.81 | 1.01 to 1.24; 0.85 to 0.95 | 0.9; 0.85 |
+| p50 with busy polling, against polling TCP | 2.7 without it | 1.24, 1.28, 1.27 | At most 1.3 |
+
+The misses on four cores have the limit above. Application threads were not tuned further: two senders and two shards use 1.9 to 3.4 of their four cores, because they wait for each other.

@@ -61,3 +61,28 @@ Two runs of 1c35f59 had six cores of their own, beside builds on the others. **B
 In the longer run, the daemons grew by -0.7 to 0.9 MiB from the second quarter to the last. In the one that failed, the largest mapping had 15,516 KiB at minute 10 and 15,496 KiB at minute 59,
 and one other grew by 2 MiB in the last ten minutes. Its memory rises in small steps and falls in large ones, which the median change overstates. That argues against a leak
 beyond the heap's growth, which is still not attributed. The check and its limits are unchanged.
+
+## Release 0.5.0, with three shards
+
+The workload had `dispatch_threads = 3`, and 3,000 writes a second for each daemon instead of 10,000, to fit two cores beside builds. With two cores there are no I/O threads.
+With 4 peers a daemon, no flush is long enough for `FlushLimiter`. **Neither run had a stall or another violation, and both failed the limit on the heap's trend.**
+
+| 30 minutes | Before [the tuning](datapath-tuning.md) | After it |
+| --- | --- | --- |
+| Messages checked | 115,182,696 | 115,193,495 |
+| Connections replaced while a handler was blocked | 8,702 | 8,714 |
+| Longest reconnect | 163 ms | 170 ms |
+| Trend of the allocated heap, against 512 KiB | **1,260 to 2,420** | **1,300 to 3,520** |
+| Trend of anonymous memory, against 4,096 KiB | 2,080 to **4,560** | 800 to 3,440 |
+| Allocated heap, median of the first and last quarter | 14-15 MiB, 16-17 MiB | 14-15 MiB, 16-17 MiB |
+
+The heap grows by about 1 KiB a second, under 2 dropped daemons a second and a reset every 4 s. The cause was not found:
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| The threads' block caches fill slowly | The second run [empties unused caches](block-cache.md) | No change |
+| The same | 160 s without block caches | The heap is 3 MiB smaller, and still grows by 0.5 to 0.9 KiB a second |
+| `mallinfo2` counts glibc's per-thread caches as allocated | 18 minutes of each build with `glibc.malloc.tcache_count=0` | Still about 0.7 to 1 MiB of growth |
+| A leak | heaptrack, between seconds 30 and 195 | The benchmark's recorder grows by about 0.2 KiB a second. No site of the library grew steadily, but the payload blocks vary by over 1 MiB, which could hide the rest |
+
+The next step is heaptrack on a build without block caches. The check and its limits are unchanged.
