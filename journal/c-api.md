@@ -69,3 +69,5 @@ go back to the store's thread in one task. Each row is the median of 7 to 11 alt
   `MALLOC_TOP_PAD_` raised, the ratio went from 0.84 to 0.89. The library does not change its host's allocator.
 
 Only running the monitors' messenger on the caller's loop removes the handoff. "Threads" says why that was not built.
+
+The final run, of three pairs beside another benchmark, gave gets 0.86 (lone), 0.75 (256 in flight) and 0.87 (1 MiB) of the rate of C++. Three of the seven rows of calls and puts were at 0.87 to 0.89, each with a range that includes 0.9.
