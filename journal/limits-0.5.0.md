@@ -21,7 +21,7 @@ A **design choice** has a fix that was rejected for its cost. It stays a known i
 | [A daemon crashes behind a proxy that waits](bug-086-late-crash-detection.md) | Proven | It assumes that reset connections and one lost SYN must cause no mark-down, which a reconnect storm requires |
 | [A static server has lost its incarnation](bug-059-clients-locked-out.md) | Proven | `update_peer` gives a number without a time. The code uses the evidence in each case that has some |
 | [A write first meets the damage of every store](disk-repair.md) | Open | No proof is claimed. The other keys are readable, and a check before the proposal would cover writes |
-| [A new leader gets an older boot](bug-030-unseen-boot.md) | Open | "Ages from different terms share no clock" is wrong. The new leader was a follower when the replacement's boot committed, and can compare that time with the other's age on its own clock. The code also fails if the replacement is only cut from the monitors, although its peers then report contact |
+| [A new leader gets an older boot](bug-030-unseen-boot.md) | Since fixed, except for a leader whose clock is ahead. A second review found that proof to hold | Of the first proof: "Ages from different terms share no clock" is wrong. The new leader was a follower when the replacement's boot committed, and can compare that time with the other's age on its own clock. The code also fails if the replacement is only cut from the monitors, although its peers then report contact |
 | [A stuck request behind a backlog, and an overtaken one](bug-199-backlog-shows-as-stall.md) | Both proven | They assume that the library sees only dispatches and confirmations, and that a moving queue is healthy. The second has no expected failure, because `OvertakenRequestShowsBesideAnOlderBacklog` requires the opposite verdict on the same events |
 | [A copy of a running monitor has the live name](volume-directories.md) | Design choice after a kill. Not a limit during the run | Files that are never rewritten would avoid it. It is within no budget for the only monitor, whose confirmed writes it destroys. In a run that replaced the files, that monitor kept confirming writes into an unlinked segment, and served without them after a reboot. That was detectable, and became bug 229. In the same run after its fix, the monitor confirms no further write, but one from before the replacement is still missing after a reboot |
 

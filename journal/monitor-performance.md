@@ -331,4 +331,4 @@ With values of 4,200 bytes, 512 MiB were copied at 155 MiB/s, or 28% (one run). 
 | Writes of 256 clients at 3 times etcd | 1.9 times | The busiest threads, apply and the clients' loop, needed about 15 us a write in the last profile, which bounds the rate near 65,000/s. It is half of that, because 256 requests do not keep all stages busy at once. One client gets 37,200/s |
 | A lone write at 2 times one `fdatasync` and two round trips | 8.0 times, or 4.1 with the `fdatasync` of five writers; equal to etcd | Three round trips, that `fdatasync` of 360 us, and four hand-offs to and from the log and apply threads of 40 us each make 770 us. That is 1.5 times the higher floor and 2.8 times the lower. The measured 1,650 us has no single cause (the timeline above). The confirmation round cannot go: without it, disks that are wiped in turn lose an acknowledged entry |
 | 10,000 boots in 10 s, with no write above 100 ms | 11.8 s, 163 ms | [The handshakes](monitor-scale.md) alone need 7 s of the three CPUs. With 16 CPUs, 16,000 boots still had a write of 174 ms, so CPU shortage is not its only cause. That was not profiled |
-| A sync of 32 GiB at 80% of the disk, in 1 GiB | 30 GiB at 54%, in 348 MiB | The disk had room for no more. At 3 GiB, the provider's one thread was 65% busy at 435 MiB/s, half of it copying, so it bounds the rate near 670 MiB/s. The large run was not profiled |
+| A sync of 32 GiB at 80% of the disk, in 1 GiB | 30 GiB at 54%, in 348 MiB | The disk had 77 GB free for both copies. At 3 GiB, the provider's one thread was 65% busy at 435 MiB/s, half of it copying, so it bounds the rate near 670 MiB/s. The large run was not profiled |
