@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -57,6 +58,24 @@ TEST(PayloadTest, ThreadFreesTheCachedBlocksOfABurstWhileItUsesOthers) {
     for (int count = 0; count < 100'000; ++count) std::ignore = PayloadBuffer(100);
     EXPECT_LT(get_heap_block_bytes(), initial_bytes + 4096);
   }).join();
+}
+
+// As happens to a thread that closes sessions with received messages. See journal/lock-cycle-soak.md.
+TEST(PayloadKnownIssueTest, ThreadThatAllocatedASizeOnceDoesNotAccumulateBlocksOfOtherThreads) {
+  constexpr std::size_t kPayloadBytes = std::size_t{64} << 10;
+  const std::size_t initial_bytes = get_heap_block_bytes();
+  std::vector<PayloadBuffer> buffers;
+  std::thread([&] {
+    for (int count = 0; count < 100; ++count) buffers.emplace_back(kPayloadBytes);
+  }).join();
+  std::size_t retained_bytes = 0;
+  std::thread([&] {
+    std::ignore = PayloadBuffer(kPayloadBytes);
+    buffers.clear();
+    retained_bytes = get_heap_block_bytes() - initial_bytes;
+  }).join();
+  EXPECT_LE(retained_bytes, 2 << 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(retained_bytes, 4 * kPayloadBytes), "retained_bytes");
 }
 
 TEST(PayloadTest, EveryRangeOfAGatheredPayloadHasTheBytesOfItsSegments) {
