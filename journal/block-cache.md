@@ -28,4 +28,4 @@ The cause of that remainder is unknown. The lists were also expected to speed up
 A cache kept the largest burst of each size, and the surplus of a thread that frees more blocks than it allocates. That is bounded, and under a light load
 heaptrack showed it as up to 650 KB of growth in 70 s. A cache that has held more than 128 KiB throughout 32,768 stores is now emptied.
 Freeing only the unused amount was rejected, because it needs a minimum for each class.
-The guess that this explained the growth in the [soak](lock-cycle-soak.md) was wrong: that did not change.
+That did not change the growth in the [soak](lock-cycle-soak.md#the-cause-two-bounded-caches), where the cache that fills belongs to a thread that stores a block about once a minute.

@@ -76,7 +76,7 @@ With 4 peers a daemon, no flush is long enough for `FlushLimiter`. **Neither run
 | Trend of anonymous memory, against 4,096 KiB | 2,080 to **4,560** | 800 to 3,440 |
 | Allocated heap, median of the first and last quarter | 14-15 MiB, 16-17 MiB | 14-15 MiB, 16-17 MiB |
 
-The heap grows by about 1 KiB a second, under 2 dropped daemons a second and a reset every 4 s. The cause was not found:
+The heap grows by about 1 KiB a second, under 2 dropped daemons a second and a reset every 4 s. The first tests did not find the cause:
 
 | Guess | Test | Result |
 | --- | --- | --- |
@@ -85,4 +85,30 @@ The heap grows by about 1 KiB a second, under 2 dropped daemons a second and a r
 | `mallinfo2` counts glibc's per-thread caches as allocated | 18 minutes of each build with `glibc.malloc.tcache_count=0` | Still about 0.7 to 1 MiB of growth |
 | A leak | heaptrack, between seconds 30 and 195 | The benchmark's recorder grows by about 0.2 KiB a second. No site of the library grew steadily, but the payload blocks vary by over 1 MiB, which could hide the rest |
 
-The next step is heaptrack on a build without block caches. The check and its limits are unchanged.
+### The cause: two bounded caches
+
+Two caches fill slowly, and each of those tests removed at most one. **Neither is a leak.** A preloaded library counted the live bytes at each `malloc` and `free`, and read
+`get_heap_block_bytes` and each thread's cache. The table has the growth in KiB from the first eighth of a run to the last: one run each, as the mean of five daemons on two cores.
+
+| | Three shards | One shard | Three shards, no block caches | 0.4.0 |
+| --- | ---: | ---: | ---: | ---: |
+| Length of the run, s | 770 | 770 | 550 | 770 |
+| `mallinfo2`, which the soak checks | 1,092 | 1,769 | 265 | 177 |
+| Blocks of `block_cache.cc` | 816 | 1,493 | | |
+| Freed, but counted by `mallinfo2` | 204 | 135 | 202 | 117 |
+| All other live allocations | 71 | 260 | 64 | 78 |
+
+So the shards are not the cause. The 260 KiB came in a step while another run shared those cores, and have the size of a thread's send buffer. 0.4.0 had such a step for a while too.
+
+1. **The main thread's block cache.** A thread caches only the sizes that it has allocated. The load daemon's main thread allocates one block of 72 KiB, for its payload pool. Later it closes sessions,
+   and so frees received payloads of 64 KiB, which have that size class. It never allocates one again, and its few stores never complete the interval of 32,768 that would empty the cache.
+   After 600 s, the five main threads had stored 4 to 16 blocks, which is 1.1 KiB a second. The loops' caches held 0.4 to 1.4 MiB each, without a trend in 250 s.
+   **The bound is 2 MiB for a thread, and no block is cached while all blocks exceed 12 MiB.** With many more 64 KiB writes, 9 of 10 main threads reached 28 blocks, or 2,016 KiB, within 150 s, and none exceeded that.
+   At the soak's rate that takes about 30 minutes, so the growth looked linear.
+2. **glibc's per-thread caches,** which explain the freed bytes. They hold at most 7 chunks of each of 64 sizes, or 235 KiB for a thread. With three shards, they grew by 89 KiB between the first two eighths, and by 17 KiB between the last two.
+
+The remainder is 0.1 KiB a second, as in 0.4.0. jemalloc's profiler, with a sample for every 512 bytes, attributed 0.06 KiB a second to the recorder's `HandleState` of each session.
+In 250 s without block caches, the library's sites that grew most were queued payloads, ring slots and threads' send buffers, which rose and fell with the load. A leak of a few bytes for each connection would be below that resolution.
+
+The soak therefore still fails, and its check and limits are unchanged. `PayloadKnownIssueTest` has the expected failure. A fix would let a thread store only as many blocks of a class as it has allocated.
+It was not tried, because it adds a counter to the path of every message, whose speed had already been measured for the release. Allocating the payload pool on another thread would only hide the effect from this benchmark.
