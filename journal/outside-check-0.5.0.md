@@ -14,7 +14,7 @@ It read product source only for the names of a lock's waiter keys, for the packe
 Each transaction also puts a key with its own ID. The final store therefore shows whether and when a transaction with an unknown outcome has applied, also one of a killed client.
 A model replays them by version, and every result, list, watch and backup must agree with it. Using a watch as the reference would have left watches unchecked.
 
-`tests/audit/control_alterations.py` corrupts the record of a real run in 37 ways, at least one for each new check, and requires a new violation of that check.
+`tests/audit/control_alterations.py` corrupts the record of a real run in 38 ways, at least one for each new check, and requires a new violation of that check.
 
 ## Promises and their checks
 
@@ -38,9 +38,44 @@ A model replays them by version, and every result, list, watch and backup must a
 
 ## Findings
 
+**A blocked handler made admission refuse other threads' sends:** [bug 581](bug-581-refused-beside-a-blocked-handler.md), which is a known issue.
+
+**A call for a lock can pass a waiter that queues during that call.** The lock was released, a waiter was queued, and 12 log entries later a caller took the lock without queueing. `acquire_lock` reads the queue
+before it tries the key, so a waiter can join in between. The manual promised the order of "arrival", and now says what holds. The first `waiter_overtaken` forbade any acquisition beside a waiter, which no order of overlapping calls requires.
+It now forbids passing a waiter that is ahead in the queue, or was queued before the call began. That run had not recorded when the call began, so it could not be checked again.
+
 **The event log of a new cluster can lack the first boots.** In 3 of the first 4 `control` runs, a daemon's boot was in epoch 1, and the first event in a later epoch. The first leader commits
 a waiting boot before the entry that enables the feature version. The manual said that the log starts once every monitor runs 0.5.0. It now states this case, and `missing_event` begins at the first event's epoch.
 The map's history has those boots. Holding them until that entry commits would change the start of every cluster, and was not tried.
 
 **`audit_fencing` could exceed the 30 s of a shutdown.** This was a fault of the test program. Its worker takes the newest request first, so fenced requests pile up, and after the
 stop request it still spent 20 ms on each of about 1,800. The record shows a request every 20 ms until the kill. The worker now stops at once. The timeout and the checks are unchanged.
+
+## Runs
+
+All ran on a shared machine of 32 cores, at load averages of 25 to 530. A seed selects settings and faults, and does not reproduce the timing.
+
+| Code | Scenarios and seeds | Passed | Failed |
+| --- | --- | --- | --- |
+| 87eb0a4b | `control` and `control_delay`, 1 and 2. `cluster`, `cluster_delay`, `fencing`, `fencing_delay`, `store` and `resets`, 1 | 6 of 10 | `control` 1, `control_delay` 1 and 2: the first boot's event. `fencing` 1: the test program's shutdown |
+| 6e2f6684 | `control` and `control_delay`, 3 to 7. `fencing` and `fencing_delay`, 3 and 4. `cluster_delay`, `connections`, `detection`, `disks`, `idle`, `membership`, `overload`, `paused_peers`, `replication` and `storm`, 3 | 20 of 24 | `control_delay` 4: the lock's order. `detection` 3: bug 581. `control` 6 and `disks` 3: `store_unavailable` |
+| fd4c8041 with the fix of bug 581 | All 29 scenarios: `detection` 3 to 5; `overload`, `lock_cycle` and `ring`, 3; the others, 8 | 31 of 31 | |
+| fd4c8041 | `control`, `control_delay`, `cluster`, `cluster_delay`, `fencing`, `fencing_delay`, `store`, `resets`, `detection` and `overload`, 9 | 9 of 10 | `detection` 9: bug 581 again |
+
+The two `store_unavailable` were gaps of 12 and 11 s without a commit, in two separate clusters at overlapping times. The monitors logged "its disk does not respond", and the load average was about 500.
+So the shared disk is the probable cause. It was not measured separately.
+
+No run lost, duplicated or reordered a message or a write, and no process of the product crashed or hung. The third row's runs checked 7.4 million deliveries, 276,000 writes,
+29,000 transactions and 41 restored backups, across 145 changes of leader and 69 syncs. In the `control` runs, a paused daemon stayed available to the last client for 0.16 to 0.71 s, and for 0.59 to 0.88 s with delay and loss.
+The corruptions were applied to five records, the last two with all 38, and each was detected.
+
+About 70 calls on a healthy cluster also tried the manual's limits and permissions of transactions, leases, map values, history, the blocklist, quotas, backups and restore. Each agreed with the manual.
+
+## Not checked
+
+- The C API and the `seqlink lock` command under faults. The new clients use Python, which wraps the C++ library.
+- The flag's 150 ms, `is_slow`, zones, slow calls, and anything at the scale of hundreds of daemons.
+- Quotas at the daemons, the tenants' fairness, and `max_sessions`. `max_watches` was tried only without faults.
+- Elections apart from locks, `MapEpochEquals`, `fence_missed`, the event log's retention, and events of kinds other than daemons, map values and the blocklist.
+- Clusters of mixed releases, which `test_previous_release` covers.
+- P3's isolation and P4's overload with packet delay: the relay is one Python thread, so those scenarios run without it.

@@ -402,6 +402,21 @@ TEST(OverloadedLinkTest, LimitAppliesToTheReplayAfterAShortOutage) {
   EXPECT_GT(simulation.finish_run().overload_refusals, 0U);
 }
 
+// Bug 581. Two daemons send at the same low rate, so the blocked one's inbox grows as fast as it sends.
+TEST(BlockedHandlerKnownIssueTest, OtherThreadsAreNotRefused) {
+  std::uint64_t refusal_count = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Simulation simulation(seed, {.limit_bytes = MessengerConfig().send_queue_limit_bytes,
+                                 .send_interval = 100ms,
+                                 .payload_bytes = 25'000});
+    simulation.run_for(2s);
+    simulation.get_process(0).application.block_handler(16s);
+    simulation.run_for(15s);
+    refusal_count += simulation.get_statistics().overload_refusals;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0U), "refusal_count");
+}
+
 // Admission does not limit what handlers send, or a session with release 0.4.0. The link's queue is
 // unlimited, so handshakes time out in it.
 TEST(OverloadedLinkKnownIssueTest, SessionsReconnectWithin10Seconds) {
