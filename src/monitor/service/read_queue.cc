@@ -315,6 +315,14 @@ void ReadQueue::start_watch(PendingRead watch, Batch& batch) {
   if (read_indexes_.is_following()) {
     const consensus::ReplicaStatus status = replica_.get_status();
     watch.plan.max_readable_index = std::min(status.durable_index, status.commit_index);
+    // After a sync, the disk holds the replaced log, with entries that never committed, until the next write.
+    if (!watch.plan.ranges.empty() && watch.plan.ranges.front().first <= status.base.index) {
+      return fail_read(watch,
+                       {ErrorCode::not_found,
+                        fmt::format("the watch is cancelled: the monitor's log no longer holds the changes "
+                                    "after version {}; list the keys again, and watch from the list's index",
+                                    after_version)});
+    }
   }
   if (!watch.plan.ranges.empty()) return batch.reads.push_back(std::move(watch));
   if (environment_.get_time() < watch.wait_deadline) return watches_.add_watch(std::move(watch));
