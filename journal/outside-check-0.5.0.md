@@ -38,7 +38,7 @@ A model replays them by version, and every result, list, watch and backup must a
 
 ## Findings
 
-**A blocked handler made admission refuse other threads' sends:** [bug 581](bug-581-refused-beside-a-blocked-handler.md), which is a known issue.
+**A blocked handler made admission refuse other threads' sends:** [bug 581](bug-581-refused-beside-a-blocked-handler.md), fixed.
 
 **A call for a lock can pass a waiter that queues during that call.** The lock was released, a waiter was queued, and 12 log entries later a caller took the lock without queueing. `acquire_lock` reads the queue
 before it tries the key, so a waiter can join in between. The manual promised the order of "arrival", and now says what holds. The first `waiter_overtaken` forbade any acquisition beside a waiter, which no order of overlapping calls requires.

@@ -216,7 +216,7 @@ void AdmissionWindow::handle_stall(TimePoint now) {
   progress_at_ = now;
   if (!has_refusal_) state_ = State::open;
   last_delay_ = {};
-  stalled_dispatched_count_ = position_.inbox_dispatched_count;
+  record_inbox_stall();
   limit_ = kStallGrowthFactor *
            std::max(limit_, static_cast<double>(count_outstanding_messages(position_.accepted_count)));
 }

@@ -62,6 +62,8 @@ class AdmissionWindow {
   [[nodiscard]] bool is_full(std::uint64_t accepted_count) const {
     return is_limited() && !has_room(accepted_count, 1);
   }
+  // The inbox is no queue until its next dispatch, so its messages do not count as answers until then.
+  void record_inbox_stall() { stalled_dispatched_count_ = position_.inbox_dispatched_count; }
   // Returns true once after a refusal, when the sender should retry.
   [[nodiscard]] bool try_end_refusal();
 

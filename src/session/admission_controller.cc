@@ -184,6 +184,12 @@ void AdmissionController::handle_local_pause() {
   update_flags({});
 }
 
+void AdmissionController::handle_blocked_handler() {
+  for (ChannelAdmission& admission : channels_) {
+    if (admission.window) admission.window->record_inbox_stall();
+  }
+}
+
 void AdmissionController::handle_tick(TimePoint now) {
   if (channels_.empty()) return;
   update_channels(now);

@@ -59,6 +59,8 @@ class AdmissionController {
   [[nodiscard]] bool needs_tick() const { return closed_channels_ != 0; }
   // The pause has made the timed messages late, and the sources now send what it has delayed.
   void handle_local_pause();
+  // A window cannot see this by itself: sends that outpace the growth of the inbox look like progress.
+  void handle_blocked_handler();
   void handle_tick(TimePoint now);
 
  private:

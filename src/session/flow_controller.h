@@ -119,6 +119,7 @@ class FlowController {
   void handle_channel_tick(ChannelState& channel, Duration elapsed, TimePoint now) const;
   void update_availability(ChannelState& channel);
   void handle_admission_tick(TimePoint now);
+  void handle_blocked_handler() { admission_.handle_blocked_handler(); }
   void update_probe(TimePoint now);
   // Precondition: the connection is streaming.
   void return_unused_credit(TimePoint now);

@@ -164,6 +164,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   }
   if (was_late || liveness_.is_silent()) update_dial();
   record_message_ages(now);
+  if (dispatch_stall >= flow::kStallTimeout) flow_.handle_blocked_handler();
   // A late tick shows that this process waited for a CPU, and may not have read the peer's progress.
   handle_memory_tick(std::min(elapsed, kMaxTickInterval), now);
   if (connections_.is_streaming()) {

@@ -403,7 +403,7 @@ TEST(OverloadedLinkTest, LimitAppliesToTheReplayAfterAShortOutage) {
 }
 
 // Bug 581. Two daemons send at the same low rate, so the blocked one's inbox grows as fast as it sends.
-TEST(BlockedHandlerKnownIssueTest, OtherThreadsAreNotRefused) {
+TEST(BlockedHandlerTest, OtherThreadsAreNotRefused) {
   std::uint64_t refusal_count = 0;
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     Simulation simulation(seed, {.limit_bytes = MessengerConfig().send_queue_limit_bytes,
@@ -414,7 +414,7 @@ TEST(BlockedHandlerKnownIssueTest, OtherThreadsAreNotRefused) {
     simulation.run_for(15s);
     refusal_count += simulation.get_statistics().overload_refusals;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0U), "refusal_count");
+  EXPECT_EQ(refusal_count, 0U);
 }
 
 // Admission does not limit what handlers send, or a session with release 0.4.0. The link's queue is
