@@ -128,3 +128,6 @@ The next run, of ea9e486b, took 1,127 s. The cores are busy until the last minut
 | A precompiled header with CLI11 for the `seqlink` command, and `-O0` for it under sanitizers | Two of its 35 files: `asan` 50 to 16 CPU s, `tsan` 32 to 12, g++ 36 to 31 | Adopted |
 | mimalloc for clang-tidy | One file, two runs each: 24.2 CPU s, and 24.4 with glibc's huge pages | Rejected |
 | A smaller budget for the static analyzer, which takes three quarters of clang-tidy's time on a library's file | Not tried | It would check less |
+
+With that, 6b4bab09 passed from a fresh clone and an empty compiler cache in 1,677 s, but beside other work, at load averages of 130 to 420. It used 29,800 CPU s: builds 11,120, `lint` 10,240
+and tests 8,440. So **that run does not show that the 20 minutes hold.**

@@ -41,3 +41,36 @@ All of it ran at idle priority beside other work, at load averages of 80 to 190 
 The ports are those of [the earlier run](regression-scripts-0.5.0.md#ports), written again, and the three above. A second model read all of them and found them as strict, except that
 090 has an easier fault, for which [bug 90](bug-090-limit-exceeded-beside-reconnects.md) has the control. The port of 205 fails on 0.4.0, with 36 dials a second.
 A new variant of 093 trims the log first, so that the monitor needs the store that was copied back. It passes.
+
+## Second pass, on 6b4bab09
+
+The load average was 110 to 420 at first, and 20 to 110 for the repeated runs. After that commit, only the fix of bug 567 was run again, where stated.
+
+| Run | Result |
+| --- | --- |
+| `.ci/run`, from a fresh clone and an empty compiler cache | Passed |
+| 152 scripts and ports | 148 passed at once, and two more in a second run. 077 and 081 failed. Script 210 passed, but recovered in 36 s under that load, and plain TCP in 40 s |
+| `make audit`, seed 1 | 19 of 29 scenarios passed at once, and 8 more in a second run. Of the last two, 0 had passed a second run when this was written |
+| `test_previous_release` with 0.4.0, and `test_released_formats` | Passed |
+| `make power-loss`, with the fix of bug 567 | 26 of 27 passed, 0 failed, and the others had not ended when this was written. Script 188 on btrfs passed |
+| Monitor simulator, from seed 8,000,000 | `core`: 25,000 passed. `fence`: 2,500 passed. `node`: 1 of 5,000 failed. `damage`: 1 of 5,000 failed |
+| Cluster simulator, from seed 8,000,000 | 2 of 15,000 failed |
+| `make demo` and `make package`, from a fresh clone of the same code | Passed |
+| The package, and the libraries from a local git URL | Each ran replicated writes outside the checkout |
+
+### Every failing run
+
+| Run | Result | Cause and outcome |
+| --- | --- | --- |
+| `node` seed 8002553 | A watch returned changes that never committed | **A wrong answer:** [bug 567](bug-567-watch-reads-a-replaced-log.md), fixed |
+| `damage` seed 8004799 | An archive remained after the repair | **Not diagnosed.** No write was lost |
+| Cluster seed 8007542 | A healthy daemon was marked down for silence, under three overlapping network faults | **Not diagnosed** |
+| Cluster seed 8008354 | A message waited for 15 s between healthy daemons, after a pause | **Not diagnosed** |
+| Script 081 | 93 sessions were evicted: 544 reads completed and 372 failed | The limit above, on busier CPUs |
+| Script 077 | Its timeout, and then 90 bytes for each client | See the first pass |
+| Scripts 065 and 069 (slow replica) | Waits of 3.8 and 7.3 s | The load. They then waited 0.5 and 0.4 s |
+| Audit `overload`, `replication`, `connections`, `resets`, `cluster`, `cluster_delay`, `detection` and `storm` | Time bounds, refused sends, 9 failed healthy writes and a failed step of a scenario. Nothing was lost, duplicated or reordered | The load: daemons had no CPU for up to 3.9 s. Each then passed |
+| Audit `control` and `control_delay` | Their clients did not start | The copied programs lacked the Python module |
+| Power loss, first attempt | Four guests had no quorum within 120 s of their first boot, before any power loss | The load. It was stopped. A second attempt lacked a program, and started no guest |
+
+The ports of 090 and of the paused replica were not run against a release that has their bugs.
