@@ -52,7 +52,7 @@ The load average was 110 to 420 at first, and 20 to 110 for the repeated runs. A
 | 152 scripts and ports | 148 passed at once, and two more in a second run. 077 and 081 failed. Script 210 passed, but recovered in 36 s under that load, and plain TCP in 40 s |
 | `make audit`, seed 1 | 19 of 29 scenarios passed at once, and 8 more in a second run. Of the last two, 0 had passed a second run when this was written |
 | `test_previous_release` with 0.4.0, and `test_released_formats` | Passed |
-| `make power-loss`, with the fix of bug 567 | 26 of 27 passed, 0 failed, and the others had not ended when this was written. Script 188 on btrfs passed |
+| `make power-loss`, with the fix of bug 567 | All 27 passed, and so did script 188 on btrfs |
 | Monitor simulator, from seed 8,000,000 | `core`: 25,000 passed. `fence`: 2,500 passed. `node`: 1 of 5,000 failed. `damage`: 1 of 5,000 failed |
 | Cluster simulator, from seed 8,000,000 | 2 of 15,000 failed |
 | `make demo` and `make package`, from a fresh clone of the same code | Passed |
