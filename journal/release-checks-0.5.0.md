@@ -50,7 +50,7 @@ The load average was 110 to 420 at first, and 20 to 110 for the repeated runs. A
 | --- | --- |
 | `.ci/run`, from a fresh clone and an empty compiler cache | Passed |
 | 152 scripts and ports | 148 passed at once, and two more in a second run. 077 and 081 failed. Script 210 passed, but recovered in 36 s under that load, and plain TCP in 40 s |
-| `make audit`, seed 1 | 19 of 29 scenarios passed at once, and 8 more in a second run. Of the last two, 0 had passed a second run when this was written |
+| `make audit`, seed 1 | 19 of 29 scenarios passed at once, and 8 more in a second run. With the Python module, `control_delay` passed too, and `control` failed |
 | `test_previous_release` with 0.4.0, and `test_released_formats` | Passed |
 | `make power-loss`, with the fix of bug 567 | All 27 passed, and so did script 188 on btrfs |
 | Monitor simulator, from seed 8,000,000 | `core`: 25,000 passed. `fence`: 2,500 passed. `node`: 1 of 5,000 failed. `damage`: 1 of 5,000 failed |
@@ -70,7 +70,7 @@ The load average was 110 to 420 at first, and 20 to 110 for the repeated runs. A
 | Script 077 | Its timeout, and then 90 bytes for each client | See the first pass |
 | Scripts 065 and 069 (slow replica) | Waits of 3.8 and 7.3 s | The load. They then waited 0.5 and 0.4 s |
 | Audit `overload`, `replication`, `connections`, `resets`, `cluster`, `cluster_delay`, `detection` and `storm` | Time bounds, refused sends, 9 failed healthy writes and a failed step of a scenario. Nothing was lost, duplicated or reordered | The load: daemons had no CPU for up to 3.9 s. Each then passed |
-| Audit `control` and `control_delay` | Their clients did not start | The copied programs lacked the Python module |
+| Audit `control` and `control_delay` | Their clients did not start | The copied programs lacked the Python module. With it, `control` broke no promise, but failed with `missing_observation`: no transaction had an unknown outcome. It was not run again |
 | Power loss, first attempt | Four guests had no quorum within 120 s of their first boot, before any power loss | The load. It was stopped. A second attempt lacked a program, and started no guest |
 
 The ports of 090 and of the paused replica were not run against a release that has their bugs.
