@@ -25,14 +25,15 @@ Result<void> FeatureGate::admit_peer(const std::string& name, FeatureVersion sup
 
 void FeatureGate::propose_if_supported(consensus::Replica& replica, consensus::Term applied_term) {
   // Until an entry of the current term is applied, the log may hold a predecessor's proposal.
-  if (enabled_version_ >= kLatestFeatureVersion || proposal_term_ == applied_term ||
-      replica.get_status().term != applied_term) {
+  if (enabled_version_ >= kLatestFeatureVersion || replica.get_status().term != applied_term) return;
+  FeatureVersion version = kLatestFeatureVersion;
+  for (const std::string& name : replica.get_membership().list_names())
+    version = std::min(version, get_peer_version(name));
+  if (version <= enabled_version_ || (proposal_term_ == applied_term && version <= proposed_version_)) return;
+  if (!replica.propose_entry(encode_command(CommandKind::enable_features, encode_feature_version(version))))
     return;
-  }
-  if (!list_members_below(replica.get_membership(), kLatestFeatureVersion).empty()) return;
-  if (replica.propose_entry(
-          encode_command(CommandKind::enable_features, encode_feature_version(kLatestFeatureVersion))))
-    proposal_term_ = applied_term;
+  proposal_term_ = applied_term;
+  proposed_version_ = version;
 }
 
 FeatureVersion FeatureGate::get_peer_version(const std::string& name) const {

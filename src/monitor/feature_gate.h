@@ -1,4 +1,4 @@
-// Enables the latest feature version once every member supports it, and then excludes the monitors that do
+// Enables the highest feature version that every member supports, and then excludes the monitors that do
 // not. Owned by the node's thread.
 //
 // What the members have reported can be outdated, so it only decides availability. Safety rests on the two
@@ -24,7 +24,7 @@ class FeatureGate {
   void handle_committed_entry(const consensus::Entry& entry);
   // Call for each message of a peer. Errors: protocol_error, if the message must be dropped.
   [[nodiscard]] Result<void> admit_peer(const std::string& name, FeatureVersion supported_version);
-  // Proposes at most once in each term. `applied_term` is that of the store's last entry.
+  // Proposes a version at most once in each term. `applied_term` is that of the store's last entry.
   void propose_if_supported(consensus::Replica& replica, consensus::Term applied_term);
 
   [[nodiscard]] FeatureVersion get_enabled_version() const { return enabled_version_; }
@@ -39,6 +39,7 @@ class FeatureGate {
   FeatureVersion enabled_version_ = kInitialFeatureVersion;
   std::map<std::string, FeatureVersion> peer_versions_;  // Includes this monitor.
   consensus::Term proposal_term_;
+  FeatureVersion proposed_version_;  // In proposal_term_.
 };
 
 }  // namespace seqlink::monitor

@@ -19,7 +19,7 @@ inline constexpr FeatureVersion kReadIndexFeatureVersion{2};  // Only the leader
 inline constexpr FeatureVersion kQuotaFeatureVersion{2};
 inline constexpr FeatureVersion kEventFeatureVersion{2};
 inline constexpr FeatureVersion kStagingFeatureVersion{2};
-inline constexpr FeatureVersion kLatestFeatureVersion{2};
+inline constexpr FeatureVersion kLatestFeatureVersion{3};
 
 // The body of CommandKind::enable_features, and the stored record.
 [[nodiscard]] std::string encode_feature_version(FeatureVersion version);
