@@ -9,7 +9,9 @@ namespace seqlink {
 
 namespace detail {
 class PeerLink;
-}
+// Writes the calling thread's batch, if it has one. The library calls it before it waits.
+void write_current_batch();
+}  // namespace detail
 
 // While one exists, its thread's sends, calls, replies and confirmations have their usual results, but are
 // written to the sockets only when it is destroyed. The messages for one peer then share a system call.
@@ -27,6 +29,7 @@ class SendBatch {
 
  private:
   friend class detail::PeerLink;
+  friend void detail::write_current_batch();
 
   // The calling thread's outermost batch, or null.
   [[nodiscard]] static SendBatch* get_current();

@@ -13,6 +13,7 @@
 #include "messenger/map_access.h"
 #include "messenger/peer_directory.h"
 #include "messenger/probe_access.h"
+#include "seqlink/send_batch.h"
 
 namespace seqlink::cluster {
 namespace {
@@ -88,7 +89,7 @@ std::optional<MapValue> MapRuntime::find_map_value(std::string_view key) const {
 }
 
 bool MapRuntime::is_blocklisted(std::string_view client_id) const {
-  if (fork_detector_.is_in_child()) return false;
+  if (fork_detector_.is_in_child()) return true;  // A child learns of no fence.
   const std::lock_guard lock(mutex_);
   return map_.get_blocklist().find_entry(client_id) != nullptr;
 }
@@ -123,6 +124,7 @@ void MapRuntime::request_awaited_epoch() {
 
 Result<void> MapRuntime::wait_for_map_epoch(MapEpoch epoch, Duration timeout) {
   SEQLINK_RETURN_IF_ERROR(fork_detector_.check_process("wait_for_map"));
+  detail::write_current_batch();
   std::unique_lock lock(mutex_);
   const auto is_finished = [&] { return wait_error_ || reported_epoch_ >= epoch; };
   if (!is_finished()) {
@@ -148,6 +150,7 @@ void MapRuntime::fail_waits(Error error) {
 
 Result<std::vector<MapChange>> MapRuntime::list_map_changes(MapEpoch after_epoch, Duration timeout) {
   SEQLINK_RETURN_IF_ERROR(fork_detector_.check_process("list_map_changes"));
+  detail::write_current_batch();
   return map::list_map_changes(after_epoch,
                                [this, deadline = make_deadline(timeout)](std::optional<MapEpoch> epoch) {
                                  return read_history_page(*epoch, deadline);

@@ -113,6 +113,10 @@ void dispatch_reset(const Handlers& handlers, const std::shared_ptr<SessionHandl
 
 PendingDelivery* get_running_delivery() { return running_delivery; }
 
+PendingDelivery* exchange_running_delivery(PendingDelivery* delivery) {
+  return std::exchange(running_delivery, delivery);
+}
+
 void dispatch_event(const Handlers& handlers, session::Event& event) {
   using Kind = session::Event::Kind;
   auto handle = std::static_pointer_cast<SessionHandle>(std::move(event.session));

@@ -31,6 +31,10 @@ SendBatch::~SendBatch() {
 
 SendBatch* SendBatch::get_current() { return current_batch; }
 
+void detail::write_current_batch() {
+  if (current_batch != nullptr) current_batch->write_output();
+}
+
 void SendBatch::add_link(std::shared_ptr<detail::PeerLink> link) {
   // A link remembers one batch, so it is added again after each send of another thread's batch.
   constexpr std::size_t kMinCompactedCount = 1024;
