@@ -122,6 +122,7 @@ class ClusterMember {
   // Copies the whole map, with its values.
   [[nodiscard]] DaemonList list_daemons() const;
   [[nodiscard]] std::optional<MapValue> find_map_value(std::string_view key) const;
+  // Always true in a forked child, whose map is empty and which learns of no fence.
   [[nodiscard]] bool is_blocklisted(std::string_view client_id) const;
 
   // These two block, also in a handler, and fail with timed_out or shutting_down.

@@ -60,6 +60,7 @@ class ClusterClient {
   // Copies the whole map, with its values.
   [[nodiscard]] DaemonList list_daemons() const;
   [[nodiscard]] std::optional<MapValue> find_map_value(std::string_view key) const;
+  // Always true in a forked child, whose map is empty and which learns of no fence.
   [[nodiscard]] bool is_blocklisted(std::string_view client_id) const;
 
   // These two block, also in a handler, and fail with timed_out or shutting_down.
@@ -72,8 +73,8 @@ class ClusterClient {
   // Uses `credentials` for later handshakes, with daemons and with monitors. No session is reset.
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
 
-  // Stops following the map, and shuts the messenger and the monitor client down. Must not run in a callback
-  // of the latter.
+  // Stops following the map, and shuts the monitor client and then the messenger down. Must not run in a
+  // callback of the former.
   void shutdown();
 
  private:

@@ -13,6 +13,10 @@
 
 namespace seqlink {
 
+namespace detail {
+class LeaseAccess;
+}
+
 inline constexpr std::chrono::seconds kMinLeaseTtl{1};
 inline constexpr std::chrono::seconds kMaxLeaseTtl{86400};
 inline constexpr std::size_t kMaxKeysPerLease = 1000;
@@ -40,14 +44,16 @@ class Lease {
  public:
   Lease(Lease&&) noexcept = default;
   Lease& operator=(Lease&& other) noexcept;
-  // Starts a revocation, and does not wait for it.
+  // Starts a revocation, and does not wait for it. The shutdown of its client does.
   ~Lease();
 
   [[nodiscard]] LeaseId get_id() const;
-  // Whether the monitors have confirmed a renewal that was sent within the last TTL. It can become true again
-  // after an outage. It is only a hint, because the process can pause right after the call.
+  // Whether the monitors have confirmed a renewal that was sent within the last TTL, which includes the time
+  // of a suspend. It can become true again after an outage. It is only a hint, because the process can pause
+  // right after the call.
   [[nodiscard]] bool is_valid() const;
-  // Whether the lease is known to have expired or been revoked, which is permanent.
+  // Whether the lease is known to have expired or been revoked, or a fence has stopped its renewals. That is
+  // permanent.
   [[nodiscard]] bool has_ended() const;
   // Returns true once is_valid is false, or false after `timeout`. Errors: called_in_handler,
   // used_after_fork.
@@ -65,6 +71,7 @@ class Lease {
 
  private:
   friend class MonitorClient;
+  friend class detail::LeaseAccess;
   class State;
   explicit Lease(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
@@ -74,7 +81,7 @@ class Lease {
 struct LockOptions {
   Duration ttl = std::chrono::seconds(10);  // How long the lock outlives a holder that has stopped.
   Duration timeout = Duration::max();       // How long to wait for other holders. May be 0.
-  // Runs on the calling thread for every 100 ms of that wait. Returning false cancels it.
+  // Runs on the calling thread at least every 100 ms while the call waits. Returning false cancels it.
   std::function<bool()> should_continue;
 };
 

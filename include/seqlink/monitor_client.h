@@ -280,7 +280,8 @@ class MonitorClient {
   // for a connection.
   [[nodiscard]] static Result<std::unique_ptr<MonitorClient>> create(const ProcessConfig& config,
                                                                      MonitorClientOptions options = {});
-  // Fails the pending requests and runs their callbacks.
+  // Waits for the revocations of destroyed leases and locks, unless the monitors are silent for 2 s. Then
+  // fails the pending requests and runs their callbacks.
   ~MonitorClient();
 
   [[nodiscard]] Result<GetResult> get_value(std::string key);
@@ -326,8 +327,8 @@ class MonitorClient {
   [[nodiscard]] Result<std::vector<LeaseInfo>> list_leases();
 
   // Waits until `key` does not exist, behind all earlier callers, and sets it to `value` with a new lease. It
-  // needs write access to the prefix `key`. Once it waits, it continues through outages. Errors: timed_out,
-  // cancelled, and those of grant_lease.
+  // needs write access to the prefix `key`. Once it waits, it continues through outages, and queues again
+  // if its lease expires. The result is_held. Errors: timed_out, cancelled, and those of grant_lease.
   [[nodiscard]] Result<Lock> acquire_lock(std::string key, std::string value = "",
                                           const LockOptions& options = {});
   // An election is a lock whose value names the leader. Releasing the lock resigns.
@@ -402,6 +403,8 @@ class MonitorClient {
   friend class ClusterClient;
   friend class DaemonAdmin;
   friend class MonitorAdmin;
+  friend class detail::LeaseAccess;
+  class LockWaiter;
   struct State;
   explicit MonitorClient(std::unique_ptr<State> state);
   // Sends an encoded AdminRequest to the leader, and returns the encoded AdminReply.

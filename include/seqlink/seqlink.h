@@ -432,7 +432,7 @@ seqlink_status seqlink_find_daemon(const seqlink_context* context, const char* n
 // Any thread. Errors: NOT_FOUND. Free *value with seqlink_free_map_value.
 seqlink_status seqlink_find_map_value(const seqlink_context* context, seqlink_bytes key,
                                       seqlink_entry** value);
-// Any thread.
+// Any thread. Always true in a forked child, which learns of no fence.
 bool seqlink_is_blocklisted(const seqlink_context* context, const char* client_id);
 // Any thread. Each frees a result of the function that names it.
 void seqlink_free_map(seqlink_map* map);

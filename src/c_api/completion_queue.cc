@@ -60,13 +60,21 @@ void CompletionQueue::run_submissions() {
   for (const std::function<void()>& start_request : submissions) start_request();
 }
 
-void CompletionQueue::close_queue() {
-  while (true) {
-    run_completions();
+void CompletionQueue::run_outstanding_completions() {
+  run_completions();
+  {
     const MutexLock lock(mutex_);
     for (auto& [id, completion] : std::exchange(pending_completions_, {}))
       completions_.emplace_back(std::bind_front(std::move(completion), false));
-    if (!completions_.empty()) continue;
+  }
+  run_completions();
+}
+
+void CompletionQueue::close_queue() {
+  while (true) {
+    run_outstanding_completions();
+    const MutexLock lock(mutex_);
+    if (!completions_.empty() || !pending_completions_.empty()) continue;
     messenger_ = nullptr;
     return;
   }

@@ -25,13 +25,15 @@ class CompletionQueue {
   // After close_queue, it discards `completion`.
   void add_completion(std::function<void()> completion);
   // For a result that may never come. `completion` is added with the result of the first finish_pending, or
-  // with false by close_queue. Returns the ID for that call.
+  // with false when the context closes. Returns the ID for that call.
   [[nodiscard]] std::uint64_t add_pending(std::function<void(bool)> completion);
   void finish_pending(std::uint64_t id, bool result);
   // Runs `start_request` at once, or soon on the thread of `store`, which must be the same in every call.
   void submit_request(MonitorClient& store, std::function<void()> start_request);
   // Runs those that still wait. Call it before the store shuts down.
   void run_submissions();
+  // Runs the queued completions, and the pending ones with false. Precondition: no loop is attached.
+  void run_outstanding_completions();
   // Runs the remaining completions, and those that they add. Precondition: the messenger has shut down.
   void close_queue();
 

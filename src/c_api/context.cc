@@ -3,6 +3,7 @@
 
 #include "c_api/handlers.h"
 #include "common/address.h"
+#include "config/config_loader.h"
 #include "seqlink/application_loop.h"
 
 using namespace seqlink;
@@ -124,6 +125,7 @@ seqlink_context::seqlink_context(Process process, ProcessConfig config, MonitorC
 seqlink_context::~seqlink_context() {
   is_closing_ = true;
   request_threads_.wait_for_threads();  // A cancelled wait for a lock needs the store to leave the queue.
+  completions_->run_outstanding_completions();  // And so does a lock that its callback frees.
   completions_->run_submissions();
   visit_process([](auto& process) { process.shutdown(); });
   {
@@ -144,7 +146,10 @@ MonitorClient& seqlink_context::get_store() {
   if (const auto* client = std::get_if<std::unique_ptr<ClusterClient>>(&process_))
     return (*client)->get_monitor_client();
   const MutexLock lock(store_mutex_);
-  if (!store_) store_ = take_or_throw(MonitorClient::create(config_, store_options_));
+  if (store_) return *store_;
+  // The daemon may have run for months. During a renewal, its files can hold a key of another certificate.
+  auto store = MonitorClient::create(config::reload_process_config(config_), store_options_);
+  store_ = store ? std::move(*store) : take_or_throw(MonitorClient::create(config_, store_options_));
   return *store_;
 }
 

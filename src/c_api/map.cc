@@ -94,6 +94,12 @@ struct MapView : seqlink_map, Immovable {
   std::vector<const char*> removed_name_pointers;
 };
 
+// A forked child cannot read the map, and an empty one would be a wrong answer.
+const seqlink_context& require_own_context(const seqlink_context* context) {
+  take_or_throw(require_pointer(context, "context").fork_detector.check_process("the context"));
+  return *context;
+}
+
 }  // namespace
 
 MapChangeHandler c_api::make_map_change_handler(const seqlink_options& options) {
@@ -112,9 +118,8 @@ uint64_t seqlink_get_map_epoch(const seqlink_context* context) {
 seqlink_status seqlink_copy_map(const seqlink_context* context, seqlink_map** map) {
   return run_function(__func__, [&] {
     seqlink_map*& output = require_pointer(map, "map");
-    output = new MapView(require_pointer(context, "context").visit_process([](const auto& process) {
-      return process.list_daemons();
-    }));
+    output = new MapView(require_own_context(context).visit_process(
+        [](const auto& process) { return process.list_daemons(); }));
   });
 }
 
@@ -123,10 +128,8 @@ seqlink_status seqlink_find_daemon(const seqlink_context* context, const char* n
   return run_function(__func__, [&]() -> Result<void> {
     seqlink_daemon*& output = require_pointer(daemon, "daemon");
     require_pointer(name, "name");
-    std::optional<DaemonInfo> info =
-        require_pointer(context, "context").visit_process([&](const auto& process) {
-          return process.find_daemon(name);
-        });
+    std::optional<DaemonInfo> info = require_own_context(context).visit_process(
+        [&](const auto& process) { return process.find_daemon(name); });
     if (!info)
       return make_error(ErrorCode::not_found,
                         fmt::format("the map has no daemon {:?}", std::string_view(name)));
@@ -140,10 +143,8 @@ seqlink_status seqlink_find_map_value(const seqlink_context* context, seqlink_by
   return run_function(__func__, [&]() -> Result<void> {
     seqlink_entry*& output = require_pointer(value, "value");
     const std::string text = copy_bytes(key, "key", kMaxKeyBytes);
-    std::optional<MapValue> found =
-        require_pointer(context, "context").visit_process([&](const auto& process) {
-          return process.find_map_value(text);
-        });
+    std::optional<MapValue> found = require_own_context(context).visit_process(
+        [&](const auto& process) { return process.find_map_value(text); });
     if (!found) return make_error(ErrorCode::not_found, fmt::format("the map has no value {:?}", text));
     output = new MapValueView(std::move(*found));
     return {};

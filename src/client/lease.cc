@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "client/lease_access.h"
 #include "client/lease_state.h"
 #include "common/deadline.h"
 
@@ -15,6 +16,10 @@ using std::chrono::milliseconds;
 using Operation = client::proto::Transaction::Operation;
 
 constexpr int kRenewalsPerTtl = 3;
+// A renewal has two thirds of the TTL, in which it tries five more routes.
+constexpr int kHedgesPerTtl = 8;
+// No timer counts the time of a suspend, so a waiter reads BootClock this often.
+constexpr Duration kSuspendCheckInterval = milliseconds(250);
 
 // The client chooses the ID, so that it can revoke a lease whose grant has an unknown outcome.
 LeaseId draw_lease_id() {
@@ -54,16 +59,17 @@ Result<LeaseInfo> decode_renewal(const Response& response) {
 std::string to_string(LeaseId id) { return fmt::format("{:016x}", id.value); }
 
 Result<std::shared_ptr<Lease::State>> Lease::State::create(std::shared_ptr<client::RequestRouter> router,
-                                                           Duration ttl, Purpose purpose) {
+                                                           Duration ttl, Purpose purpose, LeaseId id) {
   SEQLINK_RETURN_IF_ERROR(router->get_fork_detector().check_process("MonitorClient"));
   SEQLINK_RETURN_IF_ERROR(client::validate_lease_ttl(ttl));
-  return std::make_shared<State>(std::move(router), ttl, purpose);
+  return client::make_shared_in_process<State>(std::move(router), ttl, purpose,
+                                               id == LeaseId{} ? draw_lease_id() : id);
 }
 
-Lease::State::State(std::shared_ptr<client::RequestRouter> router, Duration ttl, Purpose purpose)
-    : router_(std::move(router)), id_(draw_lease_id()), ttl_(ttl), purpose_(purpose) {}
+Lease::State::State(std::shared_ptr<client::RequestRouter> router, Duration ttl, Purpose purpose, LeaseId id)
+    : router_(std::move(router)), id_(id), ttl_(ttl), purpose_(purpose) {}
 
-Result<TransactionResult> Lease::State::commit_grant(Transaction transaction) {
+void Lease::State::start_grant(Transaction transaction, MonitorClient::Callback<TransactionResult> callback) {
   Request request = client::encode_transaction(std::move(transaction));
   auto& operations = *request.mutable_transaction()->mutable_operations();
   Operation& grant = *operations.Add();
@@ -71,54 +77,74 @@ Result<TransactionResult> Lease::State::commit_grant(Transaction transaction) {
   grant.set_lease_id(id_.value);
   grant.set_ttl_ms(static_cast<std::uint32_t>(std::chrono::ceil<milliseconds>(ttl_).count()));
   std::rotate(operations.pointer_begin(), operations.pointer_end() - 1, operations.pointer_end());
-
-  const TimePoint send_time = Clock::now();
-  Result<TransactionResult> result =
-      client::call_leader(*router_, std::move(request)).and_then(client::decode_transaction_result);
-  const bool is_granted = result && result->is_applied;
   {
     const std::lock_guard lock(mutex_);
-    is_active_ = is_granted || (!result && result.error().code == ErrorCode::outcome_unknown);
-    expiry_time_ = send_time + ttl_;
+    is_active_ = true;  // A caller that gives up before the response revokes the lease.
   }
-  if (!is_granted) return result;
-  schedule_renewal(send_time);
-  // After a slow commit, the caller would get a lease that counts as invalid.
-  if (const TimePoint now = Clock::now(); now - send_time > ttl_ / kRenewalsPerTtl)
-    handle_renewal(now, client::call_leader(*router_, make_renewal(id_)));
-  return result;
+  auto handle_response = [weak_state = weak_from_this(), send_time = BootClock::now(),
+                          callback = std::move(callback)](Result<Response>&& response) {
+    Result<TransactionResult> result = std::move(response).and_then(client::decode_transaction_result);
+    if (const auto state = weak_state.lock(); state && result && result->is_applied) {
+      const std::lock_guard lock(state->mutex_);
+      state->expiry_time_ = send_time + state->ttl_;
+      state->schedule_renewal(send_time);
+    } else if (state && (result || result.error().code != ErrorCode::outcome_unknown)) {
+      state->stop_renewals();
+    }
+    callback(std::move(result));
+  };
+  router_->send_to_leader(std::move(request), std::move(handle_response));
 }
 
-bool Lease::State::schedule_renewal(TimePoint last_send_time) {
+void Lease::State::resume_renewals(BootClock::time_point send_time) {
   const std::lock_guard lock(mutex_);
-  if (!is_active_) return false;
-  renewal_task_ =
-      router_->schedule_task(last_send_time + ttl_ / kRenewalsPerTtl, [weak_state = weak_from_this()] {
-        if (const auto state = weak_state.lock()) state->send_renewal();
-      });
-  return true;
+  is_active_ = true;
+  expiry_time_ = send_time + ttl_;
+  schedule_renewal(send_time);
+}
+
+void Lease::State::schedule_renewal(BootClock::time_point last_send_time) {
+  if (!is_active_) return;
+  const Duration delay = last_send_time + ttl_ / kRenewalsPerTtl - BootClock::now();
+  renewal_task_ = router_->schedule_task(Clock::now() + delay, [weak_state = weak_from_this()] {
+    if (const auto state = weak_state.lock()) state->send_periodic_renewal();
+  });
 }
 
 // It does not wait for the previous response, because a leader whose reads are slow still counts each
 // arrival.
-void Lease::State::send_renewal() {
-  const TimePoint now = Clock::now();
-  if (!schedule_renewal(now)) return;
-  router_->send_to_leader(make_renewal(id_), now + ttl_,
-                          [weak_state = weak_from_this(), now](const Result<Response>& response) {
-                            if (const auto state = weak_state.lock()) state->handle_renewal(now, response);
-                          });
+void Lease::State::send_periodic_renewal() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!is_active_) return;
+    schedule_renewal(BootClock::now());
+  }
+  send_renewal(ttl_, [](const Result<LeaseInfo>&) {});
 }
 
-void Lease::State::handle_renewal(TimePoint send_time, const Result<Response>& response) {
-  const Result<LeaseInfo> info = response.and_then(decode_renewal);
+void Lease::State::start_renewal(MonitorClient::Callback<LeaseInfo> callback) {
+  send_renewal(router_->get_options().request_timeout, std::move(callback));
+}
+
+void Lease::State::send_renewal(Duration timeout, MonitorClient::Callback<LeaseInfo> callback) {
+  router_->send_renewal(make_renewal(id_), Clock::now() + timeout, ttl_ / kHedgesPerTtl,
+                        [weak_state = weak_from_this(), send_time = BootClock::now(),
+                         callback = std::move(callback)](const Result<Response>& response) {
+                          Result<LeaseInfo> info = response.and_then(decode_renewal);
+                          if (const auto state = weak_state.lock()) state->handle_renewal(send_time, info);
+                          callback(std::move(info));
+                        });
+}
+
+void Lease::State::handle_renewal(BootClock::time_point send_time, const Result<LeaseInfo>& info) {
   if (!info) {
-    if (info.error().code == ErrorCode::not_found || info.error().code == ErrorCode::fenced) mark_ended();
+    if (info.error().code == ErrorCode::not_found || info.error().code == ErrorCode::fenced)
+      mark_ended(info.error());
     return;
   }
   if (purpose_ == Purpose::lock && info->key_count == 0) {
     start_revocation();
-    return mark_ended();
+    return mark_ended(client::make_unknown_lease_error(id_).value());
   }
   const std::lock_guard lock(mutex_);
   if (is_active_) expiry_time_ = std::max(expiry_time_, send_time + ttl_);
@@ -131,11 +157,11 @@ bool Lease::State::stop_renewals() {
   return std::exchange(is_active_, false);
 }
 
-void Lease::State::mark_ended() {
+void Lease::State::mark_ended(Error cause) {
   stop_renewals();
   {
     const std::lock_guard lock(mutex_);
-    has_ended_ = true;
+    if (!end_cause_) end_cause_ = std::move(cause);
     has_changed_.notify_all();
   }
   finish_waiters(true);
@@ -150,15 +176,20 @@ void Lease::State::add_waiter(std::function<void(bool)> callback) {
   check_expiry();
 }
 
+Duration Lease::State::get_remaining_validity() const {
+  return end_cause_ ? Duration::zero() : std::max(expiry_time_ - BootClock::now(), Duration::zero());
+}
+
 void Lease::State::check_expiry() {
   std::unique_lock lock(mutex_);
   if (waiters_.empty()) return;
-  if (has_ended_ || Clock::now() >= expiry_time_) {
+  const Duration delay = std::min(get_remaining_validity(), kSuspendCheckInterval);
+  if (delay == Duration::zero()) {
     lock.unlock();
     return finish_waiters(true);
   }
   expiry_task_.cancel();
-  expiry_task_ = router_->schedule_task(expiry_time_, [weak_state = weak_from_this()] {
+  expiry_task_ = router_->schedule_task(Clock::now() + delay, [weak_state = weak_from_this()] {
     if (const auto state = weak_state.lock()) state->check_expiry();
   });
 }
@@ -169,18 +200,19 @@ void Lease::State::finish_waiters(bool is_invalid) {
   expiry_task_.cancel();
   const auto waiters = std::exchange(waiters_, {});
   lock.unlock();
+  const client::CallbackScope scope;
   for (const auto& callback : waiters) callback(is_invalid);
 }
 
 void Lease::State::start_revocation() {
-  if (stop_renewals()) router_->send_to_leader(make_revocation(id_), [](const Result<Response>&) {});
+  if (stop_renewals() && purpose_ != Purpose::adopted) router_->send_revocation(make_revocation(id_));
 }
 
 Result<void> Lease::State::revoke_lease() {
   SEQLINK_RETURN_IF_ERROR(router_->get_fork_detector().check_process("revoke"));
   SEQLINK_RETURN_IF_ERROR(client::check_may_block());
   finish_waiters(false);
-  mark_ended();
+  mark_ended(client::make_unknown_lease_error(id_).value());
   const Result<TransactionResult> result =
       client::call_leader(*router_, make_revocation(id_)).and_then(client::decode_transaction_result);
   if (!result && result.error().code != ErrorCode::not_found) SEQLINK_RETURN_IF_ERROR(result);
@@ -190,13 +222,14 @@ Result<void> Lease::State::revoke_lease() {
 bool Lease::State::is_valid() {
   if (is_in_child()) return false;
   const std::lock_guard lock(mutex_);
-  return !has_ended_ && Clock::now() < expiry_time_;
+  return get_remaining_validity() > Duration::zero();
 }
 
-bool Lease::State::has_ended() {
-  if (is_in_child()) return false;
+Result<void> Lease::State::check_not_ended() {
+  if (is_in_child()) return {};
   const std::lock_guard lock(mutex_);
-  return has_ended_;
+  if (end_cause_) return tl::make_unexpected(*end_cause_);
+  return {};
 }
 
 Result<bool> Lease::State::wait_until_invalid(Duration timeout) {
@@ -204,12 +237,14 @@ Result<bool> Lease::State::wait_until_invalid(Duration timeout) {
   SEQLINK_RETURN_IF_ERROR(client::check_may_block());
   const TimePoint deadline = make_deadline(timeout);
   std::unique_lock lock(mutex_);
-  for (TimePoint now = Clock::now(); !has_ended_ && now < expiry_time_; now = Clock::now()) {
+  while (true) {
+    const Duration delay = std::min(get_remaining_validity(), kSuspendCheckInterval);
+    if (delay == Duration::zero()) return true;
+    const TimePoint now = Clock::now();
     if (now >= deadline) return false;
-    const TimePoint wake_time = std::min(deadline, expiry_time_);
+    const TimePoint wake_time = std::min(deadline, now + delay);
     has_changed_.wait_until(lock, wake_time);
   }
-  return true;
 }
 
 Lease& Lease::operator=(Lease&& other) noexcept {
@@ -228,7 +263,7 @@ LeaseId Lease::get_id() const { return state_->get_id(); }
 
 bool Lease::is_valid() const { return state_->is_valid(); }
 
-bool Lease::has_ended() const { return state_->has_ended(); }
+bool Lease::has_ended() const { return !state_->check_not_ended(); }
 
 Result<bool> Lease::wait_until_invalid(Duration timeout) const { return state_->wait_until_invalid(timeout); }
 
@@ -244,8 +279,27 @@ Result<Lease> MonitorClient::grant_lease(Duration ttl) {
   auto state = Lease::State::create(state_->router, ttl, Lease::State::Purpose::general);
   SEQLINK_RETURN_IF_ERROR(state);
   Lease lease(std::move(*state));
-  SEQLINK_RETURN_IF_ERROR(lease.state_->commit_grant({}));
+  const TimePoint send_time = Clock::now();
+  SEQLINK_RETURN_IF_ERROR(client::wait_for_call<TransactionResult>(
+      // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the router owns the completion.
+      [&](auto done) { lease.state_->start_grant({}, std::move(done)); }));
+  // After a slow commit, the caller would get a lease that is about to count as invalid, or has ended.
+  if (Clock::now() - send_time > ttl / kRenewalsPerTtl) {
+    std::ignore =
+        client::wait_for_call<LeaseInfo>([&](auto done) { lease.state_->start_renewal(std::move(done)); });
+  }
+  SEQLINK_RETURN_IF_ERROR(lease.state_->check_not_ended());
   return lease;
+}
+
+Result<std::pair<Lease, LeaseInfo>> detail::LeaseAccess::adopt_lease(MonitorClient& client, LeaseId id) {
+  const BootClock::time_point send_time = BootClock::now();
+  Result<LeaseInfo> info = client.renew_lease(id);
+  SEQLINK_RETURN_IF_ERROR(info);
+  auto state = Lease::State::create(client.state_->router, info->ttl, Lease::State::Purpose::adopted, id);
+  SEQLINK_RETURN_IF_ERROR(state);
+  (*state)->resume_renewals(send_time);
+  return std::pair(Lease(std::move(*state)), std::move(*info));
 }
 
 Result<LeaseInfo> MonitorClient::renew_lease(LeaseId id) {

@@ -4,20 +4,29 @@
 #include <condition_variable>
 
 #include "client/monitor_client_state.h"
+#include "common/boot_clock.h"
 
 namespace seqlink {
 
 class Lease::State : public std::enable_shared_from_this<State> {
  public:
-  enum class Purpose { general, lock };  // The lease of a lock counts as ended once it has no key.
+  enum class Purpose {
+    general,
+    lock,    // It counts as ended once it has no key.
+    adopted  // Another object has granted it, so this one does not revoke it.
+  };
 
-  // Draws the ID. Errors: invalid_argument (`ttl` is out of range).
+  // Draws the ID unless `id` is set. Errors: invalid_argument (`ttl` is out of range), used_after_fork.
   [[nodiscard]] static Result<std::shared_ptr<State>> create(std::shared_ptr<client::RequestRouter> router,
-                                                             Duration ttl, Purpose purpose);
-  State(std::shared_ptr<client::RequestRouter> router, Duration ttl, Purpose purpose);
+                                                             Duration ttl, Purpose purpose, LeaseId id = {});
+  State(std::shared_ptr<client::RequestRouter> router, Duration ttl, Purpose purpose, LeaseId id);
 
-  // Commits `transaction` together with the grant, and starts the renewals if it is applied. Blocks.
-  [[nodiscard]] Result<TransactionResult> commit_grant(Transaction transaction);
+  // Commits `transaction` together with the grant, and starts the renewals if it is applied.
+  void start_grant(Transaction transaction, MonitorClient::Callback<TransactionResult> callback);
+  // Starts the renewals of an existing lease, whose last confirmed one was sent at `send_time`.
+  void resume_renewals(BootClock::time_point send_time);
+  // Sends one renewal, and updates the validity before `callback` runs.
+  void start_renewal(MonitorClient::Callback<LeaseInfo> callback);
   // Returns whether the lease may exist, and was neither revoked nor detached before.
   bool stop_renewals();
   void start_revocation();
@@ -25,7 +34,8 @@ class Lease::State : public std::enable_shared_from_this<State> {
 
   [[nodiscard]] LeaseId get_id() const { return id_; }
   [[nodiscard]] bool is_valid();
-  [[nodiscard]] bool has_ended();
+  // Once the lease has ended, the error says why: fenced, or not_found.
+  [[nodiscard]] Result<void> check_not_ended();
   [[nodiscard]] Result<bool> wait_until_invalid(Duration timeout);
   void add_waiter(std::function<void(bool)> callback);
   void finish_waiters(bool is_invalid);
@@ -33,11 +43,14 @@ class Lease::State : public std::enable_shared_from_this<State> {
  private:
   // A child process must not lock mutex_, which a thread of its parent may have held.
   [[nodiscard]] bool is_in_child() const { return router_->get_fork_detector().is_in_child(); }
-  // Returns false if the renewals have stopped.
-  bool schedule_renewal(TimePoint last_send_time);
-  void send_renewal();
-  void handle_renewal(TimePoint send_time, const Result<client::proto::Response>& response);
-  void mark_ended();
+  // These two need mutex_.
+  [[nodiscard]] Duration get_remaining_validity() const;
+  void schedule_renewal(BootClock::time_point last_send_time);
+
+  void send_periodic_renewal();
+  void send_renewal(Duration timeout, MonitorClient::Callback<LeaseInfo> callback);
+  void handle_renewal(BootClock::time_point send_time, const Result<LeaseInfo>& info);
+  void mark_ended(Error cause);
   void check_expiry();
 
   const std::shared_ptr<client::RequestRouter> router_;
@@ -47,9 +60,9 @@ class Lease::State : public std::enable_shared_from_this<State> {
 
   std::mutex mutex_;  // Guards everything below.
   std::condition_variable has_changed_;
-  TimePoint expiry_time_;  // One TTL after the last confirmed grant or renewal was sent.
+  BootClock::time_point expiry_time_;  // One TTL after the last confirmed grant or renewal was sent.
   bool is_active_ = false;
-  bool has_ended_ = false;
+  std::optional<Error> end_cause_;
   TaskHandle renewal_task_;
   std::vector<std::function<void(bool)>> waiters_;
   TaskHandle expiry_task_;  // Scheduled while there are waiters.

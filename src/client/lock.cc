@@ -1,9 +1,12 @@
 // The lock and election functions of MonitorClient.
 //
 // Mutual exclusion rests on one condition alone: the lock's key is created only while it does not exist. The
-// queue adds fairness. Each waiter has a key KEY#waiter/LEASE_ID, whose version is its position, and watches
-// only its predecessor's. So a release wakes one waiter, and a holder cannot overtake them when it returns.
+// queue adds fairness. Every caller first creates a key KEY#waiter/LEASE_ID, whose version is its position,
+// and watches only its predecessor's. The transaction that creates the lock's key deletes the oldest
+// waiter's. So a release wakes one waiter, and nobody overtakes it.
 #include <fmt/format.h>
+
+#include <thread>
 
 #include "client/lease_state.h"
 #include "common/deadline.h"
@@ -13,99 +16,235 @@ namespace {
 
 constexpr std::string_view kWaiterInfix = "#waiter/";
 constexpr std::size_t kMaxLockKeyBytes = kMaxKeyBytes - kWaiterInfix.size() - 2 * sizeof(LeaseId);
-constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(100);
+constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
+// A caller that gives up waits until it has left the queue, unless the monitors are silent for this long.
+constexpr Duration kDepartureSilenceTimeout = std::chrono::seconds(1);
 
-// The deadline and the cancellation of a call that waits for other processes.
-class WaitLimit {
+// Makes the requests of a call that waits for other processes, under its deadline and its cancellation. The
+// call's first requests are exempt from the deadline, which may be 0, and end it during an outage.
+class LimitedWait {
  public:
-  WaitLimit(std::string subject, Duration timeout, std::function<bool()> should_continue)
-      : subject_(std::move(subject)),
+  LimitedWait(MonitorClient& client, std::string subject, Duration timeout,
+              std::function<bool()> should_continue)
+      : client_(client),
+        subject_(std::move(subject)),
         deadline_(timeout > kMaxTimeout ? TimePoint::max() : make_deadline(timeout)),
         should_continue_(std::move(should_continue)) {}
 
-  [[nodiscard]] Result<void> check_may_wait() const {
-    if (Clock::now() >= deadline_)
+  [[nodiscard]] bool has_started() const { return has_started_; }
+
+  // Call before each wait for another process, and after each wake-up. Errors: timed_out, cancelled.
+  [[nodiscard]] Result<void> check_may_wait() {
+    has_started_ = true;
+    return check_limits();
+  }
+
+  // Succeeds, after a delay, if the call continues despite `error`.
+  [[nodiscard]] Result<void> prepare_retry(const Error& error) {
+    const bool is_transient = error.code == ErrorCode::unavailable || error.code == ErrorCode::would_block ||
+                              error.code == ErrorCode::outcome_unknown;
+    if (!has_started_ || !is_transient) return tl::make_unexpected(error);
+    std::this_thread::sleep_for(get_wake_delay());
+    return check_limits();
+  }
+
+  // Calls `start` with a callback, and returns that callback's argument. A request outlasts a limit.
+  template <typename T>
+  [[nodiscard]] Result<T> run_request(const auto& start) {
+    std::future<Result<T>> result = client::start_call<T>(start);
+    while (result.wait_for(get_wake_delay()) != std::future_status::ready)
+      SEQLINK_RETURN_IF_ERROR(check_limits());
+    return result.get();
+  }
+
+  [[nodiscard]] Result<GetResult> get_value(const std::string& key) {
+    return run_request<GetResult>([&](auto done) { client_.get_value_async(key, std::move(done)); });
+  }
+
+  // Returns once exactly `key` has a change after `after_version`, the watch is cancelled, or
+  // `is_still_needed` returns false. In each case, the caller reads the store again.
+  [[nodiscard]] Result<void> wait_for_key_change(const std::string& key, std::uint64_t after_version,
+                                                 const std::function<bool()>& is_still_needed = {}) {
+    SEQLINK_RETURN_IF_ERROR(check_may_wait());
+    const Result<Watch> watch = client_.watch_prefix_async(key, after_version, {});
+    SEQLINK_RETURN_IF_ERROR(watch);
+    while (!is_still_needed || is_still_needed()) {
+      const auto change = watch->wait_for_change(get_wake_delay());
+      if (change ? *change && (*change)->key == key : change.error().code == ErrorCode::not_found) break;
+      if (!change && change.error().code != ErrorCode::unavailable) SEQLINK_RETURN_IF_ERROR(change);
+      SEQLINK_RETURN_IF_ERROR(check_limits());
+    }
+    return {};
+  }
+
+ private:
+  [[nodiscard]] Result<void> check_limits() const {
+    if (has_started_ && Clock::now() >= deadline_)
       return make_error(ErrorCode::timed_out, "timed out waiting for " + subject_);
     if (should_continue_ && !should_continue_())
       return make_error(ErrorCode::cancelled, "cancelled while waiting for " + subject_);
     return {};
   }
 
-  // Returns the next change of exactly `key` after `after_version`. Continues through outages.
-  [[nodiscard]] Result<KeyChange> wait_for_key_change(MonitorClient& client, const std::string& key,
-                                                      std::uint64_t after_version) const {
-    const Result<Watch> watch = client.watch_prefix(key, after_version);
-    SEQLINK_RETURN_IF_ERROR(watch);
-    while (true) {
-      auto change = watch->wait_for_change(std::min(kCancellationCheckInterval, deadline_ - Clock::now()));
-      if (!change && change.error().code != ErrorCode::unavailable) SEQLINK_RETURN_IF_ERROR(change);
-      if (change && *change && (*change)->key == key) return std::move(**change);
-      SEQLINK_RETURN_IF_ERROR(check_may_wait());
-    }
+  [[nodiscard]] Duration get_wake_delay() const {
+    return has_started_ ? std::min(kCheckInterval, deadline_ - Clock::now()) : kCheckInterval;
   }
 
- private:
+  MonitorClient& client_;
   const std::string subject_;
   const TimePoint deadline_;
   const std::function<bool()> should_continue_;
+  bool has_started_ = false;
 };
 
 struct QueuePosition {
+  bool is_queued = false;
   std::optional<KeyValue> predecessor;
   std::uint64_t index = 0;  // The predecessor existed at this version.
 };
 
-// Errors: not_found (the waiter's own key is gone).
-Result<QueuePosition> read_queue_position(MonitorClient& client, const std::string& queue_prefix,
-                                          const KeyValue& waiter) {
-  QueuePosition position;
-  bool is_queued = false;
-  ListOptions options{.prefix = queue_prefix, .limit = kMaxListEntries, .keys_only = true};
-  for (bool has_more = true; has_more;) {
-    Result<ListPage> page = client.list_keys(options);
-    SEQLINK_RETURN_IF_ERROR(page);
-    if (position.index == 0) position.index = page->index;
-    has_more = page->has_more;
-    if (has_more) options.start_after = page->entries.back().key;
-    for (KeyValue& entry : page->entries) {
-      is_queued = is_queued || entry.version == waiter.version;
-      if (entry.version < waiter.version &&
-          (!position.predecessor || entry.version > position.predecessor->version))
-        position.predecessor = std::move(entry);
-    }
-  }
-  if (!is_queued) return make_error(ErrorCode::not_found, "the waiter's lease has ended");
-  return position;
-}
-
-// Returns the fencing token. Errors: not_found (the waiter's key is gone, or a watch was cancelled).
-Result<std::uint64_t> wait_in_queue(MonitorClient& client, const PutValue& holder, const KeyValue& waiter,
-                                    const WaitLimit& limit) {
-  while (true) {
-    const auto position = read_queue_position(client, holder.key + std::string(kWaiterInfix), waiter);
-    SEQLINK_RETURN_IF_ERROR(position);
-    if (!position->predecessor) break;
-    SEQLINK_RETURN_IF_ERROR(limit.wait_for_key_change(client, position->predecessor->key, position->index));
-  }
-  while (true) {
-    const Result<GetResult> current = client.get_value(holder.key);
-    SEQLINK_RETURN_IF_ERROR(current);
-    if (current->entry)
-      SEQLINK_RETURN_IF_ERROR(limit.wait_for_key_change(client, holder.key, current->index));
-    const Result<TransactionResult> result = client.commit_transaction(
-        {.conditions = {KeyVersionEquals{holder.key, 0}}, .operations = {holder, DeleteKey{waiter.key}}});
-    SEQLINK_RETURN_IF_ERROR(result);
-    if (result->is_applied) return result->index;
-  }
-}
-
-bool is_transient(const Error& error) {
-  return error.code == ErrorCode::not_found || error.code == ErrorCode::unavailable ||
-         error.code == ErrorCode::outcome_unknown;
-}
-
 }  // namespace
 
+// The state machine of one position in a lock's queue, which has a lease of its own. A step that fails
+// changes no state, so an outage or a cancelled watch keeps the position.
+class MonitorClient::LockWaiter {
+ public:
+  // queued: the waiter's key may exist. acquired: the lock's key was created. held: and its lease is valid.
+  // dropped: the lease or the key is gone, so the caller needs a new waiter.
+  enum class Phase { unqueued, queued, acquired, held, dropped };
+
+  LockWaiter(MonitorClient& client, LimitedWait& wait, const std::string& key, const std::string& value,
+             std::shared_ptr<Lease::State> lease_state)
+      : client_(client), wait_(wait), lease_(std::move(lease_state)), holder_{key, value, lease_.get_id()} {}
+
+  // Returns nothing if the waiter was dropped. Its destructor then revokes the lease, as after an error.
+  [[nodiscard]] Result<std::optional<Lock>> wait_for_lock() {
+    while (phase_ != Phase::held && phase_ != Phase::dropped) {
+      const Result<Phase> next = run_step();
+      if (next) {
+        phase_ = *next;
+        continue;
+      }
+      // Unlike a watch's, a request's not_found means that the lease has ended.
+      const bool has_lease_ended = next.error().code == ErrorCode::not_found;
+      if (!has_lease_ended) SEQLINK_RETURN_IF_ERROR(wait_.prepare_retry(next.error()));
+      if (has_lease_ended || phase_ == Phase::unqueued) phase_ = Phase::dropped;
+    }
+    if (phase_ == Phase::dropped) return std::nullopt;
+    return Lock(std::move(lease_), holder_.key, fencing_token_);
+  }
+
+ private:
+  Result<Phase> run_step() {
+    SEQLINK_RETURN_IF_ERROR(lease_.state_->check_not_ended());
+    if (phase_ == Phase::unqueued) return join_queue();
+    return phase_ == Phase::queued ? advance_in_queue() : confirm_lease();
+  }
+
+  Result<Phase> join_queue() {
+    Result<TransactionResult> result = wait_.run_request<TransactionResult>([&](auto done) {
+      lease_.state_->start_grant({.operations = {PutValue{waiter_key_, holder_.value, lease_.get_id()}}},
+                                 std::move(done));
+    });
+    if (!result) {
+      // The caller needs a grant for the key that it has named.
+      const std::string suffix = waiter_key_.substr(holder_.key.size());
+      std::string& message = result.error().message;
+      if (const std::size_t offset = message.find(suffix); offset != std::string::npos)
+        message.erase(offset, suffix.size());
+      return tl::make_unexpected(result.error());
+    }
+    waiter_version_ = result->index;
+    return Phase::queued;
+  }
+
+  Result<Phase> advance_in_queue() {
+    // Before the queue: if the waiter's key still exists afterwards, this holder is not the waiter itself.
+    const Result<GetResult> holder = wait_.get_value(holder_.key);
+    SEQLINK_RETURN_IF_ERROR(holder);
+    const Result<QueuePosition> position = read_queue_position();
+    SEQLINK_RETURN_IF_ERROR(position);
+    if (!position->is_queued) return find_own_acquisition();
+    if (!position->predecessor && !holder->entry) return create_lock_key();
+    const auto has_lease = [this] { return !lease_.has_ended(); };
+    SEQLINK_RETURN_IF_ERROR(
+        position->predecessor
+            ? wait_.wait_for_key_change(position->predecessor->key, position->index, has_lease)
+            : wait_.wait_for_key_change(holder_.key, holder->index, has_lease));
+    return Phase::queued;
+  }
+
+  Result<QueuePosition> read_queue_position() {
+    QueuePosition position;
+    ListOptions options{.prefix = queue_prefix_, .limit = kMaxListEntries, .keys_only = true};
+    for (bool has_more = true; has_more;) {
+      Result<ListPage> page =
+          wait_.run_request<ListPage>([&](auto done) { client_.list_keys_async(options, std::move(done)); });
+      SEQLINK_RETURN_IF_ERROR(page);
+      if (position.index == 0) position.index = page->index;
+      has_more = page->has_more;
+      if (has_more) options.start_after = page->entries.back().key;
+      for (KeyValue& entry : page->entries) {
+        position.is_queued = position.is_queued || entry.version == waiter_version_;
+        if (entry.version < waiter_version_ &&
+            (!position.predecessor || entry.version > position.predecessor->version))
+          position.predecessor = std::move(entry);
+      }
+    }
+    return position;
+  }
+
+  Result<Phase> create_lock_key() {
+    const Result<TransactionResult> result = wait_.run_request<TransactionResult>([&](auto done) {
+      client_.commit_transaction_async(
+          {.conditions = {KeyVersionEquals{holder_.key, 0}, KeyVersionEquals{waiter_key_, waiter_version_}},
+           .operations = {holder_, DeleteKey{waiter_key_}}},
+          std::move(done));
+    });
+    if (!result && result.error().code == ErrorCode::outcome_unknown) has_unknown_commit_ = true;
+    SEQLINK_RETURN_IF_ERROR(result);
+    if (!result->is_applied) return wait_.check_may_wait().map([] { return Phase::queued; });
+    fencing_token_ = result->index;
+    return Phase::acquired;
+  }
+
+  // The waiter's key is gone. If its lease still has a key after the read, that is the lock's.
+  Result<Phase> find_own_acquisition() {
+    if (!has_unknown_commit_) return Phase::dropped;
+    const Result<GetResult> holder = wait_.get_value(holder_.key);
+    SEQLINK_RETURN_IF_ERROR(holder);
+    const Result<LeaseInfo> info = renew_lease();
+    SEQLINK_RETURN_IF_ERROR(info);
+    if (!holder->entry || info->key_count == 0) return Phase::dropped;
+    fencing_token_ = holder->entry->version;
+    return Phase::acquired;
+  }
+
+  // The response to the commit can arrive after the lease has expired.
+  Result<Phase> confirm_lease() {
+    if (lease_.is_valid()) return Phase::held;
+    if (std::exchange(has_sent_confirmation_, true)) SEQLINK_RETURN_IF_ERROR(wait_.check_may_wait());
+    return renew_lease().map([](const LeaseInfo&) { return Phase::acquired; });
+  }
+
+  Result<LeaseInfo> renew_lease() {
+    return wait_.run_request<LeaseInfo>([&](auto done) { lease_.state_->start_renewal(std::move(done)); });
+  }
+
+  MonitorClient& client_;
+  LimitedWait& wait_;
+  Lease lease_;
+  const PutValue holder_;
+  const std::string queue_prefix_ = holder_.key + std::string(kWaiterInfix);
+  const std::string waiter_key_ = queue_prefix_ + to_string(holder_.lease_id);
+  Phase phase_ = Phase::unqueued;
+  std::uint64_t waiter_version_ = 0;
+  std::uint64_t fencing_token_ = 0;
+  bool has_unknown_commit_ = false;
+  bool has_sent_confirmation_ = false;
+};
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the signature is public.
 Result<Lock> MonitorClient::acquire_lock(std::string key, std::string value, const LockOptions& options) {
   if (key.empty() || key.size() > kMaxLockKeyBytes || value.size() > kMaxLeasedValueBytes) {
     return make_error(ErrorCode::invalid_argument,
@@ -113,57 +252,42 @@ Result<Lock> MonitorClient::acquire_lock(std::string key, std::string value, con
                                   "and at most {}",
                                   key.size(), value.size(), kMaxLockKeyBytes, kMaxLeasedValueBytes));
   }
-  const WaitLimit limit(fmt::format("the lock {:?}", key), options.timeout, options.should_continue);
-  const std::string queue_prefix = key + std::string(kWaiterInfix);
-  bool has_queued = false;
-  // A failed attempt revokes its lease, which deletes whichever key it may have created.
-  const auto attempt_acquisition = [&]() -> Result<Lock> {
-    auto state = Lease::State::create(state_->router, options.ttl, Lease::State::Purpose::lock);
-    SEQLINK_RETURN_IF_ERROR(state);
-    Lease lease(std::move(*state));
-    const PutValue holder{key, value, lease.get_id()};
-    const Result<ListPage> queue = list_keys({.prefix = queue_prefix, .limit = 1, .keys_only = true});
-    // Without a read grant, the write is refused too, and its error names the grant that a lock needs.
-    if (!queue && queue.error().code != ErrorCode::permission_denied) SEQLINK_RETURN_IF_ERROR(queue);
-    if (!queue || queue->entries.empty()) {
-      const auto result =
-          lease.state_->commit_grant({.conditions = {KeyVersionEquals{key, 0}}, .operations = {holder}});
-      SEQLINK_RETURN_IF_ERROR(result);
-      if (result->is_applied) return Lock(std::move(lease), key, result->index);
-    }
-    SEQLINK_RETURN_IF_ERROR(limit.check_may_wait());
-    const std::string waiter_key = queue_prefix + to_string(lease.get_id());
-    const auto queued =
-        lease.state_->commit_grant({.operations = {PutValue{waiter_key, value, lease.get_id()}}});
-    SEQLINK_RETURN_IF_ERROR(queued);
-    has_queued = true;
-    const auto token = wait_in_queue(*this, holder, {.key = waiter_key, .version = queued->index}, limit);
-    if (token) return Lock(std::move(lease), key, *token);
-    // The caller may exit next, and its key would delay the other waiters for one TTL.
-    if (!is_transient(token.error())) std::ignore = lease.revoke();
-    return tl::make_unexpected(token.error());
-  };
+  SEQLINK_RETURN_IF_ERROR(client::check_may_block());
+  LimitedWait wait(*this, fmt::format("the lock {:?}", key), options.timeout, options.should_continue);
   while (true) {
-    Result<Lock> lock = attempt_acquisition();
-    if (lock || !has_queued || !is_transient(lock.error())) return lock;
-    SEQLINK_RETURN_IF_ERROR(limit.check_may_wait());
+    auto lease_state = Lease::State::create(state_->router, options.ttl, Lease::State::Purpose::lock);
+    SEQLINK_RETURN_IF_ERROR(lease_state);
+    // A caller that polls a held lock must not cost two writes each time.
+    if (options.timeout <= Duration::zero()) {
+      const Result<GetResult> holder = wait.get_value(key);
+      // Without a read grant, the write is refused too, and its error names the grant that a lock needs.
+      if (!holder && holder.error().code != ErrorCode::permission_denied) SEQLINK_RETURN_IF_ERROR(holder);
+      if (holder && holder->entry) SEQLINK_RETURN_IF_ERROR(wait.check_may_wait());
+    }
+    Result<std::optional<Lock>> lock =
+        LockWaiter(*this, wait, key, value, std::move(*lease_state)).wait_for_lock();
+    if (lock && *lock) return std::move(**lock);
+    if (const Result<void> may_retry = lock ? wait.check_may_wait() : tl::make_unexpected(lock.error());
+        !may_retry) {
+      // The caller may exit next, and its key would delay the other waiters for one TTL.
+      state_->router->wait_for_revocations(kDepartureSilenceTimeout);
+      return tl::make_unexpected(may_retry.error());
+    }
   }
 }
 
 Result<ElectedLeader> MonitorClient::wait_for_leader(const std::string& key, std::uint64_t after_token,
                                                      Duration timeout,
                                                      const std::function<bool()>& should_continue) {
-  const WaitLimit limit(fmt::format("a leader of {:?} with a token above {}", key, after_token), timeout,
-                        should_continue);
-  for (bool has_waited = false;; has_waited = true) {
-    Result<GetResult> current = get_value(key);
+  SEQLINK_RETURN_IF_ERROR(client::check_may_block());
+  LimitedWait wait(*this, fmt::format("a leader of {:?} with a token above {}", key, after_token), timeout,
+                   should_continue);
+  while (true) {
+    Result<GetResult> current = wait.get_value(key);
     if (current && current->entry && current->entry->version > after_token)
       return ElectedLeader{std::move(current->entry->value), current->entry->version};
-    if (!current && !(has_waited && is_transient(current.error()))) SEQLINK_RETURN_IF_ERROR(current);
-    SEQLINK_RETURN_IF_ERROR(limit.check_may_wait());
-    if (!current) continue;
-    const Result<KeyChange> change = limit.wait_for_key_change(*this, key, current->index);
-    if (!change && !is_transient(change.error())) SEQLINK_RETURN_IF_ERROR(change);
+    SEQLINK_RETURN_IF_ERROR(current ? wait.wait_for_key_change(key, current->index)
+                                    : wait.prepare_retry(current.error()));
   }
 }
 

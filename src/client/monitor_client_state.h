@@ -6,6 +6,7 @@
 #include "client/map_caller.h"
 #include "client/watch_stream.h"
 #include "common/result.h"
+#include "seqlink/send_batch.h"
 
 struct seqlink::MonitorClient::State {
   explicit State(std::shared_ptr<client::RequestRouter> shared_router)
@@ -27,9 +28,21 @@ namespace seqlink::client {
 [[nodiscard]] proto::Request encode_transaction(Transaction transaction);
 [[nodiscard]] Result<TransactionResult> decode_transaction_result(proto::Response&& response);
 
+// Like std::make_shared, but a forked child leaks the object. Its condition variable may count a waiter of
+// the parent, for which the destructor would wait.
+template <typename T, typename... Arguments>
+[[nodiscard]] std::shared_ptr<T> make_shared_in_process(Arguments&&... arguments) {
+  return {new T(std::forward<Arguments>(arguments)...), [detector = ForkDetector()](T* object) {
+            if (!detector.is_in_child()) delete object;
+          }};
+}
+
+// Call before each wait. It also writes the thread's SendBatch, on which the wait may depend.
 [[nodiscard]] inline Result<void> check_may_block() {
-  if (!RequestRouter::is_in_completion()) return {};
-  return make_error(ErrorCode::called_in_handler, "a blocking MonitorClient call was made in a callback");
+  if (CallbackScope::is_active())
+    return make_error(ErrorCode::called_in_handler, "a blocking MonitorClient call was made in a callback");
+  detail::write_current_batch();
+  return {};
 }
 
 // Calls `start` with a callback, and returns the future of that callback's argument.
@@ -38,6 +51,7 @@ template <typename T, typename Starter>
   const auto promise = std::make_shared<std::promise<Result<T>>>();
   auto future = promise->get_future();
   start([promise](Result<T> result) { promise->set_value(std::move(result)); });
+  detail::write_current_batch();
   return future;
 }
 

@@ -9,6 +9,7 @@
 #include "common/log.h"
 #include "common/result.h"
 #include "config/config_loader.h"
+#include "flow/message_limits.h"
 #include "map/map_message.h"
 #include "messenger/map_access.h"
 
@@ -32,7 +33,8 @@ constexpr auto kForwardingSilenceTimeout = milliseconds(600);
 
 constexpr std::string_view kRemovedMonitorCause = "it is no longer a member of the cluster";
 
-thread_local bool is_running_completion = false;
+// A destroyed lock whose revocation is given up delays its successor for one TTL.
+constexpr auto kCloseSilenceTimeout = std::chrono::seconds(2);
 
 std::string generate_client_id() {
   std::random_device device;
@@ -53,6 +55,23 @@ Result<void> validate_arguments(const ProcessConfig& config, const MonitorClient
                                 kMaxRequestTimeout.count()));
 }
 
+// A map that exceeded the application's limits would never arrive, so those apply only to the store. Returns
+// them if it has replaced them by the defaults.
+std::optional<std::array<std::uint32_t, kChannelCount>> raise_limits_for_map(MessengerConfig& config) {
+  const auto configured_bytes =
+      flow::derive_message_limits(std::min(config.send_queue_limit_bytes, config.inbox_limit_bytes),
+                                  config.max_message_bytes, config.channel_max_message_bytes)
+          .payload_bytes;
+  if (configured_bytes[0] >= kMaxConsensusMessageBytes) return std::nullopt;
+  const MessengerConfig defaults;
+  config.send_queue_limit_bytes = defaults.send_queue_limit_bytes;
+  config.inbox_limit_bytes = defaults.inbox_limit_bytes;
+  config.max_message_bytes = defaults.max_message_bytes;
+  config.channel_max_message_bytes.clear();
+  fit_channels_to_protocol(config);
+  return configured_bytes;
+}
+
 }  // namespace
 
 template <typename Action>
@@ -64,9 +83,8 @@ void RequestRouter::run_locked(Action action) {
     if (!is_closed_) advance_requests();
     finished.swap(finished_requests_);
   }
-  const bool was_running_completion = std::exchange(is_running_completion, true);
+  const CallbackScope scope;
   for (auto& [completion, result] : finished) completion(std::move(result));
-  is_running_completion = was_running_completion;
 }
 
 bool RequestRouter::PendingRequest::is_outstanding_on(const Session& session) const {
@@ -140,6 +158,7 @@ Result<std::unique_ptr<RequestRouter>> RequestRouter::create(const ProcessConfig
   messenger_config.application_loops = false;
   messenger_config.busy_poll_time = {};
   fit_channels_to_protocol(messenger_config);
+  if (router->subscriber_) router->max_store_bytes_ = raise_limits_for_map(messenger_config);
   const std::lock_guard lock(router->mutex_);
   auto messenger = Messenger::create(std::move(messenger_config), router->make_handlers());
   SEQLINK_RETURN_IF_ERROR(messenger);
@@ -161,6 +180,7 @@ void RequestRouter::apply_configured_monitors(const std::map<std::string, Addres
 }
 
 void RequestRouter::close_router() {
+  wait_for_revocations(kCloseSilenceTimeout);
   run_locked([&] { is_closed_ = true; });
   if (messenger_) messenger_->shutdown();
   run_locked([&] {
@@ -221,7 +241,10 @@ void RequestRouter::schedule_watch_count_report(Duration window) {
   });
 }
 
-bool RequestRouter::is_in_completion() { return is_running_completion; }
+std::size_t RequestRouter::get_max_store_bytes(Channel channel) const {
+  const std::size_t max_bytes = messenger_->get_max_message_bytes(channel);
+  return max_store_bytes_ ? std::min<std::size_t>(max_bytes, (*max_store_bytes_)[channel]) : max_bytes;
+}
 
 void RequestRouter::add_request(PendingRequest&& pending) {
   const std::uint64_t number = next_request_number_++;
@@ -229,7 +252,7 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   if (is_store_write(pending.request) || pending.request.has_watch())
     pending.request.set_client_id(client_id_);
   if (!has_side_effect(pending.request) || pending.request.has_transaction())
-    pending.request.set_max_response_bytes(messenger_->get_max_message_bytes(kReadChannel));
+    pending.request.set_max_response_bytes(get_max_store_bytes(kReadChannel));
   if (pending.request.has_local_read())
     *pending.request.mutable_local_read()->mutable_seen_position() = get_highest_position();
   pending.size_bytes = pending.request.ByteSizeLong() + kMessageOverheadBytes;
@@ -239,7 +262,7 @@ void RequestRouter::add_request(PendingRequest&& pending) {
     admission = make_error(ErrorCode::invalid_argument,
                            fmt::format("limit {} exceeds the {} entries of a page", limit, kMaxListEntries));
   }
-  const std::size_t max_bytes = messenger_->get_max_message_bytes(kRequestChannel);
+  const std::size_t max_bytes = get_max_store_bytes(kRequestChannel);
   if (admission && pending.size_bytes > max_bytes) {
     admission = make_error(ErrorCode::invalid_argument,
                            fmt::format("request of {} bytes exceeds this client's message limit of {} bytes",
@@ -418,6 +441,7 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   if (is_target_leader_ && name != selector_.get_target()) return;
   next_probe_time_ = now + get_probe_interval();
   selector_.select_target(name);
+  last_leader_name_ = link.is_probe_forwarded ? link.leader_name : name;
   if (std::exchange(is_target_leader_, true)) return;
   if (policy_) policy_->handle_serving_monitor(name, now);
   unsent_numbers_.clear();
@@ -446,6 +470,7 @@ void RequestRouter::handle_refusal(const std::string& name, const proto::Respons
   MonitorLink& link = monitors_.at(name);
   const bool has_new_leader = !response.leader_name().empty() && response.leader_name() != link.leader_name;
   link.leader_name = response.leader_name();
+  if (!link.leader_name.empty()) last_leader_name_ = link.leader_name;
   link.wait_reason = response.error_message();
   if (link.wait_reason.empty()) {
     link.wait_reason =
@@ -470,6 +495,7 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
   const auto entry = leader_requests_.find(number);
   const bool is_leader_request = entry != leader_requests_.end();
   monitors_.at(name).expired_read_numbers.erase(number);
+  if (!response.leader_name().empty()) last_leader_name_ = response.leader_name();
   if (!direct_requests_.contains(number)) {
     selector_.handle_reply(name, monitors_.at(name).is_probe_outstanding, now);
     if (!is_leader_request) return;
@@ -688,7 +714,7 @@ bool RequestRouter::send_to_target(PendingRequest& pending, TimePoint now) {
       pending.request.has_get() && !unreachable_leader.empty() && prefers_forwarding(now);
   if (limits_response || pending.last_limited_attempt > 0) {
     if (limits_response) pending.last_limited_attempt = pending.request.attempt() + 1;
-    const std::size_t max_bytes = messenger_->get_max_message_bytes(kReadChannel);
+    const std::size_t max_bytes = get_max_store_bytes(kReadChannel);
     pending.request.set_max_response_bytes(limits_response ? std::min(SessionPolicy::kBurstBytes, max_bytes)
                                                            : max_bytes);
   }

@@ -10,10 +10,11 @@
 // Administrators and monitors have a session with every monitor, so that each gets their revocations and
 // shows its member list. The others follow a SessionPolicy.
 //
-// Safe from any thread. Completions run with no lock held.
+// Safe from any thread. Completions and tasks run in a CallbackScope, with no lock held.
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <functional>
 #include <map>
 #include <memory>
@@ -22,6 +23,7 @@
 #include <string>
 #include <vector>
 
+#include "client/callback_scope.h"
 #include "client/cluster_directory.h"
 #include "client/follower_selector.h"
 #include "client/monitor_selector.h"
@@ -60,7 +62,8 @@ class RequestRouter {
       std::optional<SubscriberHandlers> subscriber = {});
   ~RequestRouter() { close_router(); }
 
-  // Fails the pending requests and all later ones. Must not run in a completion.
+  // Waits for the revocations, and fails the other pending requests and all later ones. Must not run in a
+  // completion.
   void close_router();
 
   // `completion` gets a response with code OK, or an error. While a Watch waits, `progress` rises to the
@@ -78,6 +81,14 @@ class RequestRouter {
   // Sends a read to all monitors. `completion` gets the first response, or `error` if all fail.
   void send_to_followers(proto::Request request, Error error, Completion completion);
 
+  // Like send_to_leader. After each `hedge_interval` without a response, it also tries another monitor.
+  void send_renewal(proto::Request request, TimePoint deadline, Duration hedge_interval,
+                    Completion completion);
+  // Sends a lease's revocation in the background.
+  void send_revocation(proto::Request request);
+  // Waits for those, unless no quorum has answered for `silence_timeout` since the last one began.
+  void wait_for_revocations(Duration silence_timeout);
+
   void set_stream_listener(std::weak_ptr<StreamListener> listener);
   // These two run no completion.
   [[nodiscard]] std::optional<Session> choose_stream_monitor() const;
@@ -93,7 +104,10 @@ class RequestRouter {
 
   // Runs `task` on the client's thread, unless the router closes first. It must not block.
   TaskHandle schedule_task(TimePoint time, std::function<void()> task) {
-    return messenger_->schedule_task(time, std::move(task));
+    return messenger_->schedule_task(time, [task = std::move(task)] {
+      const CallbackScope scope;
+      task();
+    });
   }
 
   // Saves a confirmed revocation beside the configuration file, so that this client can report it. Blocks.
@@ -107,8 +121,6 @@ class RequestRouter {
   [[nodiscard]] std::atomic<std::size_t>& get_open_watch_count() { return open_watch_count_; }
   // Tells the leader this count at a random time within `window`. Never runs a completion.
   void schedule_watch_count_report(Duration window = {});
-  // Whether the calling thread is running a completion.
-  [[nodiscard]] static bool is_in_completion();
 
  private:
   struct PendingRequest {
@@ -133,6 +145,7 @@ class RequestRouter {
     }
   };
   using RequestMap = std::map<std::uint64_t, PendingRequest>;
+  struct Renewal;
 
   RequestRouter(const ProcessConfig& config, MonitorClientOptions options,
                 std::optional<SubscriberHandlers> subscriber);
@@ -174,6 +187,11 @@ class RequestRouter {
   // Returns true if monitor `name`, which has refused a request, is to be probed again.
   [[nodiscard]] bool keep_refusing_target(const std::string& name, bool has_new_leader, TimePoint now);
 
+  // Leases (request_router_leases.cc).
+  void schedule_hedged_renewal(const std::shared_ptr<Renewal>& renewal);
+  void send_hedged_renewal(const std::shared_ptr<Renewal>& renewal);
+
+  [[nodiscard]] std::size_t get_max_store_bytes(Channel channel) const;
   [[nodiscard]] bool has_only_sent_watches() const;
   [[nodiscard]] Duration get_probe_interval() const;
   void add_request(PendingRequest&& pending);
@@ -209,6 +227,12 @@ class RequestRouter {
   bool is_session_update_scheduled_ = false;
   std::weak_ptr<StreamListener> stream_listener_;
   bool is_target_leader_ = false;
+  std::string last_leader_name_;  // The latest that a monitor has named or served for.
+  std::size_t pending_revocation_count_ = 0;
+  TimePoint last_revocation_time_;
+  std::condition_variable has_revocation_ended_;
+  // The configured message limits, if the messenger has higher ones for the map. Constant after create.
+  std::optional<std::array<std::uint32_t, kChannelCount>> max_store_bytes_;
   bool is_closed_ = false;
   // Only of an administrator. Never the keys of a Directory, whose sender may be revoked without this client
   // knowing it.

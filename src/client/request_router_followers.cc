@@ -79,8 +79,8 @@ const MonitorLinks::value_type* RequestRouter::choose_follower() const {
 std::optional<Session> RequestRouter::choose_stream_monitor() const {
   const std::lock_guard lock(mutex_);
   const auto* follower = choose_follower();
-  if (!follower || messenger_->get_max_message_bytes(kReadChannel) <
-                       kMaxStreamedChangeBytes + kMaxKeyBytes + kMaxResponseOverheadBytes)
+  if (!follower ||
+      get_max_store_bytes(kReadChannel) < kMaxStreamedChangeBytes + kMaxKeyBytes + kMaxResponseOverheadBytes)
     return std::nullopt;
   return follower->second.session;
 }

@@ -70,7 +70,6 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
   State& operator=(const State&) = delete;
   ~State() {
     --router_.get_open_watch_count();
-    if (router_.get_fork_detector().is_in_child()) return;
     router_.schedule_watch_count_report();
     const std::unique_lock lock = stream_->acquire_mutex();
     set_subscribed(false);
@@ -265,7 +264,8 @@ Result<std::optional<KeyChange>> Watch::wait_for_change(Duration timeout) const 
 std::uint64_t Watch::get_version() const { return state_->get_version(); }
 
 Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std::uint64_t> after_version) {
-  auto state = std::make_shared<Watch::State>(state_->watch_stream, prefix);
+  SEQLINK_RETURN_IF_ERROR(state_->router->get_fork_detector().check_process("watch_prefix"));
+  auto state = client::make_shared_in_process<Watch::State>(state_->watch_stream, prefix);
   SEQLINK_RETURN_IF_ERROR(state->check_watch_limit());
   Request request = make_first_request(std::move(prefix), after_version);
   const TimePoint deadline = Clock::now() + state_->router->get_options().request_timeout;
@@ -282,7 +282,8 @@ Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std:
 Result<Watch> MonitorClient::watch_prefix_async(std::string prefix, std::uint64_t after_version,
                                                 std::function<void()> on_ready) {
   SEQLINK_RETURN_IF_ERROR(state_->router->get_fork_detector().check_process("watch_prefix_async"));
-  auto state = std::make_shared<Watch::State>(state_->watch_stream, std::move(prefix), std::move(on_ready));
+  auto state = client::make_shared_in_process<Watch::State>(state_->watch_stream, std::move(prefix),
+                                                            std::move(on_ready));
   SEQLINK_RETURN_IF_ERROR(state->check_watch_limit());
   state->send_first_request(after_version);
   return Watch(std::move(state));

@@ -24,6 +24,7 @@ void poll_subscribers(const std::set<WatchStream::Subscriber*>& subscribers) {
 void WatchStream::release_mutex(std::unique_lock<std::mutex> lock) {
   const auto actions = std::exchange(deferred_actions_, {});
   lock.unlock();
+  const CallbackScope scope;
   for (const std::function<void()>& action : actions) action();
 }
 

@@ -9,6 +9,19 @@
 
 namespace seqlink {
 namespace cluster {
+namespace {
+
+void copy_limits_and_timeouts(const MessengerConfig& source, MessengerConfig& target) {
+  target.send_queue_limit_bytes = source.send_queue_limit_bytes;
+  target.inbox_limit_bytes = source.inbox_limit_bytes;
+  target.max_message_bytes = source.max_message_bytes;
+  target.channel_max_message_bytes = source.channel_max_message_bytes;
+  target.handshake_timeout = source.handshake_timeout;
+  target.connection_timeout = source.connection_timeout;
+  target.session_timeout = source.session_timeout;
+}
+
+}  // namespace
 
 class ClientRuntime final : public MapRuntime {
  public:
@@ -18,13 +31,15 @@ class ClientRuntime final : public MapRuntime {
 
   Result<void> start(MessengerConfig config, Handlers handlers) {
     config.peer_addresses.clear();
+    application_config_ = config;
     SEQLINK_RETURN_IF_ERROR(start_application_messenger(std::move(config), std::move(handlers)));
     return start_monitor_messenger();
   }
 
+  // The application's messenger waits for its handlers, so their waits for the map and the store end first.
   void shutdown() {
-    stop_messengers();
     if (router_) router_->close_router();
+    stop_messengers();
   }
 
   [[nodiscard]] const std::shared_ptr<client::RequestRouter>& get_router() const { return router_; }
@@ -33,7 +48,9 @@ class ClientRuntime final : public MapRuntime {
   // The router owns the messenger and its sessions, and configures it from a directory of its own.
   Result<std::shared_ptr<Messenger>> create_monitor_messenger(const ProcessConfig& config,
                                                               client::SubscriberHandlers handlers) override {
-    auto router = client::RequestRouter::create(config, monitor_options_, std::move(handlers));
+    ProcessConfig store_config = config;
+    copy_limits_and_timeouts(*std::exchange(application_config_, {}), store_config.messenger);
+    auto router = client::RequestRouter::create(store_config, monitor_options_, std::move(handlers));
     SEQLINK_RETURN_IF_ERROR(router);
     router_ = std::move(*router);
     return std::shared_ptr<Messenger>(router_, &router_->get_messenger());
@@ -94,6 +111,7 @@ class ClientRuntime final : public MapRuntime {
   }
 
   const MonitorClientOptions monitor_options_;
+  std::optional<MessengerConfig> application_config_;  // Only during start.
   std::shared_ptr<client::RequestRouter> router_;
 
   // Owned by the protocol's thread.

@@ -45,4 +45,7 @@ struct ReloadHandlers {
 // config.path is empty.
 void start_config_reload(Messenger& messenger, const ProcessConfig& config, ReloadHandlers handlers = {});
 
+// Returns `config` with the edits that start_config_reload would have applied since it was loaded. Blocks.
+[[nodiscard]] ProcessConfig reload_process_config(ProcessConfig config);
+
 }  // namespace seqlink::config

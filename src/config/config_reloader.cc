@@ -173,4 +173,16 @@ void start_config_reload(Messenger& messenger, const ProcessConfig& config, Relo
       ConfigReloader{messenger, config, std::move(handlers), std::move(*watcher)}));
 }
 
+ProcessConfig reload_process_config(ProcessConfig config) {
+  MessengerConfig& messenger = config.messenger;
+  if (auto edited = read_config_file(config.path); edited && edited->messenger.name == messenger.name) {
+    config.credentials_directory = std::move(edited->credentials_directory);
+    messenger.peer_addresses = std::move(edited->messenger.peer_addresses);
+  }
+  if (auto credentials = load_credentials(config.credentials_directory, messenger.name);
+      credentials && check_replacement_validity(messenger.credentials, *credentials))
+    messenger.credentials = std::move(*credentials);
+  return config;
+}
+
 }  // namespace seqlink::config

@@ -62,23 +62,20 @@ def check_holders(history: History, _: Event) -> Iterator[Violation]:
 
 
 def check_lock_order(history: History, _: Event) -> Iterator[Violation]:
-    """A new holder passes no waiter that was ahead of it, or was queued before its call began."""
-    start_times = {event["token"]: event["start_ns"] for event in history.find_events("lock_token")}
-    waiters_by_watch: dict[str, dict[str, int]] = defaultdict(dict)  # When each key was seen, in queue order.
-    holder_batch = None
+    """The batch that creates the lock's key also deletes the key of the oldest waiter, if there is one."""
+    waiters_by_watch: dict[str, list[str]] = defaultdict(list)
+    due_keys: dict[str, str] = {}
     for event in history.find_events("key_change"):
-        version, key, value, is_last = event["change"]
+        _version, key, value, is_last = event["change"]
         waiters = waiters_by_watch[event["id"]]
-        if key == LOCK_KEY and value is not None:
-            holder_batch = (event["id"], version)
-            if is_last and min(waiters.values(), default=NEVER) < start_times.get(version, 0):
-                yield Violation("waiter_overtaken", f"{event}, with the waiters {waiters}")
-        elif key.startswith(f"{LOCK_KEY}#waiter/") and value is not None:
-            waiters[key] = event["time_ns"]
-        elif key in waiters:
-            if holder_batch == (event["id"], version) and key != next(iter(waiters)):
-                yield Violation("waiter_overtaken", f"{event}, with the waiters {waiters}")
-            del waiters[key]
+        if key == LOCK_KEY and value is not None and waiters:
+            due_keys[event["id"]] = waiters[0]
+        elif key.startswith(f"{LOCK_KEY}#waiter/") and value is not None and key not in waiters:
+            waiters.append(key)
+        elif value is None and key in waiters:
+            waiters.remove(key)
+        if is_last and due_keys.pop(event["id"], None) in waiters:
+            yield Violation("waiter_overtaken", f"{event}, with the waiters {waiters}")
 
 
 def check_daemon_calls(history: History, _: Event) -> Iterator[Violation]:

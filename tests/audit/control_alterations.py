@@ -96,14 +96,6 @@ def keep_waiter(history: History) -> None:
     ][2] = ""
 
 
-def bypass_queue(history: History) -> None:
-    """Makes each holder look like a late caller that has never joined the queue."""
-    for event in history.find_events("lock_token"):
-        event["start_ns"] = NEVER
-    for event in history.find_events("key_change"):
-        event["change"][3] = True
-
-
 def add_false_map_condition(history: History) -> None:
     write = find_event(history, "map_write", is_value_set)
     request = find_event(history, "map_write_request", lambda event: event["id"] == write["id"])
@@ -152,7 +144,6 @@ CONTROL_ALTERATIONS: list[tuple[str, Alteration]] = [
     ("write_of_former_holder", update_event("locked_write", is_applied, version=NEVER - 1)),
     ("write_of_fenced_client", write_after_fence),
     ("waiter_overtaken", keep_waiter),
-    ("waiter_overtaken", bypass_queue),
     (
         "reply_to_fenced_client",
         update_event("daemon_call", lambda event: event["error"] == "fenced", error=None, start_ns=NEVER),

@@ -193,10 +193,9 @@ def run_early_calls(_: seqlink.MonitorClient) -> None:
 
 def use_lock(client: seqlink.MonitorClient, cluster: seqlink.ClusterClient, is_hanging: bool) -> None:
     """Takes over as docs/guides/fencing.md describes, and keeps writing if the lock is lost."""
-    start_ns = time.monotonic_ns()
     with client.acquire_lock(LOCK_KEY, ttl=LEASE_TTL_S, timeout=5) as lock:
         token = lock.fencing_token
-        write_event("lock_token", token=token, start_ns=start_ns)
+        write_event("lock_token", token=token)
         conditions = [seqlink.KeyVersionEquals(LOCK_KEY, token)]
         result = client.commit_transaction([seqlink.GetValue("lock/holder")], conditions=conditions)
         if not result:

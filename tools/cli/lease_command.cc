@@ -3,6 +3,7 @@
 
 #include "cli/kv_command.h"
 #include "cli/stop_signal.h"
+#include "client/lease_access.h"
 #include "common/result.h"
 
 namespace seqlink::cli {
@@ -30,19 +31,30 @@ Result<Report> run_grant(MonitorClient& client, double ttl_s) {
   return Report{.json = {{"lease_id", id}, {"ttl_s", ttl_s}}, .text = id + "\n"};
 }
 
-Result<Report> run_renew(MonitorClient& client, const LeaseArguments& arguments) {
-  const Result<LeaseInfo> info = client.renew_lease(arguments.id);
-  SEQLINK_RETURN_IF_ERROR(info);
-  if (arguments.is_repeated) {
-    const Result<StopSignal> stop = StopSignal::create();
-    SEQLINK_RETURN_IF_ERROR(stop);
-    for (Duration delay = info->ttl / 3;
-         stop->check_not_stopped(std::chrono::floor<std::chrono::milliseconds>(delay));) {
-      const Result<LeaseInfo> renewed = client.renew_lease(arguments.id);
-      if (!renewed && renewed.error().code != ErrorCode::unavailable) SEQLINK_RETURN_IF_ERROR(renewed);
-      delay = renewed ? info->ttl / 3 : Duration::zero();
-    }
+// Returns the result of the first renewal.
+Result<LeaseInfo> renew_until_signal(MonitorClient& client, LeaseId id) {
+  constexpr auto kCheckInterval = std::chrono::milliseconds(100);
+  const auto adopted = detail::LeaseAccess::adopt_lease(client, id);
+  SEQLINK_RETURN_IF_ERROR(adopted);
+  const Lease& lease = adopted->first;
+  const Result<StopSignal> stop = StopSignal::create();
+  SEQLINK_RETURN_IF_ERROR(stop);
+  while (stop->check_not_stopped(kCheckInterval)) {
+    if (lease.is_valid()) continue;
+    // The background renewals report no error.
+    const Result<LeaseInfo> renewed = client.renew_lease(id);
+    if (!renewed && renewed.error().code != ErrorCode::unavailable) SEQLINK_RETURN_IF_ERROR(renewed);
+    if (renewed && lease.has_ended())
+      return make_error(ErrorCode::fenced,
+                        fmt::format("a fence has stopped the renewals of {}", to_string(id)));
   }
+  return adopted->second;
+}
+
+Result<Report> run_renew(MonitorClient& client, const LeaseArguments& arguments) {
+  const Result<LeaseInfo> info =
+      arguments.is_repeated ? renew_until_signal(client, arguments.id) : client.renew_lease(arguments.id);
+  SEQLINK_RETURN_IF_ERROR(info);
   return Report{
       .json = to_json(*info),
       .text = fmt::format("renewed lease {} for {} s\n", to_string(info->id), to_seconds(info->ttl))};

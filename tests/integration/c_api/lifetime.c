@@ -2,6 +2,8 @@
 #include <dirent.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include "support.h"
 
@@ -30,8 +32,56 @@ static void test_close_after_a_batch(const char* config_path) {
   CHECK(requests.refused_count == 100);
 }
 
+static void free_lock(void* lock, seqlink_status status) {
+  (void)status;
+  seqlink_free_lock(lock);
+}
+
+static void test_lock_freed_during_close(const char* config_path) {
+  const seqlink_bytes key = seqlink_view_string("client.c/freed");
+  for (int round = 0; round < 2; ++round) {
+    Process process = open_process((seqlink_options){.config_path = config_path});
+    Outcome holder = {0};
+    CHECK_OK(seqlink_acquire_lock(process.context, key, key, 300000, 60000, record_lock, &holder, NULL));
+    CHECK_OK(wait_for_outcome(&process, &holder));
+    CHECK_OK(seqlink_wait_for_lock_loss(process.context, holder.lock, free_lock, holder.lock));
+    close_process(&process);
+  }
+}
+
+void test_fork(const char* config_path) {
+  Process process = open_process((seqlink_options){.config_path = config_path});
+  CHECK_OK(seqlink_wait_until_ready(process.context, SEQLINK_NO_TIMEOUT));
+  if (fork() == 0) {
+    seqlink_map* map;
+    seqlink_daemon* daemon;
+    seqlink_entry* value;
+    CHECK(seqlink_copy_map(process.context, &map) == SEQLINK_USED_AFTER_FORK);
+    CHECK(seqlink_find_daemon(process.context, "daemon.0", &daemon) == SEQLINK_USED_AFTER_FORK);
+    CHECK(seqlink_find_map_value(process.context, seqlink_view_string("key"), &value) ==
+          SEQLINK_USED_AFTER_FORK);
+    _exit(0);
+  }
+  int wait_status = -1;
+  CHECK(wait(&wait_status) > 0 && wait_status == 0);
+  close_process(&process);
+}
+
+// A daemon makes its first request once its standard input has a line.
+void test_late_request(const char* config_path) {
+  Process process = open_process((seqlink_options){.config_path = config_path});
+  report_step("opened");
+  CHECK(getchar() == '\n');
+  Outcome outcome = {0};
+  CHECK_OK(
+      seqlink_get_value(process.context, seqlink_view_string("daemon.late/key"), record_store, &outcome));
+  CHECK_OK(wait_for_outcome(&process, &outcome));
+  close_process(&process);
+}
+
 void test_close(const char* config_path) {
   test_close_after_a_batch(config_path);
+  test_lock_freed_during_close(config_path);
   Process process = open_process((seqlink_options){.config_path = config_path});
   const seqlink_bytes key = seqlink_view_string("client.c/close");
   Outcome holder = {0}, waiter = {0}, call = {0}, grants = {0};

@@ -22,6 +22,8 @@ int main(int argc, char** argv) {
                    {"standalone", test_standalone},
                    {"refusal", test_refusal},
                    {"map", test_map},
+                   {"fork", test_fork},
+                   {"late_request", test_late_request},
                    {"close", test_close},
                    {"threads", test_threads}};
   CHECK(argc == 3);

@@ -75,5 +75,7 @@ void test_outage(const char* config_path);
 void test_standalone(const char* directory);
 void test_refusal(const char* config_path);
 void test_map(const char* config_path);
+void test_fork(const char* config_path);
+void test_late_request(const char* config_path);
 void test_close(const char* config_path);
 void test_threads(const char* config_path);

@@ -1,6 +1,7 @@
 """libseqlink.so, from C and from Rust, against a running cluster. The C files hold most assertions."""
 
 import re
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -65,6 +66,7 @@ def cluster_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path
         "watches",
         "leases",
         "waits",
+        "fork",
         "close",
         "threads",
     ],
@@ -110,6 +112,21 @@ def test_lock_is_reported_lost_while_no_monitor_answers(process_group: ProcessGr
     wait_for_step(client, "locked")
     monitor.kill_process()
     client.assert_exit_status(0)
+
+
+def test_first_request_of_a_daemon_uses_its_renewed_credentials(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    directory = tmp_path / "cluster"
+    process_group.start_monitors(directory)
+    run_program(SEQLINK, "cluster", "issue", "-d", directory, "daemon.late")
+    old_certificate = shutil.copy(directory / "daemon.late/credentials/daemon.late.crt", tmp_path)
+    daemon = process_group.start_program(SCENARIOS, "late_request", directory / "daemon.late/seqlink.toml")
+    wait_for_step(daemon, "opened")
+    run_program(SEQLINK, "cluster", "renew", "-d", directory, "daemon.late")
+    run_program(SEQLINK, "auth", "revoke-certificate", old_certificate, "--timeout=120", "-d", directory)
+    daemon.write_input(b"\n")
+    daemon.assert_exit_status(0)
 
 
 def test_client_follows_a_retirement_and_a_crash(

@@ -120,6 +120,7 @@ TEST_F(LeaseTest, LockCommandRunsAProgramAndStopsItWhenTheLockIsLost) {
   const deploy::ProgramResult result = unwrap_result(deploy::run_program(
       make_arguments({"lock", "lock", "--ttl", "600"}, "echo $SEQLINK_FENCING_TOKEN; exit 7")));
   EXPECT_EQ(result.exit_status, 7) << result.standard_error;
+  EXPECT_THAT(unwrap_result(watch.wait_for_change(kTimeout)).value().key, HasSubstr("lock#waiter/"));
   EXPECT_EQ(result.standard_output,
             std::to_string(unwrap_result(watch.wait_for_change(kTimeout)).value().version) + "\n");
   EXPECT_EQ(count_keys("lock"), 0);
