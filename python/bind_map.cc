@@ -136,9 +136,10 @@ void bind_blocklist_calls(py::class_<ClosableClient>& python_class) {
 
 void wait_for_map(const QueueClusterClient& self, std::optional<double> timeout_seconds,
                   std::uint64_t min_epoch) {
+  const ClusterClient& client = self.get_cluster_client();
   Result<void> result;
   retry_until_timeout(timeout_seconds, [&](Duration timeout) {
-    result = self.get_cluster_client().wait_for_map_epoch({min_epoch}, timeout);
+    result = client.wait_for_map_epoch({min_epoch}, timeout);
     return result || result.error().code != ErrorCode::timed_out;
   });
   get_value_or_raise(result);
@@ -163,7 +164,8 @@ void bind_cluster_client(py::module_& module) {
       .def("get_map_epoch", [](Self self) { return self.get_cluster_client().get_map_epoch().value; })
       .def("get_map",
            [](Self self) {
-             return call_without_gil([&] { return self.get_cluster_client().list_daemons(); });
+             const ClusterClient& client = self.get_cluster_client();
+             return call_without_gil([&] { return client.list_daemons(); });
            })
       .def(
           "find_daemon",
@@ -183,8 +185,9 @@ void bind_cluster_client(py::module_& module) {
           "list_map_changes",
           [](Self self, std::uint64_t after_epoch, double timeout_seconds) {
             const Duration timeout = convert_seconds("timeout", timeout_seconds);
-            return get_value_or_raise(call_without_gil(
-                [&] { return self.get_cluster_client().list_map_changes({after_epoch}, timeout); }));
+            const ClusterClient& client = self.get_cluster_client();
+            return get_value_or_raise(
+                call_without_gil([&] { return client.list_map_changes({after_epoch}, timeout); }));
           },
           "after_epoch"_a, "timeout"_a = kDefaultHistoryTimeoutSeconds);
 }

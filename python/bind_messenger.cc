@@ -188,7 +188,7 @@ void bind_messenger(py::module_& module) {
       .def(
           "replace_credentials",
           [](Self self, const Credentials& credentials) {
-            get_value_or_raise(self.get_messenger().replace_credentials(credentials));
+            get_value_or_raise(self.replace_credentials(credentials));
           },
           "credentials"_a)
       .def("close", &QueueMessenger::close)

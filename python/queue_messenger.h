@@ -32,8 +32,16 @@ class QueueMessenger {
   ~QueueMessenger();
 
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
-  // Precondition: it was constructed from a ProcessConfig.
-  [[nodiscard]] ClusterClient& get_cluster_client() const { return *cluster_client_; }
+  // Raises used_after_fork. Precondition: it was constructed from a ProcessConfig.
+  [[nodiscard]] ClusterClient& get_cluster_client() const {
+    get_value_or_raise(fork_detector_.check_process("ClusterClient"));
+    return *cluster_client_;
+  }
+  // A ClusterClient also has sessions with the monitors.
+  [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials) const {
+    return cluster_client_ ? cluster_client_->replace_credentials(credentials)
+                           : messenger_->replace_credentials(credentials);
+  }
   [[nodiscard]] std::shared_ptr<MonitorClient> share_monitor_client() const {
     return {cluster_client_, &cluster_client_->get_monitor_client()};
   }

@@ -1,13 +1,20 @@
 #include "common/client_id.h"
 
 #include <fmt/core.h>
+#include <sys/auxv.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <charconv>
+#include <cstring>
+#include <optional>
 
 #include "common/assert.h"
+#include "common/file.h"
 #include "common/fork.h"
+#include "common/siphash.h"
 
 namespace seqlink {
 namespace {
@@ -18,19 +25,54 @@ bool is_client_number(std::string_view text) {
   return text.size() == kNumberDigitCount && text.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
+// In clock ticks since the boot.
+std::optional<std::uint64_t> read_start_time() {
+  constexpr int kFieldsBeforeStartTime = 19;  // After "PID (NAME)", where NAME can hold any character.
+  const std::string status = read_file("/proc/self/stat").value_or("");
+  std::size_t offset = status.rfind(") ");
+  for (int index = 0; index <= kFieldsBeforeStartTime && offset != std::string::npos; ++index)
+    offset = status.find(' ', offset + 1);
+  std::uint64_t start_time = 0;
+  if (offset == std::string::npos ||
+      std::from_chars(status.data() + offset + 1, status.data() + status.size(), start_time).ec !=
+          std::errc{})
+    return std::nullopt;
+  return start_time;
+}
+
+// A process can hold several copies of the library, such as the Python module and libseqlink.so, which share
+// no variable. So each derives the number from the random bytes that the kernel has given the program, and
+// from what distinguishes the children that inherit those. The C library's stack protector uses the same
+// bytes, so the hash must not reveal them.
+std::uint64_t derive_process_number() {
+  std::array<std::uint64_t, 2> key{};
+  const std::optional<std::uint64_t> start_time = read_start_time();
+  if (const auto address = ::getauxval(AT_RANDOM); address != 0 && start_time) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the auxiliary vector has integers.
+    std::memcpy(key.data(), reinterpret_cast<const void*>(address), sizeof(key));
+  } else {
+    // Without /proc, a child could not be told from an earlier one with the same process ID.
+    const int status = ::getentropy(key.data(), sizeof(key));
+    SEQLINK_ASSERT(status == 0, "errno {}", errno);
+  }
+  struct stat pid_namespace{};
+  ::stat("/proc/self/ns/pid", &pid_namespace);
+  return compute_siphash(key, std::array<std::uint64_t, 3>{static_cast<std::uint64_t>(::getpid()),
+                                                           start_time.value_or(0), pid_namespace.st_ino});
+}
+
 std::uint64_t get_process_number() {
-  // The low byte is the fork generation that has drawn it, so one atomic holds both and no lock is needed.
-  static constinit std::atomic<std::uint64_t> process_number = 0;
+  // The low byte is the fork generation that has derived it, so one atomic holds both and no lock is needed.
+  static constinit std::atomic<std::uint64_t> cached_number = 0;
   constexpr std::uint64_t kGenerationMask = 0xff;
   [[maybe_unused]] const ForkDetector detector;  // Installs the handler that counts forks.
   const std::uint64_t generation = 1 + fork_generation % kGenerationMask;
-  std::uint64_t number = process_number;
-  if ((number & kGenerationMask) == generation) return number;
-  std::uint64_t drawn_number = 0;
-  const int status = ::getentropy(&drawn_number, sizeof(drawn_number));
-  SEQLINK_ASSERT(status == 0, "errno {}", errno);
-  drawn_number = (drawn_number & ~kGenerationMask) | generation;
-  return process_number.compare_exchange_strong(number, drawn_number) ? drawn_number : number;
+  std::uint64_t number = cached_number;
+  if ((number & kGenerationMask) != generation) {
+    const std::uint64_t new_number = (derive_process_number() & ~kGenerationMask) | generation;
+    if (cached_number.compare_exchange_strong(number, new_number)) number = new_number;
+  }
+  return number | kGenerationMask;  // Each copy of the library counts only the forks since it was loaded.
 }
 
 }  // namespace

@@ -16,8 +16,8 @@ namespace seqlink {
 // clients. Precondition: `client_id` is valid.
 [[nodiscard]] std::string get_peer_name_prefix(std::string_view client_id);
 
-// The number of this process for MessengerConfig::client_index. It is random, differs in a forked child, and
-// is never 0. Thread-safe.
+// The number of this process for MessengerConfig::client_index. It is random, the same in each copy of the
+// library, different in a forked child, and never 0. Thread-safe.
 [[nodiscard]] std::uint64_t get_client_number(std::uint64_t client_index);
 
 }  // namespace seqlink
