@@ -15,6 +15,20 @@ namespace seqlink::cli {
   return text.substr(std::min(text.find_first_not_of('0'), text.size() - 1));
 }
 
+// CLI11 reads "[a,b]" as the two values of a list, and has no setting against that. So such an argument gets
+// a null byte, which no argument can contain, and each option removes it.
+inline void escape_list_syntax(CLI::App& command, std::vector<std::string>& arguments) {
+  bool is_escaped = false;
+  for (std::string& argument : arguments) {
+    if (!argument.ends_with(']')) continue;
+    argument.push_back('\0');
+    is_escaped = true;
+  }
+  if (!is_escaped) return;
+  for (CLI::Option* option : command.get_options())
+    option->transform([](const std::string& text) { return text.substr(0, text.find('\0')); });
+}
+
 // Like app.parse, which takes the next argument as the value of `--option=`, and reads "" as 0 and "010"
 // as 8. Here `--option=` has the empty value, which only a text option accepts, and "010" is 10.
 // `--flag=false` does not count as an occurrence, and `++` is refused, which would end the subcommand. Throws
@@ -59,6 +73,7 @@ inline void parse_command_line(CLI::App& app, int argc, char** argv) {
   }
   std::ranges::reverse(unset_flag_indexes);
   for (const std::ptrdiff_t index : unset_flag_indexes) arguments.erase(arguments.begin() + index);
+  escape_list_syntax(*command, arguments);
   std::ranges::reverse(arguments);
   app.parse(std::move(arguments));
 }

@@ -29,48 +29,58 @@ struct LockArguments {
   [[nodiscard]] Duration get_timeout() const { return wait_s ? to_duration(*wait_s) : Duration::max(); }
 };
 
-tl::unexpected<Error> make_loss_error(const Lock& lock) {
-  return make_error(ErrorCode::not_found,
-                    fmt::format("the lock {:?} with fencing token {} is lost, or no quorum has renewed it "
-                                "within its TTL",
-                                lock.get_key(), lock.get_fencing_token()));
+// Prints the error at once, because the program may take long to end.
+Report report_loss(const Lock& lock) {
+  return report_error({ErrorCode::not_found,
+                       fmt::format("the lock {:?} with fencing token {} is lost, or no quorum has renewed it "
+                                   "within its TTL",
+                                   lock.get_key(), lock.get_fencing_token())});
 }
 
-// These two return the exit status of the command.
-Result<int> hold_until_signal(const Lock& lock, const StopSignal& stop, bool is_json) {
+// These two return the report of a known loss, or else one with only an exit status.
+Result<Report> hold_until_signal(const Lock& lock, const StopSignal& stop, bool is_json) {
   const std::uint64_t token = lock.get_fencing_token();
   SEQLINK_RETURN_IF_ERROR(write_standard_output(
       (is_json ? format_json({{"fencing_token", token}}) : std::to_string(token)) + "\n"));
-  while (stop.check_not_stopped(kPollInterval)) {
-    if (!lock.is_held()) return make_loss_error(lock);
+  while (lock.is_held()) {
+    if (!stop.check_not_stopped(kPollInterval)) return Report{};
   }
-  return 0;
+  return report_loss(lock);
 }
 
-Result<int> hold_during_program(const Lock& lock, const StopSignal& stop,
-                                const std::vector<std::string>& program) {
-  std::vector<std::string> arguments{"/proc/self/exe", "supervise", "--"};  // See supervise_command.cc.
+Result<Report> hold_during_program(const Lock& lock, const StopSignal& stop,
+                                   const std::vector<std::string>& program, bool is_json) {
   const std::string variable = fmt::format("SEQLINK_FENCING_TOKEN={}", lock.get_fencing_token());
-  arguments.push_back(variable);
+  // See supervise_command.cc.
+  std::vector<std::string> arguments{"/proc/self/exe", "supervise", fmt::format("--json={}", is_json), "--",
+                                     variable};
   arguments.insert(arguments.end(), program.begin(), program.end());
   // If the helper is killed, the program's descendants become children of this process.
   if (::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0) return make_system_error("prctl");
-  const std::set<pid_t> inherited_children = list_children();  // Of a shell that has used exec.
-  auto process = deploy::ChildProcess::start_foreground_program(arguments, variable);
-  SEQLINK_RETURN_IF_ERROR(process);
-  const FileDescriptor exit_descriptor(static_cast<int>(::syscall(SYS_pidfd_open, process->get_pid(), 0)));
-  bool is_held = true;
-  while (is_held && process->is_running() && stop.wait_until_readable(exit_descriptor.get(), kPollInterval))
-    is_held = lock.is_held();
-  process->send_signal(SIGTERM);
-  const std::optional<int> exit_status = process->wait_for_exit(Duration::max());
-  if (exit_status > deploy::ChildProcess::kSignalStatusBase) kill_descendants(inherited_children);
-  if (!is_held) return make_loss_error(lock);
-  return exit_status.value_or(1);
+  // Those of a shell that has used exec, and their orphans. While the helper lives, it adopts the program's.
+  std::set<pid_t> unrelated_children = list_children();
+  SEQLINK_RETURN_IF_ERROR(stop.check_not_stopped());
+  if (!lock.is_held()) return report_loss(lock);
+  auto helper = deploy::ChildProcess::start_foreground_program(arguments, variable);
+  SEQLINK_RETURN_IF_ERROR(helper);
+  const FileDescriptor exit_descriptor(static_cast<int>(::syscall(SYS_pidfd_open, helper->get_pid(), 0)));
+  std::optional<Report> loss;
+  for (bool is_stopping = false;;) {
+    if (is_stopping) std::ignore = helper->wait_for_exit(kPollInterval);
+    const bool is_stopped = is_stopping || !stop.wait_until_readable(exit_descriptor.get(), kPollInterval);
+    std::set<pid_t> children = unrelated_children.empty() ? std::set<pid_t>() : list_children();
+    if (!loss && !lock.is_held()) loss = report_loss(lock);
+    if (!helper->is_running()) break;
+    unrelated_children = std::move(children);
+    if ((is_stopped || loss) && !std::exchange(is_stopping, true)) helper->send_signal(SIGTERM);
+  }
+  if (helper->was_signalled()) kill_descendants(unrelated_children);
+  return loss.value_or(Report{.exit_status = helper->wait_for_exit({}).value_or(kExitFailure)});
 }
 
 Result<Report> run_lock(const ClientContext& context, const LockArguments& arguments) {
-  const Result<StopSignal> stop = StopSignal::create();
+  // Its termination would kill the program, and leave the lock held.
+  const Result<StopSignal> stop = StopSignal::create(/*repeat_delay=*/Duration::max());
   SEQLINK_RETURN_IF_ERROR(stop);
   const Result<Lock> lock = context.client.acquire_lock(
       arguments.key, arguments.value,
@@ -78,12 +88,19 @@ Result<Report> run_lock(const ClientContext& context, const LockArguments& argum
          return stop->check_not_stopped().has_value();
        }});
   SEQLINK_RETURN_IF_ERROR(lock);
-  const Result<int> exit_status = arguments.program.empty()
-                                      ? hold_until_signal(*lock, *stop, context.is_json)
-                                      : hold_during_program(*lock, *stop, arguments.program);
+  Result<Report> report = arguments.program.empty()
+                              ? hold_until_signal(*lock, *stop, context.is_json)
+                              : hold_during_program(*lock, *stop, arguments.program, context.is_json);
+  // The key may have been deleted since the last renewal.
+  const Result<void> released =
+      context.client.get_value(arguments.key).and_then([&](const GetResult& holder) {
+        const bool is_lost = !holder.entry || holder.entry->version != lock->get_fencing_token();
+        if (is_lost && report && report->json.is_null()) report = report_loss(*lock);
+        return lock->release();
+      });
   // The lock then expires, which does not change the program's result.
-  if (const Result<void> released = lock->release(); !released) std::ignore = report_error(released.error());
-  return exit_status.map([](int status) { return Report{.exit_status = status}; });
+  if (!released) std::ignore = report_error(released.error());
+  return report;
 }
 
 Report make_leader_report(ElectedLeader&& leader) {

@@ -42,6 +42,8 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
 
 int run_command(int argc, char** argv) {
   reserve_standard_descriptors();
+  // If it were inherited as ignored, the kernel would discard the exit status of each child.
+  std::signal(SIGCHLD, SIG_DFL);
   CLI::App app("Operates, tests and measures a seqlink cluster.", "seqlink");
   app.set_version_flag("--version", std::string(seqlink::kVersion));
   app.require_subcommand(1);

@@ -6,10 +6,21 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
+
+#include "common/deadline.h"
 
 namespace seqlink::cli {
 namespace {
+
+constinit std::atomic<TimePoint> termination_start_time = TimePoint::max();
+
+void handle_repeated_signal(int signal_number) {
+  if (Clock::now() < termination_start_time.load()) return;
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
 
 sigset_t get_stop_signals() {
   sigset_t signals;
@@ -23,12 +34,23 @@ sigset_t get_stop_signals() {
   return signals;
 }
 
+void allow_termination_after(Duration delay) {
+  if (termination_start_time.load() != TimePoint::max()) return;
+  termination_start_time = make_deadline(delay);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    if (std::signal(signal_number, handle_repeated_signal) == SIG_IGN) std::signal(signal_number, SIG_IGN);
+  }
+  const sigset_t signals = get_stop_signals();
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
 }  // namespace
 
-Result<StopSignal> StopSignal::create() {
+Result<StopSignal> StopSignal::create(Duration repeat_delay) {
   const sigset_t signals = get_stop_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   StopSignal stop;
+  stop.repeat_delay_ = repeat_delay;
   stop.signal_descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   stop.event_descriptor_ = FileDescriptor(eventfd(0, EFD_CLOEXEC));
   if (!stop.signal_descriptor_ || !stop.event_descriptor_)
@@ -51,8 +73,7 @@ bool StopSignal::poll_for_stop(int descriptor, int timeout_ms) const {
 
   signalfd_siginfo signal_info{};
   if (read(signal_descriptor_.get(), &signal_info, sizeof(signal_info)) > 0) request_stop();
-  const sigset_t signals = get_stop_signals();
-  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  allow_termination_after(repeat_delay_);
   return true;
 }
 

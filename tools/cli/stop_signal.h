@@ -11,12 +11,13 @@ namespace seqlink::cli {
 
 class StopSignal {
  public:
-  [[nodiscard]] static Result<StopSignal> create();
+  // One request can arrive as several signals, as from timeout(1). So after a stop, further ones are ignored
+  // for `repeat_delay`. A later one terminates the process.
+  [[nodiscard]] static Result<StopSignal> create(Duration repeat_delay = std::chrono::seconds(1));
 
   void request_stop() const;
 
-  // Waits until `descriptor` is readable and returns true, or until a stop and returns false. After a stop, a
-  // further signal terminates the process.
+  // Waits until `descriptor` is readable and returns true, or until a stop and returns false.
   [[nodiscard]] bool wait_until_readable(int descriptor) const { return !poll_for_stop(descriptor, -1); }
   // The same, but it also returns true after `timeout`.
   [[nodiscard]] bool wait_until_readable(int descriptor, std::chrono::milliseconds timeout) const {
@@ -29,6 +30,7 @@ class StopSignal {
  private:
   [[nodiscard]] bool poll_for_stop(int descriptor, int timeout_ms) const;
 
+  Duration repeat_delay_{};
   FileDescriptor signal_descriptor_;
   FileDescriptor event_descriptor_;
 };

@@ -21,6 +21,9 @@ namespace {
 constexpr auto kTerminationTimeout = std::chrono::seconds(5);
 constexpr timespec kPollInterval{.tv_nsec = 50'000'000};
 constexpr int kParentDeathSignal = SIGUSR1;
+// As a shell has them.
+constexpr int kExitNotExecutable = 126;
+constexpr int kExitNotFound = 127;
 
 // Returns whether a child remains. Sets `exit_status` when it reaps the program.
 bool reap_children(pid_t program_pid, std::optional<int>& exit_status) {
@@ -44,11 +47,20 @@ Result<Report> supervise_program(const std::string& variable, const std::vector<
   if (::prctl(PR_SET_CHILD_SUBREAPER, 1) != 0 || ::prctl(PR_SET_PDEATHSIG, kParentDeathSignal) != 0)
     return make_system_error("prctl");
   Result<deploy::ChildProcess> process = deploy::ChildProcess::start_foreground_program(program, variable);
-  SEQLINK_RETURN_IF_ERROR(process);
+  if (!process) {
+    Report report = report_error(process.error());
+    report.exit_status = process.error().code == ErrorCode::not_found ? kExitNotFound : kExitNotExecutable;
+    return report;
+  }
   const pid_t program_pid = process->get_pid();
   process->release_process();
 
   std::optional<int> exit_status;
+  const auto signal_descendants = [&](int signal_number) {
+    std::set<pid_t> pids = list_descendants();
+    if (!exit_status) pids.insert(program_pid);  // Whatever /proc shows.
+    signal_processes(pids, signal_number);
+  };
   std::optional<TimePoint> kill_time;
   for (int received = 0; reap_children(program_pid, exit_status);
        received = ::sigtimedwait(&signals, nullptr, kill_time ? &kPollInterval : nullptr)) {

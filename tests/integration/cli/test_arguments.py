@@ -45,3 +45,11 @@ def test_min_version_out_of_range_is_a_usage_error(tmp_path: Path) -> None:
         result = subprocess.run([SEQLINK, "cluster", "init", *options], capture_output=True, text=True)
         assert result.returncode == 2
         assert "--min-version" in result.stderr
+
+
+def test_brackets_make_no_list(tmp_path: Path) -> None:
+    result = subprocess.run(
+        [SEQLINK, "credentials", tmp_path / "keys", "[a,b]"], capture_output=True, text=True
+    )
+    assert result.returncode != 0
+    assert '"[a,b]"' in result.stderr

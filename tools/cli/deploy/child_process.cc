@@ -129,16 +129,28 @@ Result<ChildProcess> ChildProcess::start_foreground_program(const std::vector<st
   const std::vector<char*> variable_pointers = make_argument_pointers(variables);
   const std::vector<char*> pointers = make_argument_pointers(arguments);
   const pid_t parent_pid = ::getpid();
+  const std::string operation = fmt::format("start {}", arguments[0]);
+  std::array<int, 2> error_pipe{};  // A successful exec closes it. Otherwise it carries errno.
+  if (::pipe2(error_pipe.data(), O_CLOEXEC) != 0) return make_system_error(operation);
+  const FileDescriptor error_reader(error_pipe[0]);
+  FileDescriptor error_writer(error_pipe[1]);
   ChildProcess process;
   process.pid_ = ::fork();
-  if (process.pid_ < 0) return make_system_error(fmt::format("start {}", arguments[0]));
-  if (process.pid_ > 0) return process;
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
-  if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent_pid)
-    ::execvpe(pointers[0], pointers.data(), variable_pointers.data());
-  ::_exit(kExecFailureStatus);
+  if (process.pid_ < 0) return make_system_error(operation);
+  if (process.pid_ == 0) {
+    sigset_t signals;
+    ::sigemptyset(&signals);
+    ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+    if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent_pid)
+      ::execvpe(pointers[0], pointers.data(), variable_pointers.data());
+    const int error_number = errno;
+    std::ignore = ::write(error_writer.get(), &error_number, sizeof(error_number));
+    ::_exit(kExecFailureStatus);
+  }
+  error_writer.close();
+  if (int error_number = 0; TEMP_FAILURE_RETRY(::read(error_reader.get(), &error_number, sizeof(int))) > 0)
+    return make_system_error(operation, error_number);
+  return process;
 }
 
 ChildProcess& ChildProcess::operator=(ChildProcess&& other) noexcept {
@@ -146,6 +158,7 @@ ChildProcess& ChildProcess::operator=(ChildProcess&& other) noexcept {
   kill_process();
   pid_ = std::exchange(other.pid_, 0);
   exit_status_ = other.exit_status_;
+  was_signalled_ = other.was_signalled_;
   final_cpu_time_ = other.final_cpu_time_;
   return *this;
 }
@@ -173,6 +186,7 @@ bool ChildProcess::reap_process(int wait_options) {
   if (TEMP_FAILURE_RETRY(::wait4(pid_, &wait_status, wait_options, &usage)) != pid_) return false;
   pid_ = 0;
   exit_status_ = to_exit_status(wait_status);
+  was_signalled_ = WIFSIGNALED(wait_status);
   final_cpu_time_ = convert_time(usage.ru_utime) + convert_time(usage.ru_stime);
   return true;
 }

@@ -28,7 +28,7 @@ class ChildProcess {
       const std::vector<std::string>& arguments, const std::filesystem::path& log_path);
 
   // Like start_program, with this process's standard streams and one more `variable`, as NAME=VALUE. The
-  // process is killed when the calling thread ends, and exits with 127 if the program cannot be run.
+  // process is killed when the calling thread ends.
   [[nodiscard]] static Result<ChildProcess> start_foreground_program(
       const std::vector<std::string>& arguments, const std::string& variable);
 
@@ -47,6 +47,8 @@ class ChildProcess {
   void kill_process();
   // Returns the exit status, or kSignalStatusBase plus the signal number, or nothing if `timeout` expires.
   std::optional<int> wait_for_exit(Duration timeout);
+  // Whether a signal has ended it. Its exit status does not tell, because it may exit with any value.
+  [[nodiscard]] bool was_signalled() const { return was_signalled_; }
   // User plus system time, also after the exit.
   [[nodiscard]] Duration get_cpu_time() const;
   // Leaves the process running after this object is destroyed.
@@ -58,6 +60,7 @@ class ChildProcess {
   pid_t pid_ = 0;
   Duration final_cpu_time_{};
   std::optional<int> exit_status_;
+  bool was_signalled_ = false;
 };
 
 struct ProgramResult {
