@@ -83,6 +83,11 @@ class Environment {
   // Discards what is queued for a monitor that is no member, and stops dialing it.
   virtual void close_monitor_session(const std::string& /*monitor_name*/) {}
 
+  // The key fingerprints of the certificate chain of the monitor whose message the node is handling.
+  [[nodiscard]] virtual std::vector<std::string> get_sender_keys() { return {}; }
+  // Called when Node::get_revoked_keys may have changed.
+  virtual void report_revocation_change() {}
+
   // In memory that outlives the process but not the boot. The node loads it before it stores one. Neither
   // call may block.
   [[nodiscard]] virtual WriteMarker load_write_marker() { return {}; }

@@ -33,13 +33,18 @@ void RevocationExchange::remove_reports_of(const std::string& reporter_key) {
 
 Result<void> RevocationExchange::add_report(const ClientKeys& reporter,
                                             const client::proto::Directory& report) {
+  if (report.cluster_id() != cluster_id_)
+    return make_error(ErrorCode::invalid_argument, "it has another cluster_id");
+  return add_reported_keys(reporter, report.revoked_keys());
+}
+
+Result<void> RevocationExchange::add_reported_keys(const ClientKeys& reporter,
+                                                   const Fingerprints& reported_keys) {
   for (const std::string& key : reporter) {
     if (is_revoked(key)) return make_revocation_error(key);
   }
-  if (report.cluster_id() != cluster_id_)
-    return make_error(ErrorCode::invalid_argument, "it has another cluster_id");
   std::set<std::string> keys = reports_.contains(reporter) ? reports_.at(reporter) : std::set<std::string>();
-  for (const std::string& key : report.revoked_keys()) {
+  for (const std::string& key : reported_keys) {
     SEQLINK_RETURN_IF_ERROR(client::validate_key_fingerprint(key));
     if (!keys_.contains(key)) keys.insert(key);
     if (keys.size() > kMaxReportedKeyCount)
@@ -48,7 +53,17 @@ Result<void> RevocationExchange::add_report(const ClientKeys& reporter,
   }
   for (const std::string& key : keys) remove_reports_of(key);
   if (!keys.empty()) reports_[reporter] = std::move(keys);
+  update_refused_keys();
   return {};
+}
+
+void RevocationExchange::update_refused_keys() {
+  std::erase_if(monitor_reporters_,
+                [this](const ClientKeys& reporter) { return !reports_.contains(reporter); });
+  refused_keys_ = keys_;
+  for (const ClientKeys& reporter : monitor_reporters_)
+    refused_keys_.insert(reports_.at(reporter).begin(), reports_.at(reporter).end());
+  environment_.report_revocation_change();
 }
 
 bool RevocationExchange::is_revoked(const std::string& key_fingerprint) const {
@@ -81,8 +96,10 @@ std::map<std::string, ClientKeys> RevocationExchange::list_missing_keys(
 void RevocationExchange::add_policy(const std::shared_ptr<const client::proto::AccessPolicy>& policy) {
   if (policy == added_policy_) return;
   added_policy_ = policy;
+  const std::size_t old_count = keys_.size();
   for (const client::proto::Revocation& revocation : policy->revocations())
     add_key(revocation.key_fingerprint());
+  if (keys_.size() != old_count) update_refused_keys();
 }
 
 void RevocationExchange::handle_digest(const std::string& peer_name, std::uint64_t digest) {
@@ -106,8 +123,13 @@ void RevocationExchange::handle_request(const std::string& peer_name) {
 void RevocationExchange::handle_reply(const std::string& peer_name, const proto::RevokedKeys& reply) {
   const auto peer = peers_.find(peer_name);
   if (peer == peers_.end()) return;
+  const ClientKeys reporter = environment_.get_sender_keys();
+  monitor_reporters_.insert(reporter);
+  if (const Result<void> added = add_reported_keys(reporter, reply.key_fingerprints()); !added) {
+    return environment_.write_log(LogLevel::warning, fmt::format("ignored the revoked keys from {}: {}",
+                                                                 peer_name, added.error().message));
+  }
   peer->second = {.received_digest = reply.digest()};
-  for (const std::string& key_fingerprint : reply.key_fingerprints()) add_key(key_fingerprint);
 }
 
 }  // namespace seqlink::monitor

@@ -1,14 +1,14 @@
 // The revoked keys that a monitor knows from any source. Owned by the node's thread.
 //
 // The store is not the only source, because it stays behind while its disk hangs, during a sync, and after a
-// conflict of histories. Each announcement carries a digest of the sender's set, and a monitor with another
-// digest requests that set. Only applied revocations enter a set, and none is ever undone, so the union is
-// right in any order. Access in log order is still decided from the leader's store.
+// conflict of histories. Each announcement carries a digest of the sender's own set, which its store and its
+// files have supplied, and a monitor with another digest requests that set. An administrator reports keys
+// too. Access in log order is still decided from the leader's store.
 //
 // A forced recovery or a restore can remove a revocation from the log. The leader then commits it again from
-// this set, or from an administrator's report. The reporter may itself be revoked without this monitor
-// knowing it. So a report only refuses requests here. It is neither passed on nor stored, it is committed
-// with the reporter's keys, and it ends with the reporter's revocation.
+// its own set, or from a report. The reporter, a monitor or an administrator, may itself be revoked without
+// this monitor knowing it. So a report only refuses peers here. It is neither passed on nor stored, it is
+// committed with the reporter's keys, and it ends with the reporter's revocation.
 #pragma once
 
 #include <set>
@@ -25,6 +25,7 @@ class RevocationExchange {
                      Environment& environment)
       : cluster_id_(std::move(cluster_id)), environment_(environment) {
     for (const std::string& key : saved_keys) add_key(key);
+    update_refused_keys();
   }
 
   void add_policy(const std::shared_ptr<const client::proto::AccessPolicy>& policy);
@@ -41,9 +42,9 @@ class RevocationExchange {
   // Up to `max_count` keys that `policy` lacks, each with the keys that must be valid at its commit.
   [[nodiscard]] std::map<std::string, ClientKeys> list_missing_keys(
       const std::shared_ptr<const client::proto::AccessPolicy>& policy, std::size_t max_count);
-  // For the transport. Excludes the reported keys, and only grows.
-  [[nodiscard]] const std::set<std::string>& get_keys() const { return keys_; }
-  // 0 for an empty set.
+  // For the transport: the own set, and what other monitors have reported. It can shrink.
+  [[nodiscard]] const std::set<std::string>& get_keys() const { return refused_keys_; }
+  // Of the own set. 0 if that is empty.
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
 
  private:
@@ -53,17 +54,23 @@ class RevocationExchange {
     Duration retry_delay{};
   };
 
+  using Fingerprints = google::protobuf::RepeatedPtrField<std::string>;
+
+  [[nodiscard]] Result<void> add_reported_keys(const ClientKeys& reporter, const Fingerprints& reported_keys);
+  void update_refused_keys();
   void add_key(const std::string& key_fingerprint);
   void remove_reports_of(const std::string& reporter_key);
 
   const std::string cluster_id_;
   Environment& environment_;
   std::shared_ptr<const client::proto::AccessPolicy> added_policy_;
-  std::set<std::string> keys_;
+  std::set<std::string> keys_;  // The own set, which only grows.
+  std::set<std::string> refused_keys_;
   std::uint64_t digest_ = 0;
   std::map<std::string, PeerState> peers_;
   std::map<ClientKeys, std::set<std::string>>
       reports_;  // By reporter. No set is empty, or shares a key with keys_.
+  std::set<ClientKeys> monitor_reporters_;
 };
 
 }  // namespace seqlink::monitor

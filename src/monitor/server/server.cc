@@ -307,7 +307,7 @@ class MessengerServer final : public Server, Environment {
   void flush_node() {
     node_->flush();
     update_sender_->flush_updates();
-    if (node_->get_revoked_keys().size() != enforced_revocation_count_) enforce_revocations();
+    if (std::exchange(has_revocation_change_, false)) enforce_revocations();
     if (node_->get_client_service().get_access_policy() != enforced_policy_) enforce_session_quotas();
     // Until then, a higher incarnation is that of an earlier process, which the messenger overtakes at once.
     if (!has_joined_ && (has_heard_monitor_ || node_->is_stopped() ||
@@ -394,16 +394,21 @@ class MessengerServer final : public Server, Environment {
     transfer_mark_bytes_ = byte_count;
   }
 
+  // What another monitor has reported can be withdrawn, so it is neither saved nor published.
   void enforce_revocations() {
-    const std::set<std::string>& keys = node_->get_revoked_keys();
-    enforced_revocation_count_ = keys.size();
     client::proto::Directory update;
     update.set_cluster_id(config_.node.cluster_id);
-    update.mutable_revoked_keys()->Add(keys.begin(), keys.end());
-    if (!saved_directory_.apply_update(update).value()) return;
-    messenger_->set_revoked_keys(saved_directory_.get_revoked_keys());
-    publish_directory();
+    for (const auto& revocation : node_->get_client_service().get_access_policy()->revocations())
+      update.add_revoked_keys(revocation.key_fingerprint());
+    const bool has_changed = !update.revoked_keys().empty() && saved_directory_.apply_update(update).value();
+    std::set<std::string> keys = saved_directory_.get_revoked_keys();
+    keys.insert(node_->get_revoked_keys().begin(), node_->get_revoked_keys().end());
+    messenger_->set_revoked_keys(std::move(keys));
+    if (has_changed) publish_directory();
   }
+
+  void report_revocation_change() override { has_revocation_change_ = true; }
+  std::vector<std::string> get_sender_keys() override { return sender_session_->get_peer_key_fingerprints(); }
 
   void enforce_session_quotas() {
     enforced_policy_ = node_->get_client_service().get_access_policy();
@@ -474,7 +479,10 @@ class MessengerServer final : public Server, Environment {
     // The node refuses a monitor that is not a member.
     if (is_monitor_peer(name)) {
       has_heard_monitor_ = true;
-      return node_->handle_monitor_message(name, message);
+      sender_session_ = &session;
+      node_->handle_monitor_message(name, message);
+      sender_session_ = nullptr;
+      return;
     }
     clients_.add_session(session);
     node_->handle_client_message(name, message, session.get_peer_key_fingerprints());
@@ -626,7 +634,8 @@ class MessengerServer final : public Server, Environment {
   std::optional<UpdateSender> update_sender_;
   // Its revocations apply from the start, although a crash can leave the store behind the log.
   client::ClusterDirectory saved_directory_{config_.process};
-  std::size_t enforced_revocation_count_ = 0;
+  bool has_revocation_change_ = false;
+  const Session* sender_session_ = nullptr;  // While the node handles a message of a monitor.
   std::shared_ptr<const client::proto::AccessPolicy> enforced_policy_;
   MemberAddresses members_;
   Duration reconnect_delay_ = kMinReconnectDelay;

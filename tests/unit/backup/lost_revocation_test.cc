@@ -1,6 +1,4 @@
 // Revocations that the log lacks, as after a forced recovery or a restore.
-#include <gtest/gtest-spi.h>
-
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -66,11 +64,16 @@ TEST_F(LostRevocationTest, ReportNeedsAValidAdministrator) {
   EXPECT_FALSE(is_committed(valid_key));
 }
 
-using RevokedMonitorKnownIssueTest = LostRevocationTest;
-
 // The follower has missed the revocation of the third monitor's key, so its transport admits that peer.
-TEST_F(RevokedMonitorKnownIssueTest, RevokedMonitorRevokesNobodyThroughAnIsolatedMonitor) {
+TEST_F(LostRevocationTest, RevokedMonitorRevokesNobodyThroughAnIsolatedMonitor) {
   const std::size_t revoked_id = (leader + 2) % 3;
+  cluster.filter_packet = [&](const NodeCluster::Packet& packet) { return packet.recipient != follower; };
+  client::proto::Request revocation = make_write(++request_count, "key", "value");
+  revocation.mutable_change_access()->mutable_revoke_certificate()->set_key_fingerprint(
+      NodeCluster::get_key(revoked_id));
+  cluster.submit_request(leader, revocation);
+  cluster.run_until(
+      [&] { return cluster.get_node(leader).get_revoked_keys().contains(NodeCluster::get_key(revoked_id)); });
   proto::RevokedKeys forged_keys;
   forged_keys.add_key_fingerprints(valid_key);
   cluster.filter_packet = [&](NodeCluster::Packet& packet) {
@@ -85,10 +88,13 @@ TEST_F(RevokedMonitorKnownIssueTest, RevokedMonitorRevokesNobodyThroughAnIsolate
     return !packet.has_kind(PeerMessageKind::consensus);
   };
   cluster.run_for(3s);
+  ASSERT_TRUE(cluster.get_node(follower).get_revoked_keys().contains(valid_key));
   cluster.stop_monitor(revoked_id);
   cluster.filter_packet = nullptr;
   cluster.wait_for_leader();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed(valid_key)), "is_committed");
+  EXPECT_FALSE(is_committed(valid_key));
+  for (const std::size_t id : {leader, follower})
+    EXPECT_FALSE(cluster.get_node(id).get_revoked_keys().contains(valid_key));
 }
 
 TEST_F(LostRevocationTest, RevokedAdministratorRevokesNobodyThroughAnIsolatedMonitor) {

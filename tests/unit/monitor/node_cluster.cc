@@ -23,6 +23,7 @@ class NodeCluster::Machine final : public Environment {
   void announce_members(const MemberAddresses& members) override {
     cluster_.announced_members[id_] = members;
   }
+  std::vector<std::string> get_sender_keys() override { return {get_key(cluster_.sender_id_)}; }
   void close_monitor_session(const std::string& monitor_name) override {
     cluster_.closed_session_names.insert(monitor_name);
   }
@@ -125,6 +126,7 @@ void NodeCluster::run_step() {
     Packet packet = std::move(packets.front());
     packets.pop_front();
     if ((filter_packet && !filter_packet(packet)) || !machines_[packet.recipient]->node) return;
+    sender_id_ = packet.sender;
     get_node(packet.recipient).handle_monitor_message(get_name(packet.sender), packet.message);
     return get_node(packet.recipient).flush();
   }

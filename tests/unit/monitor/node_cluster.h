@@ -31,6 +31,10 @@ class NodeCluster {
   ~NodeCluster();
 
   [[nodiscard]] static std::string get_name(std::size_t id) { return "monitor." + std::to_string(id); }
+  // The fingerprint of the monitor's key.
+  [[nodiscard]] static std::string get_key(std::size_t id) {
+    return std::string(63, '0') + std::to_string(id);
+  }
   [[nodiscard]] Node& get_node(std::size_t id);
   [[nodiscard]] MemoryDisk& get_disk(std::size_t id);
   [[nodiscard]] const std::string& get_log(std::size_t id) const;
@@ -79,6 +83,7 @@ class NodeCluster {
   std::vector<std::unique_ptr<Machine>> machines_;
   std::deque<client::proto::Response> responses_;
   std::uint64_t write_count_ = 0;
+  std::size_t sender_id_ = 0;  // Of the last delivered packet.
 };
 
 }  // namespace seqlink::monitor
