@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <functional>
 
 #include "map/daemon_requests.h"
 
@@ -23,17 +24,31 @@ using proto::AdminRequest;
 
 constexpr std::size_t kMaxDetailsBytes = 1024;
 
+// `get_host` is for subjects that are daemons.
 void append_event(proto::Event event, MapEpoch epoch, const std::vector<std::string_view>& subjects,
-                  proto::EventBatch& batch) {
+                  proto::EventBatch& batch,
+                  const std::function<std::string_view(std::string_view name)>& get_host = {}) {
   event.set_map_epoch(epoch.value);
+  std::set<std::string_view> hosts;
   for (const std::string_view subject : subjects) {
     if (event.subjects_size() == kMaxSubjectsPerEvent) {
       batch.add_events(event.SerializeAsString());
       event.clear_subjects();
+      event.clear_hosts();
+      hosts.clear();
     }
     event.add_subjects()->assign(subject);
+    if (get_host && hosts.insert(get_host(subject)).second) event.add_hosts()->assign(get_host(subject));
   }
   batch.add_events(event.SerializeAsString());
+}
+
+// Precondition: `changes` has each of `names`.
+void append_daemon_event(proto::Event event, MapEpoch epoch, const std::vector<std::string_view>& names,
+                         const EpochChanges& changes, proto::EventBatch& batch) {
+  append_event(std::move(event), epoch, names, batch, [&](std::string_view name) -> std::string_view {
+    return changes.daemons.find(name)->second.entry.host;
+  });
 }
 
 std::string describe_daemon_operation(AdminRequest::Operation operation) {
@@ -144,6 +159,7 @@ void add_request_events(MapEpoch epoch, const EpochChanges& changes, std::string
     default:
       event = make_event(EventKind::daemon, describe_daemon_operation(request.operation()), peer_name);
       std::erase_if(subjects, [&](std::string_view name) { return !changes.daemons.contains(name); });
+      return append_daemon_event(std::move(event), epoch, subjects, changes, batch);
   }
   append_event(std::move(event), epoch, subjects, batch);
 }
@@ -154,6 +170,21 @@ void add_expiry_events(MapEpoch epoch, const std::vector<std::string_view>& clie
   proto::Event event = make_event(EventKind::blocklist, "removed");
   event.set_cause("expiry");
   append_event(std::move(event), epoch, client_ids, batch);
+}
+
+void add_restore_events(const DaemonMap& map, proto::EventBatch& batch) {
+  proto::Event event = make_event(EventKind::monitors, "restored");
+  event.mutable_cause()->assign(to_string(StateCause::restore));
+  append_event(event, map.get_epoch(), {}, batch);
+  std::vector<std::string_view> names;
+  for (const auto& [name, entry] : map.get_entries()) {
+    if (entry.cause == StateCause::restore) names.push_back(name);
+  }
+  if (names.empty()) return;
+  event.set_kind(static_cast<std::uint32_t>(EventKind::daemon));
+  event.mutable_change()->assign(to_string(DaemonState::retired));
+  append_event(std::move(event), map.get_epoch(), names, batch,
+               [&](std::string_view name) -> std::string_view { return map.find_entry(name)->host; });
 }
 
 void add_daemon_events(const DaemonMap& map, const EpochChanges& changes,
@@ -167,12 +198,12 @@ void add_daemon_events(const DaemonMap& map, const EpochChanges& changes,
     proto::Event event = make_event(EventKind::daemon, description.change);
     event.mutable_cause()->assign(description.cause);
     if (names.size() > kMaxDetailedEventCount) {
-      append_event(std::move(event), map.get_epoch().get_next(), names, batch);
+      append_daemon_event(std::move(event), map.get_epoch().get_next(), names, changes, batch);
       continue;
     }
     for (const std::string_view name : names) {
       event.set_details(describe_details(map.find_entry(name), changes.daemons.find(name)->second));
-      append_event(event, map.get_epoch().get_next(), {name}, batch);
+      append_daemon_event(event, map.get_epoch().get_next(), {name}, changes, batch);
     }
   }
 }

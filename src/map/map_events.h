@@ -23,6 +23,9 @@ void add_request_events(MapEpoch epoch, const EpochChanges& changes, std::string
 void add_daemon_events(const DaemonMap& map, const EpochChanges& changes,
                        const std::set<std::string_view>& requested_names, proto::EventBatch& batch);
 
+// `map` is the restored one.
+void add_restore_events(const DaemonMap& map, proto::EventBatch& batch);
+
 void add_expiry_events(MapEpoch epoch, const std::vector<std::string_view>& client_ids,
                        proto::EventBatch& batch);
 

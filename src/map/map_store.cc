@@ -35,6 +35,31 @@ std::uint64_t compute_digest(std::string_view command) {
 
 std::string make_skip_key(MapEpoch epoch) { return fmt::format("skip/{:020}", epoch.value); }
 
+// Whether `update` starts a history, and moves the changes of its base_epoch there. See make_history_command.
+bool renumbers_base_epoch(const proto::MapUpdate& update) {
+  return update.base_epoch() != 0 && update.epoch() > update.base_epoch() + 1 &&
+         (!update.records().empty() || !update.value_records().empty() ||
+          !update.blocklist_records().empty());
+}
+
+// Adds the deletions of `base_command` to `command`, which repeats only the records that the map still has.
+std::string merge_deletions(std::string_view base_command, std::string_view command) {
+  const proto::MapUpdate base = decode_map_message(base_command)->update();
+  proto::MapMessage body = *decode_map_message(command);
+  proto::MapUpdate& update = *body.mutable_update();
+  update.set_base_epoch(base.base_epoch());
+  for (MapValue& value : decode_value_records(base.value_records()).value_or(std::vector<MapValue>())) {
+    value.epoch = {update.epoch()};
+    if (!value.value) update.add_value_records(encode_value_record(value));
+  }
+  for (BlocklistEntry& change :
+       decode_blocklist_records(base.blocklist_records()).value_or(std::vector<BlocklistEntry>())) {
+    change.epoch = {update.epoch()};
+    if (is_removal(change)) update.add_blocklist_records(encode_blocklist_record(change));
+  }
+  return std::string(encode_map_message(std::move(body)).payload.get_text());
+}
+
 // The record with which a history starts at `epoch`.
 ClusterRecord make_first_cluster_record(const DaemonMap& map, MapEpoch epoch, Incarnation min_incarnation) {
   ClusterRecord cluster = map.get_cluster_record();
@@ -105,6 +130,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   base_digests_ = std::move(base_digests);
   epochs_by_request_id_.clear();
   deletion_epochs_.clear();
+  renumbered_epochs_.clear();
   digests_.clear();
   for (const auto& [epoch, command] : commands_) {
     digests_[epoch] = compute_digest(command);
@@ -115,6 +141,13 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
 
 void MapStore::index_command(const proto::MapMessage& command) {
   const MapEpoch epoch{command.update().epoch()};
+  if (renumbers_base_epoch(command.update())) {
+    const MapEpoch base_epoch{command.update().base_epoch()};
+    renumbered_epochs_.insert(base_epoch);
+    for (auto& [id, request_epoch] : epochs_by_request_id_) {
+      if (request_epoch == base_epoch) request_epoch = epoch;
+    }
+  }
   for (const std::uint64_t id : command.request_ids()) epochs_by_request_id_[id] = epoch;
   for (const MapValue& value :
        decode_value_records(command.update().value_records()).value_or(std::vector<MapValue>())) {
@@ -212,8 +245,9 @@ proto::HistoryPage MapStore::read_history(std::optional<MapEpoch> after_epoch) c
   std::size_t byte_count = 0;
   for (auto next = commands_.upper_bound({page.after_epoch()});
        next != commands_.end() && byte_count < kHistoryPageBytes; ++next) {
-    page.add_commands(next->second);
-    byte_count += next->second.size();
+    std::string& command = *page.add_commands() = next->second;
+    while (renumbered_epochs_.contains(next->first)) command = merge_deletions(command, (++next)->second);
+    byte_count += command.size();
   }
   return page;
 }

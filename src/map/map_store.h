@@ -14,6 +14,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,7 +44,8 @@ class MapStore {
   [[nodiscard]] std::vector<StoreWrite> apply_command(std::string_view command);
   // The records that changed in `epoch`. Errors: not_found.
   [[nodiscard]] Result<proto::AdminReply> read_epoch(MapEpoch epoch) const;
-  // The next commands after `after_epoch`, or the oldest retained ones.
+  // The next commands after `after_epoch`, or the oldest retained ones. A change that a forced recovery has
+  // moved to a new epoch is only in that epoch's command, and find_request_epoch returns that epoch too.
   [[nodiscard]] proto::HistoryPage read_history(std::optional<MapEpoch> after_epoch) const;
   // Whether a retained epoch after `epoch` has deleted the value.
   [[nodiscard]] bool is_value_deleted_after(const std::string& key, MapEpoch epoch) const;
@@ -74,6 +76,7 @@ class MapStore {
   std::map<MapEpoch, std::uint64_t> base_digests_;          // Of the values of skips_. 0 if unknown.
   std::map<std::uint64_t, MapEpoch> epochs_by_request_id_;  // The latest of commands_ that records each ID.
   std::map<std::string, MapEpoch> deletion_epochs_;         // Likewise, for the deletion of each value.
+  std::set<MapEpoch> renumbered_epochs_;  // The next of commands_ repeats the changes of each.
 };
 
 // Returns the whole key family of a cluster that is restored from the store of `scan_store`. Its epoch is

@@ -21,12 +21,21 @@ std::string describe_members(const consensus::Membership& membership) {
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
-map::proto::Event describe_unrequested_list(const consensus::Membership& membership) {
+map::proto::Event describe_unrequested_list(const consensus::Membership& previous,
+                                            const consensus::Membership& membership) {
   map::proto::Event event =
       map::make_event(EventKind::monitors, fmt::format("{} voters", membership.count_voters()));
   const consensus::Forks& forks = membership.forks;
-  if (!forks.empty() && !forks.back().is_growth() && forks.back().parent.index.get_next() == membership.index)
+  if (!forks.empty() && !forks.back().is_growth() &&
+      forks.back().parent.index.get_next() == membership.index) {
     event.set_cause("forced_recovery");
+    return event;
+  }
+  for (const auto& [id, member] : membership.members) {
+    if (!member.is_voter || !previous.members.contains(id) || previous.has_voter(id)) continue;
+    event.set_cause("promotion");
+    event.add_subjects(member.name);
+  }
   return event;
 }
 
@@ -44,14 +53,17 @@ void MemberEvents::propose_if_due(consensus::Replica& replica, consensus::WallTi
   if (membership.index.value == 0) return;
   const consensus::Position position{replica.get_status().term, membership.index};
   if (position == described_position_) return;
-  map::proto::Event event =
-      position == requested_position_ ? requested_event_ : describe_unrequested_list(membership);
+  map::proto::Event event = position == requested_position_
+                                ? requested_event_
+                                : describe_unrequested_list(described_membership_, membership);
   event.set_details(describe_members(membership));
   map::proto::EventBatch batch;
   batch.add_events(event.SerializeAsString());
   batch.set_member_list_index(membership.index.value);
-  if (replica.propose_entry(encode_command(CommandKind::events, encode_event_batch(std::move(batch), time))))
-    described_position_ = position;
+  if (!replica.propose_entry(encode_command(CommandKind::events, encode_event_batch(std::move(batch), time))))
+    return;
+  described_position_ = position;
+  described_membership_ = membership;
 }
 
 }  // namespace seqlink::monitor

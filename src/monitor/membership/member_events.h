@@ -22,6 +22,7 @@ class MemberEvents {
   consensus::Position requested_position_;
   map::proto::Event requested_event_;
   consensus::Position described_position_;  // The term of the proposal, and the index of the list.
+  consensus::Membership described_membership_;
 };
 
 }  // namespace seqlink::monitor

@@ -2,10 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "common/file.h"
 #include "common/result.h"
+#include "map/map_events.h"
 #include "map/map_store.h"
 #include "monitor/offline/backup_file.h"
+#include "monitor/state/event_log.h"
+#include "monitor/state/feature_version.h"
 #include "monitor/state/first_version.h"
 #include "monitor/state/state_machine.h"
 #include "monitor/storage/encoding.h"
@@ -76,6 +81,42 @@ class StoreRestorer {
   bool is_map_written_ = false;
 };
 
+// Has no effect if the backup precedes the event log.
+Result<StoreState> record_restore(Database& store, const StoreState& state, consensus::WallTime time) {
+  const std::shared_ptr<const Snapshot> snapshot = store.create_snapshot();
+  const Result<FeatureVersion> feature_version = read_feature_version(*snapshot);
+  SEQLINK_RETURN_IF_ERROR(feature_version);
+  if (*feature_version < kEventFeatureVersion) return state;
+  map::MapStore map_store;
+  SEQLINK_RETURN_IF_ERROR(map_store.load_map([&](const map::StoreVisitor& visit) {
+    return scan_family(*snapshot, Family::map, "", [&](std::string_view key, std::string_view value) {
+      visit(key, value);
+      return true;
+    });
+  }));
+  map::proto::EventBatch events;
+  map::add_restore_events(map_store.get_map(), events);
+  Result<StoreTransaction> transaction = StoreTransaction::begin(store);
+  SEQLINK_RETURN_IF_ERROR(transaction);
+  SEQLINK_RETURN_IF_ERROR(skip_event_numbers(*transaction, state.get_version()));
+  SEQLINK_RETURN_IF_ERROR(append_events(*transaction, encode_event_batch(std::move(events), time)));
+  SEQLINK_RETURN_IF_ERROR(std::move(*transaction).commit());
+  SEQLINK_RETURN_IF_ERROR(store.sync_writes());
+  return read_store_state(*store.create_snapshot());
+}
+
+// A history that has just started has versions ahead of a correct clock. compute_first_version would add
+// days, and a later restore of the same backup none. So this blocks until the clock has passed them.
+consensus::WallTime wait_for_version_time(std::uint64_t last_version, consensus::WallTime time) {
+  constexpr std::uint64_t kMaxLeadUs = 60'000'000;   // See get_next_history_term.
+  constexpr auto kMargin = std::chrono::seconds(1);  // For the versions that have followed the backup.
+  const auto time_us = static_cast<std::uint64_t>(time.time_since_epoch().count());
+  if (last_version < time_us || last_version - time_us > kMaxLeadUs) return time;
+  const auto delay = std::chrono::microseconds(static_cast<std::int64_t>(last_version - time_us)) + kMargin;
+  std::this_thread::sleep_for(delay);
+  return time + delay;
+}
+
 }  // namespace
 
 Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
@@ -126,15 +167,18 @@ Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,
             "the time of the restore, {} microseconds since 1970, is before 2025; set this machine's clock",
             time_us));
   }
+  const consensus::WallTime time = wait_for_version_time(backup.get_version(), options.time);
   const consensus::Position position{
       backup.applied.term.get_next(),
       {std::max(options.min_version,
-                compute_first_version(backup.get_version(), static_cast<std::uint64_t>(time_us)))}};
+                compute_first_version(backup.get_version(),
+                                      static_cast<std::uint64_t>(time.time_since_epoch().count())))}};
   const consensus::LogId log_id{compute_checksum(owner.cluster_id) | 1};  // The cluster ID is random.
   StoreState state;
   const auto initialize = [&](const std::shared_ptr<Database>& store) {
     return StoreRestorer(store, position, log_id, backup)
         .load_backup(*reader)
+        .and_then([&](const StoreState& loaded) { return record_restore(*store, loaded, time); })
         .map([&](const StoreState& restored) {
           state = restored;
           return consensus::LogMetadata{.is_initialized = true,

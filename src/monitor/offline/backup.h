@@ -30,6 +30,7 @@ struct RestoreOptions {
 
 // Like initialize_disk, with the store of a backup. The log index and the map epoch continue from
 // compute_first_version at options.time, or from options.min_version. Equal arguments give equal stores.
+// If the backup's version is up to a minute ahead of options.time, it waits for that long.
 // Errors: already_exists, corrupt_data, invalid_argument (the clock was never set, or the backup is from
 // owner.cluster_id, whose monitors could take the old store for a current one).
 [[nodiscard]] Result<StoreState> restore_backup(Disk& disk, const DiskOwner& owner,

@@ -4,6 +4,7 @@
 
 #include "common/result.h"
 #include "monitor/storage/encoding.h"
+#include "seqlink/events.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -102,9 +103,16 @@ Result<void> append_event(StoreTransaction& store, std::uint64_t time_us, const 
 bool matches_kind_and_subject(const client::proto::ListEvents& request, std::string_view encoded) {
   if (!request.has_kind() && request.subject().empty()) return true;
   const std::optional<Event> event = parse_proto<Event>(encoded);
-  return event && (!request.has_kind() || request.kind() == event->kind()) &&
-         (request.subject().empty() ||
-          std::count(event->subjects().begin(), event->subjects().end(), request.subject()) > 0);
+  if (!event || (request.has_kind() && request.kind() != event->kind())) return false;
+  const auto is_requested = [&](std::string_view subject) {
+    // The subject of a fence is a client ID, which starts with the certificate name.
+    const bool is_fence = event->kind() == static_cast<std::uint32_t>(EventKind::blocklist);
+    return subject == request.subject() ||
+           (is_fence && subject.substr(0, subject.find('@')) == request.subject());
+  };
+  return request.subject().empty() ||
+         std::any_of(event->subjects().begin(), event->subjects().end(), is_requested) ||
+         std::any_of(event->hosts().begin(), event->hosts().end(), is_requested);
 }
 
 }  // namespace
@@ -126,6 +134,12 @@ Result<void> append_events(StoreTransaction& store, std::string_view encoded_bat
   for (const std::string& event : batch->events())
     SEQLINK_RETURN_IF_ERROR(append_event(store, static_cast<std::uint64_t>(batch->time_us()), event));
   return {};
+}
+
+Result<void> skip_event_numbers(StoreTransaction& store, std::uint64_t first_version) {
+  return store.read_integer(Family::event, kLastNumberKey).and_then([&](std::uint64_t last_number) {
+    return store.write_integer(Family::event, kLastNumberKey, std::max(last_number, first_version));
+  });
 }
 
 Result<void> execute_list_events(const Snapshot& snapshot, const client::proto::ListEvents& request,

@@ -23,6 +23,10 @@ inline constexpr std::uint64_t kEventOverheadBytes = 64;
 // Has no effect if `encoded_batch` is empty or malformed.
 [[nodiscard]] Result<void> append_events(StoreTransaction& store, std::string_view encoded_batch);
 
+// Call when a history starts. Like entries, events arise at less than a million a second, so the numbers
+// above its `first_version` exceed all that were given up.
+[[nodiscard]] Result<void> skip_event_numbers(StoreTransaction& store, std::uint64_t first_version);
+
 // Sets response.event_page.
 [[nodiscard]] Result<void> execute_list_events(const Snapshot& snapshot,
                                                const client::proto::ListEvents& request,

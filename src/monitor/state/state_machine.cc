@@ -29,6 +29,8 @@ Result<WriteResult> write_keys(StoreTransaction& store, const ClientCommand& com
   }
   Result<TransactionOutcome> outcome = execute_transaction(store, command, index.value);
   SEQLINK_RETURN_IF_ERROR(outcome);
+  applied.exceeds_stored_bytes =
+      outcome->result.exceeded_limit() == client::proto::TransactionResult::STORED_BYTES;
   applied.changed_keys = std::move(outcome->changed_keys);
   applied.lease_changes = std::move(outcome->lease_changes);
   result.is_applied = request.has_write() ? !applied.changed_keys.empty() : outcome->is_applied;
@@ -101,6 +103,16 @@ Result<WriteResult> apply_request(StoreTransaction& transaction, const ClientCom
   return result;
 }
 
+Result<void> start_history(StoreTransaction& transaction, consensus::LogIndex settled_index,
+                           consensus::Term term) {
+  const StoreState& state = transaction.get_state();
+  transaction.start_history(settled_index, compute_first_version(state.get_version(), term.value));
+  const Result<FeatureVersion> feature_version = read_feature_version(transaction);
+  SEQLINK_RETURN_IF_ERROR(feature_version);
+  if (*feature_version < kEventNumberFeatureVersion) return {};
+  return skip_event_numbers(transaction, state.first_version);
+}
+
 // `command` is only a buffer, which keeps its allocations from one entry to the next.
 Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEntry& committed,
                                 ClientCommand& command, AppliedEntry& applied) {
@@ -112,8 +124,7 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
     const consensus::Forks forks =
         consensus::decode_membership(entry.data.get_text()).value_or(consensus::Membership{}).forks;
     if (!forks.empty() && !forks.back().is_growth() && forks.back().parent == transaction.get_state().applied)
-      transaction.start_history(forks.back().settled_index,
-                                compute_first_version(last_version, entry.term.value));
+      SEQLINK_RETURN_IF_ERROR(start_history(transaction, forks.back().settled_index, entry.term));
     SEQLINK_RETURN_IF_ERROR(
         transaction.write_value(Family::membership, "", std::string(entry.data.get_text())));
     return {};

@@ -20,6 +20,7 @@ struct AppliedEntry {
   StoreState state;  // After the entry.
   Result<WriteResult>
       result;  // Of a write. The errors are the refusals of apply_once and apply_access_change.
+  bool exceeds_stored_bytes = false;  // This entry was refused for its writer's max_bytes.
   std::size_t log_bytes = 0;
   std::vector<std::string> changed_keys;
   Payload command;  // The entry's data, if it has changed a key.

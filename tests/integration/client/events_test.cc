@@ -72,7 +72,12 @@ TEST_F(EventsTest, NameTheAdministratorAndSurviveASyncAndARestore) {
       deploy::ChildProcess::start_program({deploy::get_sibling_program_path("seqlink-monitor"), "run",
                                            "--config", directory + "/monitor.0/seqlink.toml"},
                                           directory + "/log"));
-  EXPECT_EQ(nlohmann::json::parse(run_in_restored({"events", "--timeout=60"})).at("events"), listed);
+  auto restored = nlohmann::json::parse(run_in_restored({"events", "--timeout=60"})).at("events");
+  EXPECT_EQ(restored.back().at("cause"), "restore");
+  // The old cluster may have used the next numbers after the backup.
+  EXPECT_GT(restored.back().at("number"), std::uint64_t{1} << 40);
+  restored.erase(restored.size() - 1);
+  EXPECT_EQ(restored, listed);
 }
 
 TEST_F(EventsTest, NameTheCausesOfADaemonsChangesAndWhoAddedAMonitor) {

@@ -5,6 +5,7 @@
 
 #include "map/map_events.h"
 #include "monitor/state/access_policy.h"
+#include "monitor/state/feature_version.h"
 #include "monitor/storage/encoding.h"
 #include "support/monitor/memory_disk.h"
 #include "unit/monitor/test_helpers.h"
@@ -52,6 +53,43 @@ class EventLogTest : public testing::Test {
   std::shared_ptr<Database> store = require_value(disk.open_database({1}, OpenMode::create));
   std::int64_t discarded_time_us = 0;  // Of the last list.
 };
+
+TEST_F(EventLogTest, NumbersAfterAForcedRecoveryExceedThoseThatWereGivenUp) {
+  const auto start_history = [this](std::uint64_t term) {
+    const consensus::Position parent = require_value(read_store_state(*store->create_snapshot())).applied;
+    consensus::Membership membership = consensus::make_initial_membership({{"monitor.0", "192.0.2.1:7100"}});
+    membership.index = parent.index.get_next();
+    membership.add_fork({.parent = parent, .term = {term}, .settled_index = parent.index, .id = {term}});
+    const consensus::Entry entry{
+        {term}, membership.index, Payload::adopt_string(consensus::encode_membership(membership))};
+    require_value(apply_entries(*store, {{.entry = entry}}));
+    append_batch(make_batch(map::make_event(EventKind::monitors, std::to_string(term))));
+  };
+  ListEvents request;
+  request.set_after_number(1'000'000);
+  // A monitor of release 0.5.0 may apply the same entries.
+  start_history(1'800'000'000'000'000);
+  EXPECT_THAT(list_changes(request), ElementsAre());
+  apply_command(*store,
+                encode_command(CommandKind::enable_features, encode_feature_version(kLatestFeatureVersion)));
+  start_history(1'900'000'000'000'000);
+  EXPECT_THAT(list_changes(request), ElementsAre("1900000000000000"));
+}
+
+TEST_F(EventLogTest, SubjectMatchesTheHostOfADaemonAndTheNameOfAFencedClient) {
+  EventBatch batch;
+  map::EpochChanges changes;
+  changes.daemons["daemon.0"].entry.host = "host.0";
+  map::add_daemon_events({}, changes, {}, batch);
+  map::add_expiry_events({1}, {"client.a@0123456789abcdef"}, batch);
+  append_batch(batch);
+  for (const auto& [subject, expected_count] :
+       std::map<std::string, std::size_t>{{"host.0", 1}, {"client.a", 1}, {"client", 0}, {"host.1", 0}}) {
+    ListEvents request;
+    request.set_subject(subject);
+    EXPECT_EQ(list_changes(request).size(), expected_count) << subject;
+  }
+}
 
 TEST_F(EventLogTest, StormDiscardsOnlyTheOldestEventsOfItsOwnQueue) {
   append_batch(make_batch(map::make_event(EventKind::daemon, "held", "admin.0")));

@@ -111,6 +111,23 @@ TEST_F(OfflineTest, RestoresExceedOneWhoseClockWasAhead) {
   EXPECT_EQ(restore_version(MemoryDisk(), "first", {time, ahead_version + 5}), ahead_version + 5);
 }
 
+TEST_F(OfflineTest, RestoresOfAHistoryThatHasJustStartedIssueRisingVersions) {
+  const consensus::WallTime time(std::chrono::seconds(1'800'000'000));
+  require_value(write_backup(disk, directory / "first"));
+  MemoryDisk ahead;
+  require_value(restore_backup(ahead, kNewOwner, directory / "first", {time}));
+  require_value(write_backup(ahead, directory / "second"));
+  const auto restore_version = [&](std::chrono::milliseconds offset) {
+    MemoryDisk target;
+    return require_value(
+               restore_backup(target, {"third-cluster", "monitor.0"}, directory / "second", {time + offset}))
+        .get_version();
+  };
+  const std::uint64_t first_version = restore_version(std::chrono::milliseconds(-10));
+  EXPECT_GT(first_version, 1'800'000'000'000'000);
+  EXPECT_LT(first_version, restore_version(std::chrono::seconds(3)));
+}
+
 TEST_F(OfflineTest, RestoreRefusesEveryTruncationAndFlippedByte) {
   require_value(write_backup(disk, directory / "backup"));
   const std::string backup = require_value(read_file(directory / "backup"));
