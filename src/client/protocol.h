@@ -92,6 +92,12 @@ enum class MessageType : std::uint8_t {
 [[nodiscard]] inline bool is_quota_change(const proto::ChangeAccess& change) {
   return change.has_set_quota() || change.has_remove_quota();
 }
+// Whether its only effect is that earlier writes of its client can no longer apply. See AbandonedWrites.
+[[nodiscard]] inline bool is_cancellation(const proto::Request& request) {
+  return request.admin().operation() == map::proto::AdminRequest::CANCEL ||
+         (request.has_transaction() && request.transaction().operations().empty() &&
+          request.transaction().conditions().empty());
+}
 // Whether the request fails while a monitor runs release 0.4.0.
 [[nodiscard]] inline bool needs_transactions(const proto::Request& request) {
   return request.has_transaction() || request.has_renew_lease() || request.has_list_leases() ||

@@ -123,6 +123,7 @@ bool is_read_request(const AdminRequest& request) {
 }
 
 std::string get_grant_key(const AdminRequest& request) {
+  if (request.operation() == AdminRequest::CANCEL) return request.key();
   const bool is_value = request.operation() == AdminRequest::CHANGE_VALUE;
   return std::string(is_value ? kValueGrantPrefix : kBlocklistGrantPrefix) + request.key();
 }
@@ -145,6 +146,15 @@ Result<void> validate_admin_change(std::string_view peer_name, const AdminReques
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("the request has {} abandoned_request_ids, expected at most {}",
                                   request.abandoned_request_ids_size(), kMaxAbandonedRequestCount));
+  }
+  if (request.operation() == AdminRequest::CANCEL) {
+    // It creates an epoch, which the grant of a tenant's own keys must not allow.
+    if (request.names().empty() &&
+        (request.key().starts_with(kValueGrantPrefix) || request.key().starts_with(kBlocklistGrantPrefix)))
+      return {};
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("a cancellation needs no names, and a key that starts with {} or {}",
+                                  kValueGrantPrefix, kBlocklistGrantPrefix));
   }
   if (request.operation() == AdminRequest::CHANGE_VALUE) {
     if (request.names().empty()) return validate_value(request.key(), request.value().size());

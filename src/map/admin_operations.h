@@ -35,7 +35,8 @@ struct EpochChanges {
 // Whether a grant allows the change. Any other needs an administrator.
 [[nodiscard]] inline bool is_grantable_change(const proto::AdminRequest& request) {
   return request.operation() == proto::AdminRequest::CHANGE_VALUE ||
-         request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST;
+         request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST ||
+         request.operation() == proto::AdminRequest::CANCEL;
 }
 // What a write grant must cover. Precondition: is_grantable_change(request).
 [[nodiscard]] std::string get_grant_key(const proto::AdminRequest& request);

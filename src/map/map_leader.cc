@@ -307,6 +307,13 @@ void MapLeader::add_admin_calls(Proposal& proposal) {
 
 Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChanges& changes) const {
   const proto::AdminRequest& request = call.request;
+  if (request.operation() == proto::AdminRequest::CANCEL) {
+    for (const std::uint64_t id : request.abandoned_request_ids()) {
+      if (!store_.find_request_epoch(id, map_.get_epoch()).value_or(std::nullopt))
+        changes.request_ids.insert(id);
+    }
+    return AdminOutcome{};
+  }
   const std::uint64_t id = request.request_id();
   SEQLINK_RETURN_IF_ERROR(check_not_fenced(map_.get_blocklist(), changes.blocklist, call.peer_name));
   if (id != 0 && !request.has_prepared_epoch()) {

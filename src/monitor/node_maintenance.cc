@@ -99,9 +99,8 @@ void Node::propose_expiry(consensus::LogIndex idle_index, const std::string& aft
         Result<std::string> client_ids =
             list_idle_clients(*snapshot, idle_index, after_client_id, kMaxExpiredClientsPerEntry);
         if (!client_ids || client_ids->empty()) return client_ids;
-        return apply_command_to_overlay(snapshot, encode_expiry(idle_index, *client_ids)).map([&] {
-          return *client_ids;
-        });
+        return apply_command_to_overlay(snapshot, encode_expiry(idle_index, *client_ids))
+            .map([&](const AppliedEntry&) { return *client_ids; });
       },
       [this, idle_index](const Result<std::string>& client_ids) {
         if (!client_ids && client_ids.error().code == ErrorCode::corrupt_data)

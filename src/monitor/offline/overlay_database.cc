@@ -64,11 +64,12 @@ std::shared_ptr<Database> create_overlay_database(std::shared_ptr<const Snapshot
   return std::make_shared<OverlayDatabase>(std::move(base));
 }
 
-Result<void> apply_command_to_overlay(const std::shared_ptr<const Snapshot>& base, Payload command) {
+Result<AppliedEntry> apply_command_to_overlay(const std::shared_ptr<const Snapshot>& base, Payload command) {
   const Result<StoreState> state = read_store_state(*base);
   SEQLINK_RETURN_IF_ERROR(state);
   const consensus::Entry entry{state->applied.term, state->applied.index.get_next(), std::move(command)};
-  return apply_entries(*create_overlay_database(base), {{.entry = entry}}).map([](const auto&) {});
+  return apply_entries(*create_overlay_database(base), {{.entry = entry}})
+      .map([](std::vector<AppliedEntry>&& applied) { return std::move(applied.front()); });
 }
 
 }  // namespace seqlink::monitor

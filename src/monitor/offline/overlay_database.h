@@ -2,6 +2,7 @@
 // thread.
 #pragma once
 
+#include "monitor/state/state_machine.h"
 #include "monitor/storage/storage.h"
 #include "seqlink/message.h"
 
@@ -12,7 +13,7 @@ namespace seqlink::monitor {
 
 // Applies `command` to an overlay of `base`. Errors: corrupt_data if that needs a damaged record, so that the
 // committed command would block the store.
-[[nodiscard]] Result<void> apply_command_to_overlay(const std::shared_ptr<const Snapshot>& base,
-                                                    Payload command);
+[[nodiscard]] Result<AppliedEntry> apply_command_to_overlay(const std::shared_ptr<const Snapshot>& base,
+                                                            Payload command);
 
 }  // namespace seqlink::monitor

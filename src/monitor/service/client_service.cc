@@ -23,6 +23,8 @@ using client::proto::Response;
 constexpr const char* kExpiryClientName = "admin.leases#internal";
 // Bounds the delay of the clients' writes when many leases expire together.
 constexpr std::size_t kMaxPendingExpiryCount = 256;
+// A tenant that keeps exceeding its max_bytes gets refused writes into the log at most this often.
+constexpr Duration kTrialPeriod = std::chrono::seconds(60);
 
 // Whether a client has ever written to the store, as far as its records show.
 Result<bool> has_client_records(const Snapshot& snapshot) {
@@ -116,6 +118,46 @@ bool ClientService::has_applied_current_term() const {
   return store_state_.applied.term == replica_.get_status().term;
 }
 
+void ClientService::confirm_refusal(const std::string& client_name, ClientKeys client_keys,
+                                    const Request& request, RefusalCheck check) {
+  Request identity = copy_identity(request);
+  copy_accessed_keys(request, identity);
+  reads_.add_read({.client_name = client_name,
+                   .request = std::move(identity),
+                   .client_keys = std::move(client_keys),
+                   .refusal_check = std::move(check)});
+}
+
+template <typename Check>
+bool ClientService::refuse_unless(const std::string& client_name, const ClientKeys& client_keys,
+                                  const Request& request, Check check) {
+  const Result<void> checked = check(client_name);
+  if (checked) return false;
+  if (checked.error().code == ErrorCode::would_block) {
+    send_error(client_name, request, checked.error());
+    return true;
+  }
+  confirm_refusal(client_name, client_keys, request, [client_name, check](const Request& identity) {
+    const Result<void> repeated = check(client_name);
+    return repeated ? std::nullopt : std::optional(client::make_error_response(identity, repeated.error()));
+  });
+  return true;
+}
+
+bool ClientService::refuse_fenced_client(const std::string& client_name, const ClientKeys& client_keys,
+                                         const Request& request) {
+  return refuse_unless(client_name, client_keys, request,
+                       [this](const std::string& name) { return map_service_.check_not_fenced(name); });
+}
+
+TimePoint ClientService::get_deadline(const Request& request) const {
+  if (!request.has_deadline()) return TimePoint::max();
+  if (request.deadline().term() != replica_.get_status().term.value) return TimePoint::min();
+  constexpr std::int64_t kMaxClockUs = Duration::max() / std::chrono::microseconds(1);
+  return TimePoint(
+      std::chrono::microseconds(std::clamp<std::int64_t>(request.deadline().clock_us(), 0, kMaxClockUs)));
+}
+
 void ClientService::handle_message(const std::string& client_name, const ClientKeys& client_keys,
                                    const Message& message) {
   Request request;
@@ -153,25 +195,45 @@ void ClientService::handle_message(const std::string& client_name, const ClientK
     if (request.has_membership()) return serve_membership_request(client_name, client_keys, request);
     return send_error(client_name, request, {ErrorCode::unavailable, ""});
   }
-  if (const std::string_view name = get_certificate_name(client_name);
-      !request.has_membership() && get_peer_role(name) == PeerRole::monitor && !host_.is_member_name(name)) {
-    return send_error(client_name, request,
-                      {ErrorCode::permission_denied, fmt::format("{} is not a member of the cluster", name)});
-  }
+  const auto check_membership = [this](const std::string& peer_name) -> Result<void> {
+    const std::string_view name = get_certificate_name(peer_name);
+    if (get_peer_role(name) != PeerRole::monitor || host_.is_member_name(name)) return {};
+    return make_error(ErrorCode::permission_denied, fmt::format("{} is not a member of the cluster", name));
+  };
+  if (!request.has_membership() && refuse_unless(client_name, client_keys, request, check_membership)) return;
   if (request.has_stream_control())
     return streams_.handle_request(client_name, client_keys, request.stream_control());
   if ((request.has_find_leader() || request.has_watch()) && !is_local_read &&
-      !record_watch_count(client_name, request))
+      !record_watch_count(client_name, client_keys, request))
     return;
   if (request.has_find_leader()) return answer_probe(client_name, client_keys, std::move(request));
   if (request.has_renew_lease()) {
-    if (const Result<void> admitted = map_service_.check_not_fenced(client_name); !admitted)
-      return send_error(client_name, request, admitted.error());
+    if (refuse_fenced_client(client_name, client_keys, request)) return;
     leases_.extend_lease({request.renew_lease().lease_id()}, get_certificate_name(client_name),
                          environment_.get_time());
   }
   if (!client::has_side_effect(request)) return reads_.add_read(client_name, client_keys, std::move(request));
-  submit_change({client_name, client_keys, std::move(request), message.payload.size()});
+  const TimePoint deadline = get_deadline(request);
+  submit_change({client_name, client_keys, std::move(request), message.payload.size(), deadline});
+}
+
+void ClientService::handle_client_reset(const std::string& client_name) {
+  streams_.remove_stream(client_name);
+  watch_counts_.remove_session(client_name);
+  forwarder_.handle_client_reset(client_name);
+  const auto has_request = [&](const RequestQuota* quota) {
+    return quota->get_request_count(client_name) > 0;
+  };
+  if (std::ranges::none_of(std::array{&queue_quota_, &staging_quota_, &turn_quota_}, has_request)) return;
+  drop_unproposed_writes([&](const std::string& name, TimePoint) { return name == client_name; },
+                         {ErrorCode::unavailable, "the session has ended"});
+}
+
+void ClientService::handle_follower_reset(const std::string& monitor_name) {
+  const std::string suffix = make_forwarded_name("", monitor_name);
+  watch_counts_.remove_sessions_with_suffix(suffix);
+  drop_unproposed_writes([&](const std::string& name, TimePoint) { return name.ends_with(suffix); },
+                         {ErrorCode::unavailable, "the connection to the forwarding monitor has closed"});
 }
 
 Result<void> ClientService::check_keys(const ClientKeys& client_keys) const {
@@ -192,15 +254,23 @@ bool ClientService::refuse_revoked_client(const std::string& client_name, const 
   return true;
 }
 
-bool ClientService::record_watch_count(const std::string& client_name, const Request& request) {
-  const std::string_view name = get_certificate_name(client_name);
-  if (const std::uint64_t limit = get_max_watch_count(quotas_, name);
-      request.watch().is_new() && has_applied_current_term() &&
-      watch_counts_.get_total_with(client_name, request.client_id(), request.open_watch_count()) > limit) {
-    Response response = client::make_response(request);
-    client::set_quota_refusal(response, "another watch", name, "max_watches", limit);
-    send_response(client_name, response);
-    return false;
+bool ClientService::record_watch_count(const std::string& client_name, const ClientKeys& client_keys,
+                                       const Request& request) {
+  if (request.watch().is_new() && has_applied_current_term()) {
+    RefusalCheck check_quota = [this, client_name, client_id = request.client_id(),
+                                count = request.open_watch_count()](const Request& identity) {
+      const std::string_view name = get_certificate_name(client_name);
+      const std::uint64_t limit = get_max_watch_count(quotas_, name);
+      std::optional<Response> refusal;
+      if (watch_counts_.get_total_with(client_name, client_id, count) <= limit) return refusal;
+      refusal = client::make_response(identity);
+      client::set_quota_refusal(*refusal, "another watch", name, "max_watches", limit);
+      return refusal;
+    };
+    if (check_quota(request)) {
+      confirm_refusal(client_name, client_keys, request, std::move(check_quota));
+      return false;
+    }
   }
   watch_counts_.set_count(client_name, request.client_id(), request.open_watch_count());
   return true;
@@ -271,9 +341,12 @@ void ClientService::handle_tick() {
   reads_.expire_watches();
   revoke_expired_leases();
   const TimePoint now = environment_.get_time();
-  if (now < next_forwarder_expiry_time_) return;
-  next_forwarder_expiry_time_ = now + RequestForwarder::kResponseTimeout / 10;
+  if (now < next_request_expiry_time_) return;
+  next_request_expiry_time_ = now + RequestForwarder::kResponseTimeout / 10;
   forwarder_.expire_requests(now);
+  drop_unproposed_writes([now](const std::string&, TimePoint deadline) { return now > deadline; },
+                         make_late_write_error());
+  std::erase_if(trial_end_times_, [now](const auto& tenant) { return now >= tenant.second; });
 }
 
 // An expiry is an administrator's revocation, so it is ordered, logged and watched like any other write.
@@ -304,8 +377,10 @@ void ClientService::answer_lease_request(const PendingRead& read) {
     leases_.list_leases({request.list_leases().after_lease_id()}, certificate_name, response);
     return send_read_response(read.client_name, request, response);
   }
-  const Result<void> confirmed =
-      leases_.confirm_renewal({request.renew_lease().lease_id()}, certificate_name, response);
+  // At the renewal's arrival, a new leader's map may have lacked the fence.
+  const Result<void> confirmed = map_service_.check_not_fenced(read.client_name).and_then([&] {
+    return leases_.confirm_renewal({request.renew_lease().lease_id()}, certificate_name, response);
+  });
   if (!confirmed) return send_error(read.client_name, request, confirmed.error());
   send_response(read.client_name, response);
 }
@@ -347,8 +422,12 @@ void ClientService::start_queued_changes() {
 }
 
 void ClientService::start_change(Change change) {
-  if (const Result<void> checked = map_service_.check_not_fenced(change.client_name); !checked)
-    return send_error(change.client_name, change.request, checked.error());
+  if (change.deadline != TimePoint::max() && environment_.get_time() > change.deadline)
+    return send_error(change.client_name, change.request, make_late_write_error());
+  // A fence can end, so a fenced client must be able to cancel its writes.
+  if (!client::is_cancellation(change.request) &&
+      refuse_fenced_client(change.client_name, change.client_keys, change.request))
+    return;
   if (change.request.has_membership())
     return serve_membership_request(change.client_name, change.client_keys, change.request);
   if (client::needs_transactions(change.request)) {
@@ -360,10 +439,8 @@ void ClientService::start_change(Change change) {
   if (!change.request.has_admin()) return propose_write(std::move(change));
   if (grants_.check_access(get_certificate_name(change.client_name), change.request))
     return serve_admin_request(change.client_name, change.request);
-  // A deposed leader may lack the grant. See answer_from_memory.
-  Request identity = copy_identity(change.request);
-  copy_accessed_keys(change.request, identity);
-  reads_.add_read(change.client_name, std::move(change.client_keys), std::move(identity));
+  confirm_refusal(change.client_name, std::move(change.client_keys), change.request,
+                  [](const Request&) { return std::nullopt; });
 }
 
 void ClientService::refuse_disabled_feature(const Change& change) {
@@ -391,12 +468,17 @@ void ClientService::fill_proposal(std::string_view certificate_name, Request& re
   proposal.set_leadership_id(*leadership_id_);
   proposal.set_needs_upgrade_grant(last_write_position_.index.value == 0 && !policy_->grants().empty());
   const FeatureVersion feature_version = host_.get_feature_gate().get_enabled_version();
-  if (get_peer_role(certificate_name) != PeerRole::admin && feature_version >= kQuotaFeatureVersion) {
+  using Operation = client::proto::Transaction::Operation;
+  const auto& operations = request.transaction().operations();
+  const Operation::Kind first_kind = operations.empty() ? Operation::UNSET : operations[0].kind();
+  if (get_peer_role(certificate_name) == PeerRole::admin) {
+    if (first_kind == Operation::GRANT_LEASE) proposal.set_max_leases(kMaxLeaseCount);
+  } else if (feature_version >= kQuotaFeatureVersion) {
     const Quota& limits = quotas_.get_limits(certificate_name);
     proposal.set_quota_bytes(limits.max_bytes.value_or(0));
-    const auto& operations = request.transaction().operations();
-    if (!operations.empty() && operations[0].kind() == client::proto::Transaction::Operation::GRANT_LEASE)
-      proposal.set_max_leases(limits.max_leases.value_or(0));
+    if (first_kind == Operation::GRANT_LEASE) proposal.set_max_leases(limits.max_leases.value_or(0));
+    if (first_kind == Operation::REVOKE_LEASE && feature_version >= kLeaseAccessFeatureVersion)
+      *proposal.mutable_writable_prefixes() = grants_.list_writable_prefixes(certificate_name);
   }
   if (request.has_change_access() && feature_version >= kEventFeatureVersion) {
     map::proto::EventBatch events;
@@ -407,38 +489,68 @@ void ClientService::fill_proposal(std::string_view certificate_name, Request& re
     proposal.mutable_certificate_name()->assign(certificate_name);
 }
 
+// A trial shares the read lanes, so it must be cheap. A transaction that reads is limited by its turns.
+bool ClientService::needs_trial(const Change& write, std::size_t max_read_bytes) const {
+  return !write.has_passed_trial && max_read_bytes == 0 && client::is_key_write(write.request) &&
+         trial_end_times_.contains(get_certificate_name(write.client_name));
+}
+
+void ClientService::handle_passed_trial(const PendingRead& read) {
+  Request request = read.request;
+  request.clear_proposal();
+  submit_change({read.client_name, read.client_keys, std::move(request), read.size_bytes,
+                 read.client_deadline,
+                 /*has_passed_trial=*/true});
+}
+
 void ClientService::propose_write(Change write) {
-  auto& [client_name, client_keys, request, size_bytes] = write;
+  const std::string& client_name = write.client_name;
+  Request& request = write.request;
   Request identity = copy_identity(request);
   identity.set_client_id(request.client_id());
   if (request.has_change_access()) *identity.mutable_change_access() = request.change_access();
   if (!grants_.check_access(get_certificate_name(client_name), request) || !check_policy_limits(request)) {
-    copy_accessed_keys(request, identity);
-    return reads_.add_read(client_name, std::move(client_keys),
-                           std::move(identity));  // See answer_from_memory.
+    return confirm_refusal(
+        client_name, std::move(write.client_keys), request, [this, identity](const Request&) {
+          const Result<void> checked = check_policy_limits(identity);
+          return checked ? std::nullopt
+                         : std::optional(client::make_error_response(identity, checked.error()));
+        });
   }
+  request.clear_deadline();
   fill_proposal(get_certificate_name(client_name), request);
   Payload command = encode_client_command(request);
-  PendingWrite pending{client_name, {}, size_bytes, std::move(identity)};
-  if (!client::is_key_write(request) || client_name == kExpiryClientName ||
-      !entry_sender_.needs_staging(command))
+  PendingWrite pending{client_name, {}, write.size_bytes, std::move(identity)};
+  if (client::is_key_write(request) && client_name != kExpiryClientName) {
+    pending.max_read_bytes = compute_max_read_bytes(request.transaction());
+    pending.is_large = entry_sender_.needs_staging(command);
+  }
+  if (needs_trial(write, pending.max_read_bytes)) {
+    return reads_.add_read({.client_name = client_name,
+                            .request = std::move(request),
+                            .client_deadline = write.deadline,
+                            .client_keys = std::move(write.client_keys),
+                            .trial_command = std::move(command)});
+  }
+  if (pending.is_large || needs_turn(pending)) {
+    Request summary;
+    copy_accessed_keys(request, summary);
+    *summary.mutable_proposal() = request.proposal();
+    return stage_write({std::move(pending), std::move(command), std::move(write.client_keys),
+                        std::move(summary), write.deadline});
+  }
+  if (write_quota_.try_admit_request(client_name, write.size_bytes))
     return append_write(std::move(pending), std::move(command));
-  Request summary;
-  copy_accessed_keys(request, summary);
-  *summary.mutable_proposal() = request.proposal();
-  stage_write({std::move(pending), std::move(command), std::move(client_keys), std::move(summary)});
+  send_error(
+      client_name, request,
+      {ErrorCode::would_block, fmt::format("{} writes are pending", write_quota_.get_request_count())});
 }
 
 void ClientService::append_write(PendingWrite write, Payload command) {
-  const auto& [client_name, position, size_bytes, request] = write;
-  if (!write_quota_.try_admit_request(client_name, size_bytes)) {
-    return send_error(
-        client_name, request,
-        {ErrorCode::would_block, fmt::format("{} writes are pending", write_quota_.get_request_count())});
-  }
+  const auto& [client_name, position, size_bytes, request, max_read_bytes, is_large] = write;
   // Only a damaged disk is worth blocking reads on the node's thread.
   if (host_.is_disk_damaged()) {
-    const Result<void> applied = apply_command_to_overlay(volume_.get_store()->create_snapshot(), command);
+    const auto applied = apply_command_to_overlay(volume_.get_store()->create_snapshot(), command);
     if (!applied && applied.error().code == ErrorCode::corrupt_data) {
       write_quota_.release_request(client_name, size_bytes);
       host_.handle_client_read_error(applied.error());
@@ -450,6 +562,8 @@ void ClientService::append_write(PendingWrite write, Payload command) {
     write_quota_.release_request(client_name, size_bytes);
     return send_error(client_name, request, proposed.error());
   }
+  logged_read_bytes_ += max_read_bytes;
+  if (is_large) logged_large_write_bytes_ += size_bytes;
   write.position = *proposed;
   writes_.push_back(std::move(write));
 }
@@ -469,6 +583,10 @@ void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entr
     reads_.handle_applied_entry(entry);
     streams_.handle_applied_entry(entry, last_write_position_);
     if (writes_.empty() || writes_.front().position != store_state_.applied) continue;
+    if (entry.exceeds_stored_bytes) {
+      trial_end_times_[std::string(get_certificate_name(writes_.front().client_name))] =
+          environment_.get_time() + kTrialPeriod;
+    }
     confirm_write(writes_.front(), entry.result);
     writes_.pop_front();
   }
@@ -482,6 +600,8 @@ void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entr
 
 void ClientService::confirm_write(const PendingWrite& write, const Result<WriteResult>& result) {
   write_quota_.release_request(write.client_name, write.size_bytes);
+  logged_read_bytes_ -= write.max_read_bytes;
+  if (write.is_large) logged_large_write_bytes_ -= write.size_bytes;
   if (!result) return send_error(write.client_name, write.identity, result.error());
   if (result->exceeds_page_quota) {
     const std::string_view name = get_certificate_name(write.client_name);
@@ -514,11 +634,11 @@ Result<void> ClientService::check_access(const PendingRead& read) const {
 
 bool ClientService::answer_from_memory(const PendingRead& read) {
   const Request& request = read.request;
-  if (client::is_store_write(request) || client::is_grantable_map_change(request)) {
-    const Result<void> checked = check_policy_limits(request);
-    send_error(read.client_name, request,
-               checked ? Error{ErrorCode::would_block, "the access policy has changed during the request"}
-                       : checked.error());
+  if (read.refusal_check) {
+    send_response(
+        read.client_name,
+        read.refusal_check(request).value_or(client::make_error_response(
+            request, {ErrorCode::would_block, "the client's access has changed during the request"})));
   } else if (request.has_admin()) {
     serve_admin_request(read.client_name, request);
   } else if (!is_known_write(request.local_read().seen_position())) {
@@ -596,14 +716,7 @@ void ClientService::fail_pending_requests() {
     confirm_write(write, make_error(ErrorCode::outcome_unknown,
                                     "the monitor stopped leading before the write was applied"));
   }
-  for (const Change& change : std::exchange(queued_changes_, {})) {
-    queue_quota_.release_request(change.client_name, change.size_bytes);
-    send_error(change.client_name, change.request, {ErrorCode::unavailable, ""});
-  }
-  for (const StagedWrite& staged : std::exchange(staged_writes_, {})) {
-    finish_staging(staged);
-    send_error(staged.write.client_name, staged.write.identity, {ErrorCode::unavailable, ""});
-  }
+  drop_unproposed_writes([](const std::string&, TimePoint) { return true; }, {ErrorCode::unavailable, ""});
   reads_.fail_pending_reads();
   std::string leader_name = host_.get_followed_leader();
   if (host_.get_feature_gate().get_peer_version(leader_name) < kReadIndexFeatureVersion) leader_name.clear();
@@ -636,7 +749,13 @@ void ClientService::send_response(const std::string& client_name, const Response
     environment_.write_log(LogLevel::error,
                            fmt::format("rollback reported by {}: {}", client_name, response.error_message()));
   }
-  output_.send_message(client_name, client::encode_message(client::MessageType::response, response));
+  if (code != client::proto::OK || !response.has_known_operation())
+    return output_.send_message(client_name, client::encode_message(client::MessageType::response, response));
+  Response probe_response = response;
+  probe_response.mutable_leader_time()->set_term(replica_.get_status().term.value);
+  probe_response.mutable_leader_time()->set_clock_us(environment_.get_time().time_since_epoch() /
+                                                     std::chrono::microseconds(1));
+  output_.send_message(client_name, client::encode_message(client::MessageType::response, probe_response));
 }
 
 void ClientService::send_error(const std::string& client_name, const Request& request, const Error& error) {

@@ -2,7 +2,8 @@
 // Owned by the node's thread.
 //
 // Invariants: a write is confirmed only after its entry is applied. Every request of a connected client gets
-// one response. A refusal that depends on the replicated state waits for a read index, like a read.
+// one response. A refusal that depends on the replicated state waits for a read index, like a read. No
+// write is proposed after its deadline, or after the end of its session.
 //
 // Access is decided in log order. A request that can append to the log starts only when every change of the
 // access policy in the log is applied, so the applied policy is the one that precedes its entry. The map and
@@ -17,6 +18,7 @@
 #include "client/quota_updates.h"
 #include "map/map_service.h"
 #include "monitor/feature_gate.h"
+#include "monitor/service/fair_queue.h"
 #include "monitor/service/lease_table.h"
 #include "monitor/service/read_queue.h"
 #include "monitor/service/watch_streams.h"
@@ -98,14 +100,9 @@ class ClientService final : ReadQueueHost {
   void handle_read_index_reply(const proto::ReadIndex& reply) {
     if (const auto confirmed = read_indexes_.handle_reply(reply)) handle_confirmed_reads(*confirmed);
   }
-  void handle_client_reset(const std::string& client_name) {
-    streams_.remove_stream(client_name);
-    watch_counts_.remove_session(client_name);
-    forwarder_.handle_client_reset(client_name);
-  }
-  void handle_follower_reset(const std::string& monitor_name) {
-    watch_counts_.remove_sessions_with_suffix(make_forwarded_name("", monitor_name));
-  }
+  void handle_client_reset(const std::string& client_name);
+  // Call when the connection closes too, because a follower that stays down resets no session.
+  void handle_follower_reset(const std::string& monitor_name);
   void handle_applied_entries(const std::vector<AppliedEntry>& entries);
   // Call when the role or the term changes, and when the monitor stops serving.
   void fail_pending_requests();
@@ -132,6 +129,8 @@ class ClientService final : ReadQueueHost {
     ClientKeys client_keys;
     client::proto::Request request;
     std::size_t size_bytes = 0;
+    TimePoint deadline = TimePoint::max();
+    bool has_passed_trial = false;
   };
 
   struct PendingWrite {
@@ -139,6 +138,8 @@ class ClientService final : ReadQueueHost {
     consensus::Position position;
     std::size_t size_bytes = 0;
     client::proto::Request identity;  // The echoed fields, change_access, and client_id.
+    std::size_t max_read_bytes = 0;   // What each monitor may read from its store to apply it.
+    bool is_large = false;            // It needs staging.
   };
 
   struct StagedWrite {
@@ -146,12 +147,23 @@ class ClientService final : ReadQueueHost {
     Payload command;
     ClientKeys client_keys;
     client::proto::Request summary;  // The accessed keys and the proposal.
+    TimePoint deadline;
   };
 
-  // Large writes (client_service_staging.cc).
+  using UnproposedWriteFilter = std::function<bool(const std::string& client_name, TimePoint deadline)>;
+
+  [[nodiscard]] static Error make_late_write_error() {
+    return {ErrorCode::unavailable, "the write was not started before its deadline"};
+  }
+
+  // Writes that wait outside the log (client_service_staging.cc).
+  [[nodiscard]] std::size_t compute_max_read_bytes(const client::proto::Transaction& transaction) const;
+  [[nodiscard]] bool needs_turn(const PendingWrite& write) const;
   void stage_write(StagedWrite staged);
   void finish_staging(const StagedWrite& staged);
   [[nodiscard]] bool is_staged_write_allowed(StagedWrite& staged);
+  void propose_staged_write(StagedWrite staged);
+  void drop_unproposed_writes(const UnproposedWriteFilter& is_dropped, const Error& error);
 
   [[nodiscard]] bool has_applied_current_term() const;
   void set_access_policy(std::shared_ptr<const client::proto::AccessPolicy> policy);
@@ -165,8 +177,20 @@ class ClientService final : ReadQueueHost {
   // Answers the request and returns true if one of the keys is revoked.
   bool refuse_revoked_client(const std::string& client_name, const ClientKeys& client_keys,
                              const client::proto::Request& request);
+  // A deposed leader's state is outdated, so this repeats `check` after a read index. If neither that nor the
+  // grants refuse the request then, the client retries.
+  void confirm_refusal(const std::string& client_name, ClientKeys client_keys,
+                       const client::proto::Request& request, RefusalCheck check);
+  // The same for a check that returns an error. Returns false, and does nothing, if it passes now.
+  template <typename Check>
+  bool refuse_unless(const std::string& client_name, const ClientKeys& client_keys,
+                     const client::proto::Request& request, Check check);
+  bool refuse_fenced_client(const std::string& client_name, const ClientKeys& client_keys,
+                            const client::proto::Request& request);
   // Answers the request and returns false if it opens a watch beyond the quota.
-  bool record_watch_count(const std::string& client_name, const client::proto::Request& request);
+  bool record_watch_count(const std::string& client_name, const ClientKeys& client_keys,
+                          const client::proto::Request& request);
+  [[nodiscard]] TimePoint get_deadline(const client::proto::Request& request) const;
   void submit_change(Change change);
   [[nodiscard]] bool has_applied_policy() const;
   [[nodiscard]] bool can_start_change(const Change& change) const;
@@ -181,6 +205,8 @@ class ClientService final : ReadQueueHost {
   void answer_lease_request(const PendingRead& read);
   void fill_proposal(std::string_view certificate_name, client::proto::Request& request);
   void propose_write(Change write);
+  [[nodiscard]] bool needs_trial(const Change& write, std::size_t max_read_bytes) const;
+  // Precondition: write_quota_ has admitted `write`.
   void append_write(PendingWrite write, Payload command);
   void confirm_write(const PendingWrite& write, const Result<WriteResult>& result);
   void serve_membership_request(const std::string& client_name, const ClientKeys& client_keys,
@@ -191,6 +217,7 @@ class ClientService final : ReadQueueHost {
 
   Result<void> check_access(const PendingRead& read) const override;
   bool answer_from_memory(const PendingRead& read) override;
+  void handle_passed_trial(const PendingRead& read) override;
   const WatchCounts& get_watch_counts() const override { return watch_counts_; }
   client::proto::Response make_applied_response(const client::proto::Request& request) const override;
   void send_response(const std::string& client_name, const client::proto::Response& response) override;
@@ -208,7 +235,7 @@ class ClientService final : ReadQueueHost {
   const std::string cluster_id_;
   ClientOutput output_{cluster_id_, environment_};
   RequestForwarder forwarder_{cluster_id_, environment_};
-  TimePoint next_forwarder_expiry_time_;
+  TimePoint next_request_expiry_time_;
 
   // These describe the store after the same entry.
   StoreState store_state_;
@@ -222,8 +249,14 @@ class ClientService final : ReadQueueHost {
   std::optional<std::uint64_t> leadership_id_;  // Drawn at the first write of each term.
   RequestQuota write_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
   std::deque<PendingWrite> writes_;  // The changes of the policy are a suffix. Only the last can revoke.
+  std::size_t logged_large_write_bytes_ = 0;  // These two are sums over writes_.
+  std::size_t logged_read_bytes_ = 0;
   RequestQuota staging_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
-  std::list<StagedWrite> staged_writes_;
+  std::list<StagedWrite> staged_writes_;  // The large ones.
+  RequestQuota turn_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
+  FairQueue<StagedWrite> turns_;  // The others, by max_read_bytes.
+  // By the tenant that has recently exceeded its max_bytes: until when its writes need a trial.
+  std::map<std::string, TimePoint, std::less<>> trial_end_times_;
   RequestQuota queue_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
   std::deque<Change> queued_changes_;
   // The requests that the map and membership services have not answered, except for member list queries.

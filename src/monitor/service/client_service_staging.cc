@@ -1,4 +1,5 @@
-// The part of ClientService that keeps a large write out of the log until a majority has its bytes.
+// The part of ClientService that keeps a write out of the log: a large one until a majority has its bytes,
+// and one that reads much until its turn. The log is applied in order, so every entry delays all later ones.
 #include <fmt/core.h>
 
 #include "monitor/service/client_service.h"
@@ -8,22 +9,52 @@ namespace {
 
 // A small write waits behind at most this much and one more large write, in the log's write and in the apply.
 constexpr std::size_t kMaxLoggedLargeWriteBytes = std::size_t{4} << 20;
+// The same for what the logged transactions may read from the store, which takes some 100 ms.
+constexpr std::size_t kMaxLoggedReadBytes = 3 * kMaxPrefixDeleteValueBytes;
+// The release of a lock needs no turn.
+constexpr std::size_t kMaxFreeLeaseKeyCount = 16;
 
 }  // namespace
 
+std::size_t ClientService::compute_max_read_bytes(const client::proto::Transaction& transaction) const {
+  using Operation = client::proto::Transaction::Operation;
+  std::size_t read_bytes = 0;
+  for (const Operation& operation : transaction.operations()) {
+    if (operation.kind() == Operation::DELETE_PREFIX) return kMaxPrefixDeleteValueBytes;
+    if (operation.kind() == Operation::GET) read_bytes = kMaxTransactionReadBytes;
+    if (operation.kind() != Operation::REVOKE_LEASE) continue;
+    const std::size_t key_count = leases_.get_key_count({operation.lease_id()});
+    if (key_count > kMaxFreeLeaseKeyCount) read_bytes = key_count * kMaxLeasedValueBytes;
+  }
+  return read_bytes;
+}
+
+bool ClientService::needs_turn(const PendingWrite& write) const {
+  return write.max_read_bytes > 0 && (!turns_.is_empty() || logged_read_bytes_ >= kMaxLoggedReadBytes);
+}
+
 void ClientService::stage_write(StagedWrite staged) {
-  if (!staging_quota_.try_admit_request(staged.write.client_name, staged.write.size_bytes)) {
-    return send_error(staged.write.client_name, staged.write.identity,
-                      {ErrorCode::would_block,
-                       fmt::format("{} large writes are pending", staging_quota_.get_request_count())});
+  const PendingWrite& write = staged.write;
+  RequestQuota& quota = write.is_large ? staging_quota_ : turn_quota_;
+  if (!quota.try_admit_request(write.client_name, write.size_bytes)) {
+    return send_error(
+        write.client_name, write.identity,
+        {ErrorCode::would_block, fmt::format("{} {} are pending", quota.get_request_count(),
+                                             write.is_large ? "large writes" : "transactions that read")});
+  }
+  if (!write.is_large) {
+    const std::string tenant_name(get_certificate_name(write.client_name));
+    const std::size_t cost = write.max_read_bytes;
+    return turns_.add_item(tenant_name, cost, std::move(staged));
   }
   entry_sender_.start_staging(staged.command);
   staged_writes_.push_back(std::move(staged));
 }
 
 void ClientService::finish_staging(const StagedWrite& staged) {
-  staging_quota_.release_request(staged.write.client_name, staged.write.size_bytes);
-  entry_sender_.finish_staging(staged.command);
+  const PendingWrite& write = staged.write;
+  (write.is_large ? staging_quota_ : turn_quota_).release_request(write.client_name, write.size_bytes);
+  if (write.is_large) entry_sender_.finish_staging(staged.command);
 }
 
 // Access is decided in log order, so the policy that precedes the entry must lead to the same command.
@@ -37,23 +68,53 @@ bool ClientService::is_staged_write_allowed(StagedWrite& staged) {
          staged.summary.proposal().SerializeAsString() == proposal;
 }
 
+void ClientService::propose_staged_write(StagedWrite staged) {
+  finish_staging(staged);
+  PendingWrite& write = staged.write;
+  if (environment_.get_time() > staged.deadline)
+    return send_error(write.client_name, write.identity, make_late_write_error());
+  if (!is_staged_write_allowed(staged)) {
+    return send_error(write.client_name, write.identity,
+                      {ErrorCode::would_block, "the access policy has changed during the request"});
+  }
+  // It has had its turn, and a flood of small writes must not refuse it now.
+  write_quota_.add_request(write.client_name, write.size_bytes);
+  append_write(std::move(write), std::move(staged.command));
+}
+
 void ClientService::propose_staged_writes() {
   for (auto next = staged_writes_.begin(); next != staged_writes_.end() && has_applied_policy() &&
-                                           write_quota_.get_byte_count() < kMaxLoggedLargeWriteBytes;) {
-    if (!entry_sender_.is_staged_on_majority(next->command, replica_.get_membership())) {
-      ++next;
-      continue;
-    }
-    StagedWrite staged = std::move(*next);
-    next = staged_writes_.erase(next);
-    finish_staging(staged);
-    if (is_staged_write_allowed(staged)) {
-      append_write(std::move(staged.write), std::move(staged.command));
-    } else {
-      send_error(staged.write.client_name, staged.write.identity,
-                 {ErrorCode::would_block, "the access policy has changed during the request"});
-    }
+                                           logged_large_write_bytes_ < kMaxLoggedLargeWriteBytes;) {
+    const auto staged = next++;
+    if (staged->write.max_read_bytes > 0 && logged_read_bytes_ >= kMaxLoggedReadBytes) continue;
+    if (!entry_sender_.is_staged_on_majority(staged->command, replica_.get_membership())) continue;
+    propose_staged_write(std::move(*staged));
+    staged_writes_.erase(staged);
   }
+  while (!turns_.is_empty() && logged_read_bytes_ < kMaxLoggedReadBytes && has_applied_policy())
+    propose_staged_write(turns_.take_next_item());
+}
+
+void ClientService::drop_unproposed_writes(const UnproposedWriteFilter& is_dropped, const Error& error) {
+  const auto is_staged_write_dropped = [&](const StagedWrite& staged) {
+    return is_dropped(staged.write.client_name, staged.deadline);
+  };
+  const auto drop_staged_write = [&](const StagedWrite& staged) {
+    finish_staging(staged);
+    send_error(staged.write.client_name, staged.write.identity, error);
+  };
+  std::erase_if(queued_changes_, [&](const Change& change) {
+    if (!is_dropped(change.client_name, change.deadline)) return false;
+    queue_quota_.release_request(change.client_name, change.size_bytes);
+    send_error(change.client_name, change.request, error);
+    return true;
+  });
+  std::erase_if(staged_writes_, [&](const StagedWrite& staged) {
+    if (!is_staged_write_dropped(staged)) return false;
+    drop_staged_write(staged);
+    return true;
+  });
+  std::ranges::for_each(turns_.take_items_if(is_staged_write_dropped), drop_staged_write);
 }
 
 }  // namespace seqlink::monitor

@@ -42,6 +42,11 @@ class LeaseTable {
   [[nodiscard]] std::vector<LeaseId> take_expired_leases(TimePoint now, std::size_t max_count);
 
   [[nodiscard]] std::size_t get_lease_count() const { return leases_.size(); }
+  // 0 for an unknown lease.
+  [[nodiscard]] std::size_t get_key_count(LeaseId id) const {
+    const auto lease = leases_.find(id);
+    return lease == leases_.end() ? 0 : lease->second.record.key_count;
+  }
   // The timers that have fired since the node started.
   [[nodiscard]] std::uint64_t get_expiry_count() const { return expiry_count_; }
 

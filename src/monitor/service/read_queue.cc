@@ -7,6 +7,7 @@
 
 #include "client/protocol.h"
 #include "common/result.h"
+#include "monitor/offline/overlay_database.h"
 #include "monitor/service/change_reader.h"
 #include "monitor/service/get_response.h"
 #include "monitor/state/event_log.h"
@@ -73,8 +74,25 @@ Result<void> read_write_result(const Snapshot& snapshot, const VersionRanges& ra
   refuse_if(TransactionResult::OWN_LEASE_COUNT, "another lease", "max_leases");
   refuse_if(TransactionResult::RESULT_BYTES,
             "the transaction's result, with those that the monitors keep for up to 10 minutes,", "max_bytes");
+  if (details->exceeded_limit() == TransactionResult::LEASED_KEY_GRANT) {
+    response.set_code(client::proto::PERMISSION_DENIED);
+    response.set_error_message(
+        fmt::format("{} has no write grant for a key of lease {}, which therefore ends only by its expiry or "
+                    "by an administrator's revocation",
+                    get_certificate_name(read.client_name), to_string(LeaseId{details->lease_id()})));
+  }
   *response.mutable_transaction_result() = std::move(*details);
   return {};
+}
+
+// Leaves `response` OK unless the write exceeds its quota.
+Result<void> run_trial(const std::shared_ptr<const Snapshot>& snapshot, const PendingRead& read,
+                       Response& response) {
+  return apply_command_to_overlay(snapshot, read.trial_command).map([&](const AppliedEntry& applied) {
+    if (!applied.exceeds_stored_bytes) return;
+    client::set_quota_refusal(response, "the write", get_certificate_name(read.client_name), "max_bytes",
+                              read.request.proposal().quota_bytes());
+  });
 }
 
 // Any other code would tell the client that its committed transaction had no effect.
@@ -139,11 +157,9 @@ void ReadQueue::add_result_read(const std::string& client_name, Request identity
   if (admit_read(read)) confirmed_reads_.push_back(std::move(read));
 }
 
-void ReadQueue::add_read(const std::string& client_name, ClientKeys client_keys, Request request) {
-  const Duration max_wait =
-      std::min<Duration>(std::chrono::milliseconds(request.watch().max_wait_ms()), client::kMaxWatchWait);
-  PendingRead read{
-      .client_name = client_name, .request = std::move(request), .client_keys = std::move(client_keys)};
+void ReadQueue::add_read(PendingRead read) {
+  const Duration max_wait = std::min<Duration>(std::chrono::milliseconds(read.request.watch().max_wait_ms()),
+                                               client::kMaxWatchWait);
   if (!admit_read(read)) return;
   read.is_leader_busy = record_read_load(read);
   if (max_wait.count() > 0 && !read_indexes_.is_following())
@@ -360,11 +376,12 @@ Result<std::vector<ReadQueue::ExecutedRead>> ReadQueue::execute_batch(Volume& vo
     position->copy_to(response);
     const auto set_message = [&](std::optional<Message> found) { results.back().message = std::move(found); };
     const Result<void> executed =
-        request.has_watch()         ? change_reader.read_changes(request.watch(), read.plan, response)
-        : read.write_result         ? read_write_result(*snapshot, state->version_ranges, read, response)
-        : request.has_list_quotas() ? execute_list_quotas(*snapshot, get_certificate_name(read.client_name),
-                                                          *read.watch_counts, response)
-        : request.has_list_events() ? execute_list_events(*snapshot, request.list_events(), response)
+        request.has_watch()           ? change_reader.read_changes(request.watch(), read.plan, response)
+        : read.write_result           ? read_write_result(*snapshot, state->version_ranges, read, response)
+        : !read.trial_command.empty() ? run_trial(snapshot, read, response)
+        : request.has_list_quotas()   ? execute_list_quotas(*snapshot, get_certificate_name(read.client_name),
+                                                            *read.watch_counts, response)
+        : request.has_list_events()   ? execute_list_events(*snapshot, request.list_events(), response)
         : request.has_find_leader()
             ? verify_seen_position(*snapshot, request.find_leader().seen_position(), response)
         : request.has_list()
@@ -451,7 +468,9 @@ void ReadQueue::finish_read(PendingRead read, ExecutedRead result, bool may_wait
   const std::size_t size_bytes = result.message ? result.message->payload.size() : 0;
   if (const auto checked = client::check_response_size(read.request, size_bytes, "the value"); !checked)
     return fail_read(read, checked.error());
-  if (!result.message) {
+  if (!read.trial_command.empty() && result.response.code() == client::proto::OK) {
+    host_.handle_passed_trial(read);
+  } else if (!result.message) {
     host_.send_response(read.client_name, result.response);
   } else if (!output_.try_send_message(read.client_name, std::move(*result.message))) {
     return block_read(std::move(read));

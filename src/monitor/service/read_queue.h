@@ -31,6 +31,8 @@ class ReadQueueHost {
   [[nodiscard]] virtual Result<void> check_access(const PendingRead& read) const = 0;
   // Called when the applied state is recent enough for `read`. Returns false if it needs the store.
   [[nodiscard]] virtual bool answer_from_memory(const PendingRead& read) = 0;
+  // Must answer `read`, whose trial_command is within its quota.
+  virtual void handle_passed_trial(const PendingRead& read) = 0;
   [[nodiscard]] virtual const WatchCounts& get_watch_counts() const = 0;
   // An OK response with the index and the position of the applied state.
   [[nodiscard]] virtual client::proto::Response make_applied_response(
@@ -68,7 +70,11 @@ class ReadQueue {
 
   // Call at the start, and after a sync has replaced the store.
   void set_store_state(const StoreState& state);
-  void add_read(const std::string& client_name, ClientKeys client_keys, client::proto::Request request);
+  void add_read(const std::string& client_name, ClientKeys client_keys, client::proto::Request request) {
+    add_read(
+        {.client_name = client_name, .request = std::move(request), .client_keys = std::move(client_keys)});
+  }
+  void add_read(PendingRead read);
   // Answers an applied transaction whose result has details, which may be as large as the response to a read.
   // `identity` has its client_id. Every error becomes outcome_unknown, so that the client retries.
   void add_result_read(const std::string& client_name, client::proto::Request identity,

@@ -34,6 +34,13 @@ class RequestQuota {
     return true;
   }
 
+  // Admits a request that another limit bounds.
+  void add_request(const std::string& client_name, std::size_t size_bytes) {
+    ++counts_by_client_[client_name];
+    ++request_count_;
+    byte_count_ += size_bytes;
+  }
+
   // Precondition: the request was admitted.
   void release_request(const std::string& client_name, std::size_t size_bytes) {
     const auto client = counts_by_client_.find(client_name);

@@ -25,8 +25,8 @@ class WatchCounts {
 
   // A client can report through several sessions. Its count ends with the one that has reported last.
   void set_count(const std::string& session_name, const std::string& client_id, std::uint32_t count) {
-    remove_session(session_name);
     std::string key = make_client_key(session_name, client_id);
+    remove_session(session_name);
     if (const auto previous = sessions_by_client_.find(key); previous != sessions_by_client_.end())
       remove_session(std::string(previous->second));
     if (count == 0) return;
@@ -73,9 +73,12 @@ class WatchCounts {
     std::uint32_t count = 0;  // Not 0.
   };
 
-  static std::string make_client_key(const std::string& session_name, const std::string& client_id) {
-    return client_id.empty() ? session_name
-                             : std::string(get_certificate_name(session_name)) + "/" + client_id;
+  // Some reports of a client of release 0.5.0 lack the ID.
+  [[nodiscard]] std::string make_client_key(const std::string& session_name,
+                                            const std::string& client_id) const {
+    if (!client_id.empty()) return std::string(get_certificate_name(session_name)) + "/" + client_id;
+    const auto report = reports_.find(session_name);
+    return report == reports_.end() ? session_name : report->second.client_key;
   }
 
   std::unordered_map<std::string, Report> reports_;  // By session name.

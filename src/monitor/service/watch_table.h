@@ -5,6 +5,7 @@
 // index.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <unordered_map>
@@ -17,6 +18,10 @@
 #include "monitor/state/retry_records.h"
 
 namespace seqlink::monitor {
+
+// Returns the response that refuses `request` in the current state, if any.
+using RefusalCheck =
+    std::function<std::optional<client::proto::Response>(const client::proto::Request& request)>;
 
 struct PendingRead {
   std::string client_name;
@@ -34,6 +39,10 @@ struct PendingRead {
   std::optional<WriteResult> write_result;
   bool is_leader_busy = false;                              // For its response.
   std::shared_ptr<const WatchCounts::Totals> watch_counts;  // With ListQuotas, while it is in a batch.
+  // Set if a state that may be outdated has refused the request. `request` then has only its identity and the
+  // accessed keys.
+  RefusalCheck refusal_check;
+  Payload trial_command;  // Set if `request` is a write that its quota probably refuses.
 };
 
 // The take functions remove and return watches.

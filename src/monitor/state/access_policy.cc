@@ -214,6 +214,20 @@ Result<void> GrantTable::check_access(std::string_view certificate_name, const R
   return {};
 }
 
+client::proto::Proposal::Prefixes GrantTable::list_writable_prefixes(
+    std::string_view certificate_name) const {
+  client::proto::Proposal::Prefixes writable;
+  if (!read_only_names_.contains(certificate_name)) writable.add_prefixes(concatenate(certificate_name, "/"));
+  for (const Grant& grant : wildcard_grants_) {
+    if (grant.can_write() && certificate_name.starts_with(grant.name()))
+      writable.add_prefixes(grant.prefix());
+  }
+  for (auto [entry, end] = grants_by_name_.equal_range(certificate_name); entry != end; ++entry) {
+    if (entry->second.can_write()) writable.add_prefixes(entry->second.prefix());
+  }
+  return writable;
+}
+
 Result<void> GrantTable::check_prefix(std::string_view certificate_name, const std::string& prefix,
                                       bool is_write) const {
   if (prefix.starts_with(certificate_name) && prefix[certificate_name.size()] == '/' &&

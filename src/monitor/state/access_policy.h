@@ -46,6 +46,9 @@ class GrantTable {
   // Errors: permission_denied, which names the missing grant.
   [[nodiscard]] Result<void> check_access(std::string_view certificate_name,
                                           const client::proto::Request& request) const;
+  // Precondition: the name is no administrator's.
+  [[nodiscard]] client::proto::Proposal::Prefixes list_writable_prefixes(
+      std::string_view certificate_name) const;
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const {
     return revoked_keys_.contains(key_fingerprint);
   }

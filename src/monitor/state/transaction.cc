@@ -59,6 +59,13 @@ std::vector<std::string_view> list_deleted_keys(const Changes& changes) {
   return keys;
 }
 
+bool is_writable_key(const client::proto::Proposal& proposal, const std::string& key) {
+  const auto& prefixes = proposal.writable_prefixes().prefixes();
+  return !proposal.has_writable_prefixes() ||
+         std::any_of(prefixes.begin(), prefixes.end(),
+                     [&](const std::string& prefix) { return key.starts_with(prefix); });
+}
+
 // Collects the changes in memory, so that a limit can still reject all of them.
 class Execution {
  public:
@@ -67,6 +74,7 @@ class Execution {
       : store_(store),
         leases_(store, outcome.lease_changes),
         version_(version),
+        proposal_(proposal),
         certificate_name_(proposal.certificate_name()),
         max_lease_count_(proposal.has_max_leases() ? proposal.max_leases() : kMaxLeasesPerName),
         result_(outcome.result) {}
@@ -169,7 +177,9 @@ class Execution {
     SEQLINK_RETURN_IF_ERROR(load_lease(id));
     if (!used_leases_.contains(id)) return {};
     revoked_id_ = id;
-    return leases_.list_attached_keys(id).map([this](std::vector<std::string>&& keys) {
+    return leases_.list_attached_keys(id).map([this, id](std::vector<std::string>&& keys) {
+      if (!std::ranges::all_of(keys, std::bind_front(is_writable_key, std::cref(proposal_))))
+        return refuse_lease(id, TransactionResult::LEASED_KEY_GRANT);
       for (std::string& key : keys) changes_[scanned_keys_.emplace_back(std::move(key))] = nullptr;
     });
   }
@@ -232,6 +242,7 @@ class Execution {
   StoreTransaction& store_;
   LeaseStore leases_;
   const std::uint64_t version_;
+  const client::proto::Proposal& proposal_;
   const std::string& certificate_name_;
   const std::uint64_t max_lease_count_;
   TransactionResult& result_;

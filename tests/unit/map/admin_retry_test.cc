@@ -142,6 +142,54 @@ TEST_F(AdminRetryTest, NewHistoryContainsOnlyKeptEpochsAlsoOnceTheyAreNotRetaine
   expect_only_kept_epoch();
 }
 
+TEST_F(AdminRetryTest, CancelledChangeDoesNotApply) {
+  const AdminRequest start = prepare_start();
+  AdminRequest cancellation;
+  cancellation.set_operation(AdminRequest::CANCEL);
+  cancellation.add_abandoned_request_ids(start.request_id());
+  cancellation.set_key("client.a/");
+  EXPECT_FALSE(execute_request(cancellation));
+  cancellation.set_key("map:");
+  const std::uint64_t epoch = execute_request(cancellation).value().epoch();
+  EXPECT_EQ(execute_request(cancellation).value().epoch(), epoch);
+  start_leader();
+  ASSERT_TRUE(execute_request(start));
+  EXPECT_FALSE(is_in_maintenance());
+}
+
+TEST_F(AdminRetryTest, ChangeThatForcedRecoveriesHaveRenumberedHasOneEpoch) {
+  AdminRequest deletion;
+  deletion.set_operation(AdminRequest::CHANGE_VALUE);
+  deletion.set_key("deleted");
+  deletion.set_value("value");
+  const MapEpoch prepared_epoch{execute_request(deletion).value().epoch()};
+  deletion.clear_value();
+  AdminRequest change = deletion;
+  change.set_key("changed");
+  change.set_value("value");
+  change.set_request_id(7);
+  change.set_prepared_epoch(prepared_epoch.value);
+  execute_requests({change, deletion});
+  for (const MapEpoch first_epoch : {MapEpoch{1000}, MapEpoch{2000}}) {
+    proposals.push_back(service->make_history_command(first_epoch, /*is_epoch_settled=*/false));
+    execute_requests({});
+    for (int start_count = 0; start_count < 2; ++start_count, start_leader()) {
+      EXPECT_EQ(execute_request(change).value().epoch(), first_epoch.value);
+      const std::vector<MapChange> changes =
+          list_map_changes(prepared_epoch, [this](auto after_epoch) {
+            AdminRequest read;
+            read.set_operation(AdminRequest::READ_HISTORY);
+            read.set_after_epoch(after_epoch.value_or(MapEpoch{}).value);
+            return execute_request(read).map([](const AdminReply& reply) { return reply.history_page(); });
+          }).value();
+      ASSERT_EQ(changes.size(), 1);
+      EXPECT_EQ(changes[0].epoch, first_epoch);
+      ASSERT_EQ(changes[0].values.size(), 2);
+      for (const MapValue& value : changes[0].values) EXPECT_EQ(value.epoch, first_epoch);
+    }
+  }
+}
+
 TEST_F(AdminRetryTest, CopyIsRefusedOnceItsEpochIsNotRetained) {
   const AdminRequest start = prepare_start();
   const std::uint64_t epoch = execute_request(start).value().epoch();

@@ -1,0 +1,253 @@
+// What the leader keeps out of its log, and when it may refuse a request.
+#include "monitor/storage/encoding.h"
+#include "unit/monitor/node_cluster.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using namespace std::chrono_literals;
+using client::proto::Request;
+using client::proto::Response;
+using Operation = client::proto::Transaction::Operation;
+
+constexpr const char* kClientId = "client.a@0123456789abcdef";
+constexpr const char* kTenant = "client.a#0123456789abcdef.1";
+constexpr const char* kOtherTenant = "client.b#1";
+constexpr std::uint64_t kLeaseId = 7;
+
+class WriteAdmissionTest : public testing::Test {
+ protected:
+  WriteAdmissionTest() { cluster.run_for(1s); }
+
+  // Each write has the first_pending_number 1, so that none cancels another.
+  Request make_put(const std::string& key, std::size_t value_bytes = 1) {
+    Request request = make_write(++request_count, key, std::string(value_bytes, 'v'));
+    request.set_first_pending_number(1);
+    return request;
+  }
+
+  Request make_transaction(Operation::Kind kind, const std::string& key = "") {
+    Request request = make_put("key");
+    Operation& operation = *request.mutable_transaction()->add_operations();
+    operation.set_kind(kind);
+    operation.set_key(key);
+    if (key.empty()) operation.set_lease_id(kLeaseId);
+    if (kind == Operation::GRANT_LEASE) operation.set_ttl_ms(3'600'000);
+    return request;
+  }
+
+  Request make_fence(Duration duration) {
+    Request request = make_put("key");
+    request.mutable_admin()->set_operation(map::proto::AdminRequest::CHANGE_BLOCKLIST);
+    request.mutable_admin()->set_key(kClientId);
+    request.mutable_admin()->set_duration_ms(static_cast<std::uint64_t>(duration / 1ms));
+    return request;
+  }
+
+  Request make_quota_change(Quota limits) {
+    Request request = make_put("key");
+    limits.name = "client.a";
+    *request.mutable_change_access()->mutable_set_quota() = client::encode_quota(limits);
+    return request;
+  }
+
+  Request make_grant_change(bool is_added) {
+    Request request = make_put("key");
+    client::proto::ChangeAccess& change = *request.mutable_change_access();
+    client::proto::Grant& grant = is_added ? *change.mutable_add_grant() : *change.mutable_remove_grant();
+    grant.set_name("client.a");
+    grant.set_prefix("shared/");
+    grant.set_can_write(true);
+    return request;
+  }
+
+  Request add_deadline(Request request, Duration timeout) {
+    Request probe;
+    probe.mutable_find_leader();
+    client::proto::LeaderTime& deadline = *request.mutable_deadline() = call_leader(probe).leader_time();
+    deadline.set_clock_us(deadline.clock_us() + timeout / 1us);
+    return request;
+  }
+
+  Response call_leader(const Request& request, const std::string& client_name = "admin.0#1") {
+    cluster.submit_request(leader, request, client_name);
+    return cluster.wait_for_response();
+  }
+
+  bool has_key(const std::string& key) {
+    cluster.run_for(100ms);
+    return call_leader(make_get(++request_count, key)).entries_size() > 0;
+  }
+
+  std::uint64_t get_last_index() {
+    return cluster.get_node(leader).get_replica().get_metadata().last_index.value;
+  }
+
+  void block_staging() {
+    cluster.filter_packet = [](const NodeCluster::Packet& packet) {
+      return !packet.has_kind(PeerMessageKind::entry_fragment) &&
+             !packet.has_kind(PeerMessageKind::staging_query);
+    };
+  }
+
+  // A successor commits `change`, and the old leader still takes itself for the leader.
+  void commit_without_leader(const Request& change) {
+    cluster.filter_packet = [this](const NodeCluster::Packet& packet) {
+      return packet.sender != leader && packet.recipient != leader;
+    };
+    Node& first = cluster.get_node((leader + 1) % 3);
+    Node& second = cluster.get_node((leader + 2) % 3);
+    cluster.run_until([&] { return first.is_leader() || second.is_leader(); });
+    cluster.run_for(100ms);
+    ASSERT_EQ(cluster.execute_request((leader + (first.is_leader() ? 1 : 2)) % 3, change).code(),
+              client::proto::OK);
+    ASSERT_TRUE(cluster.get_node(leader).is_leader());
+  }
+
+  NodeCluster cluster{3, [](NodeConfig& config) { config.consensus.window_entries = 64; }};
+  const std::size_t leader = cluster.wait_for_leader();
+  std::uint64_t request_count = 0;
+};
+
+TEST_F(WriteAdmissionTest, WriteThatArrivesAfterItsDeadlineOrInAnotherTermHasNoEffect) {
+  const Request late_write = add_deadline(make_put("late"), 1s);
+  const Request timely_write = add_deadline(make_put("timely"), 3s);
+  Request write_of_earlier_term = add_deadline(make_put("late"), 3s);
+  write_of_earlier_term.mutable_deadline()->set_term(timely_write.deadline().term() - 1);
+  cluster.run_for(2s);
+  EXPECT_EQ(call_leader(late_write).code(), client::proto::NOT_LEADER);
+  EXPECT_EQ(call_leader(write_of_earlier_term).code(), client::proto::NOT_LEADER);
+  EXPECT_TRUE(call_leader(timely_write).is_applied());
+  EXPECT_FALSE(has_key("late"));
+}
+
+TEST_F(WriteAdmissionTest, StagedWriteEndsAtItsDeadline) {
+  block_staging();
+  cluster.submit_request(leader, add_deadline(make_put("key", 100'000), 500ms));
+  cluster.run_for(2s);
+  cluster.filter_packet = {};
+  EXPECT_EQ(cluster.wait_for_response().code(), client::proto::NOT_LEADER);
+  EXPECT_FALSE(has_key("key"));
+}
+
+TEST_F(WriteAdmissionTest, StagedWriteEndsWithItsSession) {
+  block_staging();
+  cluster.submit_request(leader, make_put("client.a/key", 100'000), kTenant);
+  cluster.get_node(leader).handle_client_reset(kTenant);
+  cluster.filter_packet = {};
+  EXPECT_EQ(cluster.wait_for_response().code(), client::proto::NOT_LEADER);
+  EXPECT_FALSE(has_key("client.a/key"));
+}
+
+TEST_F(WriteAdmissionTest, LargeWriteEntersTheLogBesideMegabytesOfSmallOnes) {
+  cluster.stalled_lanes.emplace(leader, Lane::apply);
+  for (int count = 0; count < 400; ++count) cluster.submit_request(leader, make_put("small", 15'000));
+  cluster.run_for(100ms);
+  const std::uint64_t last_index = get_last_index();
+  cluster.submit_request(leader, make_put("client.a/large", 17'000), kTenant);
+  cluster.run_for(100ms);
+  EXPECT_EQ(get_last_index(), last_index + 1);
+}
+
+TEST_F(WriteAdmissionTest, PrefixDeletesOfOneTenantDelayAnotherByFewOfThem) {
+  constexpr int kDeleteCount = 200;
+  const std::uint64_t first_index = call_leader(make_put("key")).index();
+  for (int count = 0; count < kDeleteCount; ++count)
+    cluster.submit_request(leader, make_transaction(Operation::DELETE_PREFIX, "client.a/"), kTenant);
+  const std::uint64_t last_delete_number = request_count;
+  cluster.submit_request(leader, make_put("client.b/key"), kOtherTenant);
+  cluster.submit_request(leader, make_transaction(Operation::GET, "client.b/key"), kOtherTenant);
+  for (int count = 0; count < kDeleteCount + 2; ++count) {
+    const Response response = cluster.wait_for_response();
+    ASSERT_TRUE(response.is_applied());
+    if (response.request_number() > last_delete_number) {
+      EXPECT_LE(response.index(), first_index + 6);
+    }
+  }
+}
+
+TEST_F(WriteAdmissionTest, TenantThatExceedsItsQuotaGetsOnlyItsAcceptedWritesIntoTheLog) {
+  ASSERT_TRUE(call_leader(make_quota_change({.max_bytes = 10'000})).is_applied());
+  const Request first_write = make_put("client.a/first", 8000);
+  ASSERT_TRUE(call_leader(first_write, kTenant).is_applied());
+  ASSERT_TRUE(call_leader(make_put("client.a/second", 8000), kTenant).exceeds_quota());
+  const std::uint64_t last_index = get_last_index();
+  for (int count = 0; count < 10; ++count)
+    EXPECT_TRUE(call_leader(make_put("client.a/second", 8000), kTenant).exceeds_quota());
+  EXPECT_EQ(get_last_index(), last_index);
+  EXPECT_TRUE(call_leader(make_put("client.a/first", 100), kTenant).is_applied());
+  EXPECT_TRUE(call_leader(make_put("client.a/second", 8000), kTenant).is_applied());
+  // It no longer fits, but its retry record has the result.
+  EXPECT_TRUE(call_leader(first_write, kTenant).is_applied());
+}
+
+TEST_F(WriteAdmissionTest, DeposedLeaderDoesNotAnswerFenced) {
+  ASSERT_TRUE(call_leader(make_transaction(Operation::GRANT_LEASE), kTenant).is_applied());
+  ASSERT_EQ(call_leader(make_fence(1h)).code(), client::proto::OK);
+  Request renewal = make_put("key");
+  renewal.mutable_renew_lease()->set_lease_id(kLeaseId);
+  const std::array requests{make_put("client.a/key"), renewal};
+  for (const Request& request : requests)
+    EXPECT_EQ(call_leader(request, kTenant).code(), client::proto::FENCED);
+  commit_without_leader(make_fence(0s));
+  for (const Request& request : requests) cluster.submit_request(leader, request, kTenant);
+  for (std::size_t count = 0; count < requests.size(); ++count)
+    EXPECT_EQ(cluster.wait_for_response().code(), client::proto::NOT_LEADER);
+}
+
+TEST_F(WriteAdmissionTest, FencedClientCanCancelItsWrites) {
+  ASSERT_EQ(call_leader(make_fence(1h)).code(), client::proto::OK);
+  Request cancellation = make_put("key");
+  cancellation.mutable_transaction();
+  EXPECT_EQ(call_leader(cancellation, kTenant).code(), client::proto::OK);
+}
+
+TEST_F(WriteAdmissionTest, DeposedLeaderDoesNotRefuseAWatchForItsQuota) {
+  ASSERT_TRUE(call_leader(make_quota_change({.max_watches = 1})).is_applied());
+  Request watch = make_put("key");
+  watch.mutable_watch()->set_prefix("client.a/");
+  watch.mutable_watch()->set_is_new(true);
+  watch.set_open_watch_count(2);
+  EXPECT_TRUE(call_leader(watch, kTenant).exceeds_quota());
+  commit_without_leader(make_quota_change({.max_watches = 2}));
+  EXPECT_EQ(call_leader(watch, kTenant).code(), client::proto::NOT_LEADER);
+}
+
+TEST_F(WriteAdmissionTest, RevocationOfALeaseNeedsTheGrantsOfItsKeys) {
+  ASSERT_TRUE(call_leader(make_grant_change(true)).is_applied());
+  Request grant = make_transaction(Operation::GRANT_LEASE);
+  for (const char* key : {"client.a/key", "shared/key"}) {
+    Operation& put = *grant.mutable_transaction()->add_operations();
+    put.set_kind(Operation::PUT);
+    put.set_key(key);
+    put.set_lease_id(kLeaseId);
+  }
+  ASSERT_TRUE(call_leader(grant, kTenant).is_applied());
+  ASSERT_TRUE(call_leader(make_grant_change(false)).is_applied());
+  const Response refusal = call_leader(make_transaction(Operation::REVOKE_LEASE), kTenant);
+  EXPECT_EQ(refusal.code(), client::proto::PERMISSION_DENIED);
+  EXPECT_FALSE(refusal.exceeds_quota());
+  EXPECT_TRUE(has_key("shared/key"));
+  ASSERT_TRUE(call_leader(make_grant_change(true)).is_applied());
+  EXPECT_TRUE(call_leader(make_transaction(Operation::REVOKE_LEASE), kTenant).is_applied());
+  EXPECT_FALSE(has_key("shared/key"));
+}
+
+TEST(AdministratorLeaseTest, AdministratorExceedsTheDefaultLeaseQuota) {
+  NodeCluster cluster(1);
+  cluster.run_for(1s);
+  constexpr std::uint64_t kBatchCount = 128;
+  for (std::uint64_t number = 1; number <= kMaxLeasesPerName + kBatchCount; ++number) {
+    Request request = make_write(number, "", "");
+    Operation& grant = *request.mutable_transaction()->add_operations();
+    grant.set_kind(Operation::GRANT_LEASE);
+    grant.set_lease_id(number);
+    grant.set_ttl_ms(3'600'000);
+    cluster.submit_request(0, request);
+    for (std::uint64_t count = 0; number % kBatchCount == 0 && count < kBatchCount; ++count)
+      ASSERT_TRUE(cluster.wait_for_response().is_applied()) << number;
+  }
+}
+
+}  // namespace
+}  // namespace seqlink::monitor
