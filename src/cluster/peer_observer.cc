@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 #include <string_view>
+#include <unordered_set>
 
 #include "cluster/observer_selection.h"
 #include "map/daemon_requests.h"
@@ -39,6 +40,7 @@ bool may_recover(const map::MapEntry& peer) {
 
 void PeerObserver::discard_evidence() {
   peers_.clear();
+  up_peer_host_count_ = 0;
   histories_.clear();
   unconfirmed_sessions_.clear();
   address_checker_.clear_results();
@@ -71,10 +73,14 @@ void PeerObserver::select_peers(const std::vector<SessionStatus>& sessions) {
   selection_epoch_ = map_.get_epoch();
   selection_session_count_ = sessions.size();
   std::vector<const map::MapEntry*> entries;
+  std::unordered_set<std::string_view> peer_hosts;
   for (auto& [name, peer] : peers_) {
     peer.is_selected = false;
     entries.push_back(peer.entry);
+    if (peer.entry->state == DaemonState::up && peer.entry->host != self_.host)
+      peer_hosts.insert(peer.entry->host);
   }
+  up_peer_host_count_ = static_cast<std::uint32_t>(peer_hosts.size());
   for (const map::MapEntry* entry : select_observed_peers(self_, entries))
     peers_.at(entry->name).is_selected = true;
 
@@ -164,7 +170,6 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
   std::vector<AddressChecker::ObservedPeer> probed_peers;
   std::size_t added_count = 0;
   std::size_t confirming_count = 0;
-  std::set<std::string_view> peer_hosts;
   up_peer_count_ = 0;
   awaited_peers_ = {};
   for (auto& [name, peer] : peers_) {
@@ -186,7 +191,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     peer.flags = find_faults(peer, history, now);
     record_confirmations(peer, now);
     if (peer.flags == 0 && now - peer.confirmation_time < map::kHeardThreshold &&
-        ++confirming_count <= map::kObservedPeerCount) {
+        (peer.is_selected || ++confirming_count <= map::kObservedPeerCount)) {
       peer.flags |= map::kConfirming;
     }
     const bool is_peer_heard =
@@ -197,14 +202,10 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
       probed_peers.push_back({&entry, session.connection.connection_count, is_peer_heard, is_queried,
                               session.unanswered_probe_age > Duration::zero()});
     up_peer_count_ += entry.state == DaemonState::up ? 1 : 0;
-    if (entry.state == DaemonState::up && entry.host != self_.host &&
-        peer_hosts.size() < map::kRequiredHostCount)
-      peer_hosts.insert(entry.host);
     awaited_peers_.has_up_peer |= (peer.flags & map::kRefusing) != 0;
     awaited_peers_.has_down_peer |= entry.state != DaemonState::up && (peer.flags & map::kSilent) != 0;
   }
   std::erase_if(histories_, [](const auto& item) { return item.second.is_expired(); });
-  up_peer_host_count_ = static_cast<std::uint32_t>(peer_hosts.size());
   address_checker_.set_peers(probed_peers, now);
   for (const AddressChecker::ObservedPeer& peer : probed_peers)
     peers_.at(peer.entry->name).flags |= address_checker_.get_flags(peer.entry->name, now);
@@ -317,18 +318,22 @@ void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) 
 
 bool PeerObserver::has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end,
                                      TimePoint now) const {
+  // The daemons that are down can be the larger side of a cut, if some of them were paused when it began.
+  const auto rows = map_.get_table().get_rows();
+  const bool is_majority_down = std::ranges::count(rows, DaemonState::down, &map::DaemonRow::get_state) >=
+                                std::ranges::count(rows, DaemonState::up, &map::DaemonRow::get_state);
   std::set<std::string_view> up_hosts;
   std::set<std::string_view> reached_hosts;
   for (const SessionStatus& session : sessions) {
     const map::MapEntry* peer = map_.find_entry(session.peer_name);
-    if (peer == nullptr || peer->state != DaemonState::up) continue;
+    if (peer == nullptr || (peer->state != DaemonState::up && !is_majority_down)) continue;
     if (peer->host == self_.host || map::get_failure_domain(*peer) == map::get_failure_domain(self_))
       continue;
-    up_hosts.insert(peer->host);
+    if (peer->state == DaemonState::up) up_hosts.insert(peer->host);
     if (is_heard_since_pause(session, last_pause_end, now)) reached_hosts.insert(peer->host);
     if (reached_hosts.size() == map::kRequiredHostCount) return true;
   }
-  return reached_hosts.size() == up_hosts.size();
+  return std::ranges::includes(reached_hosts, up_hosts);
 }
 
 }  // namespace seqlink::cluster

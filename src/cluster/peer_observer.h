@@ -60,6 +60,7 @@ class PeerObserver {
   [[nodiscard]] bool is_up_and_refusing(std::string_view peer_name) const;
   [[nodiscard]] AwaitedPeers get_awaited_peers() const { return awaited_peers_; }
   // Whether it hears peers that are up on several hosts outside its failure domain, or on all such hosts.
+  // Peers that are down count too while they are half of the cluster.
   [[nodiscard]] bool has_reached_peers(const std::vector<SessionStatus>& sessions, TimePoint last_pause_end,
                                        TimePoint now) const;
 

@@ -274,11 +274,16 @@ void FailureDetector::add_daemons(Evaluation& evaluation) {
     graph.daemons.push_back(
         {.entry = &entry,
          .host = observation.host,
+         .zone = get_label(entry, "zone"),
+         .peer_host_count = observation.status ? observation.status->peer_host_count : 0,
          .state = entry.state,
          .is_heard = is_heard && !observation.disconnect_time,
+         .is_reporting = observation.status && last_call_time_ <= observation.status->expiry &&
+                         !observation.disconnect_time,
          .is_discounted = !has_current_status(observation) || observation.status->is_discounted,
          .is_query_complete = clock_ - observation.timers.query_time.value_or(clock_) >= kAddressQueryTime});
   }
+  graph.report_timeout = settings.report_timeout;
   graph.failure_domain_count = domains.size();
   graph.up_host_count = static_cast<std::size_t>(std::ranges::count(graph.hosts, true, &HostNode::is_up));
   // After a partition, the daemons return one by one, and none has seen the peer query yet.
@@ -369,6 +374,8 @@ void FailureDetector::add_reports(PathGraph& graph) const {
     const HostIndex reporter_host = graph.daemons[edge.reporter].host;
     const HostIndex peer_host = graph.daemons[edge.peer].host;
     if (reporter_host == peer_host) return;
+    if ((edge.flags & kHeard) != 0 && graph.daemons[edge.reporter].zone != graph.daemons[edge.peer].zone)
+      graph.heard_paths.push_back({edge.reporter, edge.peer});
     graph.hosts[reporter_host].outgoing.add_host(peer_host, edge.flags);
     graph.hosts[peer_host].incoming.add_host(reporter_host, edge.flags);
   });

@@ -1,9 +1,12 @@
 #include "map/fault_locator.h"
 
+#include <fmt/format.h>
+
 #include <set>
 
 #include "map/daemon_requests.h"
 #include "map/timing.h"
+#include "map/vertex_cover.h"
 
 namespace seqlink::map {
 namespace {
@@ -56,32 +59,6 @@ constexpr std::array<PathKind, 2> kWrongAddressKinds{{
      "meet another name at its client_address"},
 }};
 
-// Returns whether each vertex is in the cover.
-std::vector<bool> find_vertex_cover(const std::vector<std::vector<std::uint32_t>>& neighbors) {
-  std::vector<bool> is_covered(neighbors.size());
-  std::vector<std::size_t> degrees(neighbors.size());
-  std::ranges::transform(neighbors, degrees.begin(), std::ranges::size);
-  // One pass for each degree that occurs. A pass for every degree would be quadratic for a star.
-  const auto find_max_degree = [&] {
-    std::size_t degree = 0;
-    for (std::size_t vertex = 0; vertex < neighbors.size(); ++vertex) {
-      if (!is_covered[vertex]) degree = std::max(degree, degrees[vertex]);
-    }
-    return degree;
-  };
-  while (const std::size_t degree = find_max_degree()) {
-    std::vector<std::size_t> highest;
-    for (std::size_t vertex = 0; vertex < neighbors.size(); ++vertex) {
-      if (!is_covered[vertex] && degrees[vertex] == degree) highest.push_back(vertex);
-    }
-    for (const std::size_t vertex : highest) {
-      is_covered[vertex] = true;
-      for (const std::uint32_t neighbor : neighbors[vertex]) --degrees[neighbor];
-    }
-  }
-  return is_covered;
-}
-
 // Whether the cover's vertices are fewer than the other vertices that they touch.
 bool is_clearly_smallest(const std::vector<std::vector<std::uint32_t>>& neighbors,
                          const std::vector<bool>& is_covered) {
@@ -98,53 +75,76 @@ bool is_clearly_smallest(const std::vector<std::vector<std::uint32_t>>& neighbor
 // The state of one call of locate_faults.
 class FaultSearch {
  public:
-  explicit FaultSearch(const PathGraph& graph) : graph_(graph), findings_(graph.daemons.size()) {}
+  FaultSearch(const PathGraph& graph, std::vector<ZoneCut> cuts)
+      : graph_(graph), cuts_(std::move(cuts)), findings_(graph.daemons.size()) {}
 
   void blame_wrong_addresses();
+  void blame_yielding_zones();
   void blame_suspects(Level level, std::vector<Duration>& suspect_times, Duration clock);
   std::vector<Finding> complete_findings();
 
  private:
+  [[nodiscard]] bool is_across_cut(const DaemonNode& daemon, const Path& path) const;
   [[nodiscard]] bool is_unexplained(DaemonIndex index, const Path& path, PathFlags flags) const;
+  [[nodiscard]] DaemonIndex get_vertex(Level level, DaemonIndex index) const;
+  template <typename Predicate>
+  [[nodiscard]] std::vector<std::vector<std::uint32_t>> list_neighbors(Level level, Predicate is_edge) const;
+  [[nodiscard]] std::vector<bool> find_witnesses_against_down_daemons() const;
   // Returns whether the suspects are clearly the smallest explanation.
   bool mark_suspects(Level level);
   [[nodiscard]] bool has_several_domains(const std::vector<DaemonIndex>& witnesses) const;
+  [[nodiscard]] std::size_t count_judged_hosts(const DaemonNode& daemon, const PathKind& kind) const;
   [[nodiscard]] std::optional<Blame> find_blame(DaemonIndex index, const std::vector<bool>& is_witness) const;
   [[nodiscard]] std::optional<Blame> find_wrong_address(const DaemonNode& daemon) const;
   [[nodiscard]] bool is_majority(std::size_t blamed_count) const;
   void record_blames(std::vector<std::pair<DaemonIndex, Blame>> blames);
 
   const PathGraph& graph_;
+  const std::vector<ZoneCut> cuts_;
   std::vector<Finding> findings_;
 };
+
+bool FaultSearch::is_across_cut(const DaemonNode& daemon, const Path& path) const {
+  return std::ranges::any_of(cuts_, [&](const ZoneCut& cut) {
+    const std::string_view zone = daemon.zone;
+    const std::string_view peer_zone = graph_.daemons[path.peer].zone;
+    return cut.is_best_explanation && ((zone == cut.kept_zone && peer_zone == cut.yielding_zone) ||
+                                       (zone == cut.yielding_zone && peer_zone == cut.kept_zone));
+  });
+}
 
 bool FaultSearch::is_unexplained(DaemonIndex index, const Path& path, PathFlags flags) const {
   const DaemonNode& daemon = graph_.daemons[index];
   const DaemonNode& peer = graph_.daemons[path.peer];
   return path.has_flag(flags) && daemon.is_active() && peer.is_active() && daemon.host != peer.host &&
-         !findings_[index].blame && !findings_[path.peer].blame;
+         !findings_[index].blame && !findings_[path.peer].blame && !is_across_cut(daemon, path);
 }
 
-bool FaultSearch::mark_suspects(Level level) {
-  const auto get_vertex = [&](DaemonIndex index) {
-    return level == Level::host ? graph_.daemons[index].host : index;
-  };
+DaemonIndex FaultSearch::get_vertex(Level level, DaemonIndex index) const {
+  return level == Level::host ? graph_.daemons[index].host : index;
+}
+
+template <typename Predicate>
+std::vector<std::vector<std::uint32_t>> FaultSearch::list_neighbors(Level level, Predicate is_edge) const {
   std::vector<std::vector<std::uint32_t>> neighbors(level == Level::host ? graph_.hosts.size()
                                                                          : graph_.daemons.size());
   for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
     for (const Path& path : graph_.daemons[index].paths) {
-      if (is_unexplained(index, path, kImpairedFlags))
-        neighbors[get_vertex(index)].push_back(get_vertex(path.peer));
+      if (is_edge(index, path)) neighbors[get_vertex(level, index)].push_back(get_vertex(level, path.peer));
     }
   }
-  for (std::vector<std::uint32_t>& vertices : neighbors) {
-    std::ranges::sort(vertices);
-    vertices.erase(std::ranges::unique(vertices).begin(), vertices.end());
-  }
+  remove_duplicate_edges(neighbors);
+  return neighbors;
+}
+
+bool FaultSearch::mark_suspects(Level level) {
+  const auto neighbors = list_neighbors(level, [this](DaemonIndex index, const Path& path) {
+    return is_unexplained(index, path, kImpairedFlags);
+  });
   const std::vector<bool> is_covered = find_vertex_cover(neighbors);
   for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
     findings_[index].is_suspect =
-        is_covered[get_vertex(index)] || findings_[index].blame || !graph_.daemons[index].is_active();
+        is_covered[get_vertex(level, index)] || findings_[index].blame || !graph_.daemons[index].is_active();
   }
   return is_clearly_smallest(neighbors, is_covered);
 }
@@ -157,11 +157,25 @@ bool FaultSearch::has_several_domains(const std::vector<DaemonIndex>& witnesses)
   return domains.size() + 1 >= graph_.failure_domain_count;
 }
 
+// The hosts of which the witnesses must be a share. Every bad path is reported, but only a sample of the good
+// ones. So a path without a report counts as good, unless that whole sample is bad.
+std::size_t FaultSearch::count_judged_hosts(const DaemonNode& daemon, const PathKind& kind) const {
+  const std::size_t reported_count = list_peers_by_host(graph_, daemon, [&](const Path& path) {
+                                       return kind.has_flag(path, kind.bad_flag | kind.good_flag);
+                                     }).size();
+  // A frame shows that both directions work. A daemon with few peers may be observed by none of them.
+  const bool has_good_path = std::ranges::any_of(daemon.paths, [&](const Path& path) {
+    return graph_.daemons[path.peer].host != daemon.host &&
+           (kind.good_flag == kHeard ? path.has_flag(kHeard) : kind.has_flag(path, kind.good_flag));
+  });
+  return has_good_path ? std::max(reported_count, daemon.peer_host_count) : reported_count;
+}
+
 std::optional<Blame> FaultSearch::find_blame(DaemonIndex index, const std::vector<bool>& is_witness) const {
   const DaemonNode& daemon = graph_.daemons[index];
   for (const PathKind& kind : kPathKinds) {
     std::vector<DaemonIndex> witnesses = list_peers_by_host(graph_, daemon, [&](const Path& path) {
-      return kind.has_flag(path, kind.bad_flag) && is_witness[path.peer] &&
+      return kind.has_flag(path, kind.bad_flag) && is_witness[path.peer] && !is_across_cut(daemon, path) &&
              (!daemon.is_up() ||
               kind.has_good_path(graph_.hosts[graph_.daemons[path.peer].host], daemon.host));
     });
@@ -176,8 +190,8 @@ std::optional<Blame> FaultSearch::find_blame(DaemonIndex index, const std::vecto
         (count_hosts(kind.good_flag) > 0 || (daemon.is_up() && !daemon.is_query_complete)))
       continue;
     const std::size_t divisor = daemon.is_up() ? kMarkDownShareDivisor : kStayDownShareDivisor;
-    if (witnesses.size() * divisor >= count_hosts(kind.bad_flag | kind.good_flag))
-      return Blame{kind.cause, kind.symptom, std::move(witnesses)};
+    if (witnesses.size() * divisor >= count_judged_hosts(daemon, kind))
+      return Blame{kind.cause, std::string(kind.symptom), std::move(witnesses)};
   }
   return std::nullopt;
 }
@@ -188,7 +202,7 @@ std::optional<Blame> FaultSearch::find_wrong_address(const DaemonNode& daemon) c
     std::vector<DaemonIndex> witnesses = list_peers_by_host(
         graph_, daemon, [&](const Path& path) { return kind.has_flag(path, kind.bad_flag); });
     if (witnesses.size() >= graph_.count_required_witnesses(daemon.host))
-      return Blame{kind.cause, kind.symptom, std::move(witnesses)};
+      return Blame{kind.cause, std::string(kind.symptom), std::move(witnesses)};
   }
   return std::nullopt;
 }
@@ -220,6 +234,26 @@ void FaultSearch::blame_wrong_addresses() {
   record_blames(std::move(blames));
 }
 
+void FaultSearch::blame_yielding_zones() {
+  for (const ZoneCut& cut : cuts_) {
+    std::vector<DaemonIndex> witnesses = cut.witnesses;
+    keep_one_peer_per_host(graph_, witnesses);
+    const Blame blame{
+        StateCause::peer_reports,
+        fmt::format("have no link from their zone {} to its zone {}", cut.kept_zone, cut.yielding_zone),
+        std::move(witnesses)};
+    std::vector<std::pair<DaemonIndex, Blame>> blames;
+    for (const DaemonIndex index : cut.yielding_daemons) {
+      if (!graph_.daemons[index].is_up()) {
+        findings_[index].blame = blame;
+      } else if (cut.is_proven && !findings_[index].blame) {
+        blames.emplace_back(index, blame);
+      }
+    }
+    record_blames(std::move(blames));
+  }
+}
+
 void FaultSearch::blame_suspects(Level level, std::vector<Duration>& suspect_times, Duration clock) {
   const bool is_clear = mark_suspects(level);
   suspect_times.resize(graph_.daemons.size());
@@ -247,14 +281,37 @@ void FaultSearch::blame_suspects(Level level, std::vector<Duration>& suspect_tim
   record_blames(std::move(blames));
 }
 
-std::vector<Finding> FaultSearch::complete_findings() {
+// A mark-down takes paths out of the search, which can make its own witnesses suspects. So a daemon also is a
+// witness if it would be one with those paths.
+std::vector<bool> FaultSearch::find_witnesses_against_down_daemons() const {
   std::vector<bool> is_witness(graph_.daemons.size());
   for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index)
     is_witness[index] = !findings_[index].is_suspect;
+  const auto is_running_down = [](const DaemonNode& daemon) { return daemon.is_heard && !daemon.is_up(); };
+  if (std::ranges::none_of(graph_.daemons, is_running_down)) return is_witness;
+  for (const Level level : {Level::daemon, Level::host}) {
+    const std::vector<bool> is_covered =
+        find_vertex_cover(list_neighbors(level, [this](DaemonIndex index, const Path& path) {
+          const DaemonNode& daemon = graph_.daemons[index];
+          const DaemonNode& peer = graph_.daemons[path.peer];
+          return path.has_flag(kImpairedFlags) && daemon.is_heard && peer.is_heard &&
+                 daemon.host != peer.host;
+        }));
+    for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
+      if (graph_.daemons[index].is_active() && !findings_[index].blame &&
+          !is_covered[get_vertex(level, index)])
+        is_witness[index] = true;
+    }
+  }
+  return is_witness;
+}
+
+std::vector<Finding> FaultSearch::complete_findings() {
+  const std::vector<bool> is_witness = find_witnesses_against_down_daemons();
   for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
     const DaemonNode& daemon = graph_.daemons[index];
     Finding& finding = findings_[index];
-    if (daemon.state == DaemonState::down) {
+    if (daemon.state == DaemonState::down && !finding.blame) {
       finding.blame = find_wrong_address(daemon);
       if (!finding.blame) finding.blame = find_blame(index, is_witness);
     }
@@ -276,9 +333,32 @@ std::vector<Finding> FaultSearch::complete_findings() {
 
 }  // namespace
 
+void keep_one_peer_per_host(const PathGraph& graph, std::vector<DaemonIndex>& peers) {
+  const auto get_host = [&](DaemonIndex peer) { return graph.daemons[peer].host; };
+  std::ranges::sort(peers, {}, [&](DaemonIndex peer) { return std::pair(get_host(peer), peer); });
+  peers.erase(std::ranges::unique(peers, {}, get_host).begin(), peers.end());
+}
+
+std::vector<ZoneCut> FaultLocator::find_zone_cuts(const PathGraph& graph, Duration clock) {
+  std::vector<ZoneMember> members;
+  std::vector<DaemonPair> bad_paths;
+  for (DaemonIndex index = 0; index < graph.daemons.size(); ++index) {
+    const DaemonNode& daemon = graph.daemons[index];
+    members.push_back({daemon.entry, daemon.is_up() || daemon.is_heard});
+    for (const Path& path : daemon.paths) {
+      if ((path.outgoing & (kSilent | kOverdue)) != 0 && graph.daemons[path.peer].is_reporting)
+        bad_paths.push_back({index, path.peer});
+    }
+  }
+  // A path is overdue after kHeardThreshold, and silent after report_timeout.
+  return zone_links_.find_cuts({members, bad_paths, graph.heard_paths},
+                               graph.report_timeout - kHeardThreshold, clock);
+}
+
 std::vector<Finding> FaultLocator::locate_faults(const PathGraph& graph, Duration clock) {
-  FaultSearch search(graph);
+  FaultSearch search(graph, find_zone_cuts(graph, clock));
   search.blame_wrong_addresses();
+  search.blame_yielding_zones();
   for (const Level level : {Level::daemon, Level::host})
     search.blame_suspects(level, suspect_times_.at(static_cast<std::size_t>(level)), clock);
   return search.complete_findings();

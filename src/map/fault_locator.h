@@ -12,23 +12,25 @@
 // nobody. A healthy daemon is blamed only if several hosts fail toward it and not toward each other, which no
 // measurement can distinguish from a fault of its own.
 //
-// A provably wrong address is blamed first. The steps then run for single daemons, and then for hosts.
+// A provably wrong address is blamed first, and then a zone that has lost its link to another. The steps then
+// run for single daemons, and then for hosts.
 // Sans-I/O, and owned by a FailureDetector.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <optional>
-#include <string_view>
+#include <string>
 #include <vector>
 
 #include "map/path_graph.h"
+#include "map/zone_link_detector.h"
 
 namespace seqlink::map {
 
 struct Blame {
   StateCause cause = StateCause::peer_reports;
-  std::string_view symptom;
+  std::string symptom;
   std::vector<DaemonIndex> witnesses;  // One for each host.
 };
 
@@ -48,10 +50,15 @@ class FaultLocator {
   [[nodiscard]] std::vector<Finding> locate_faults(const PathGraph& graph, Duration clock);
 
  private:
+  [[nodiscard]] std::vector<ZoneCut> find_zone_cuts(const PathGraph& graph, Duration clock);
+
+  ZoneLinkDetector zone_links_;
   // For single daemons and for hosts: when each daemon last was a suspect with a bad path. A new leader does
   // not know of earlier outages, so 0 is the right initial value.
   std::array<std::vector<Duration>, 2> suspect_times_;
 };
+
+void keep_one_peer_per_host(const PathGraph& graph, std::vector<DaemonIndex>& peers);
 
 // One peer of `daemon` on each other host that has a path for which `predicate` holds.
 template <typename Predicate>
@@ -61,9 +68,7 @@ template <typename Predicate>
   for (const Path& path : daemon.paths) {
     if (graph.daemons[path.peer].host != daemon.host && predicate(path)) peers.push_back(path.peer);
   }
-  const auto get_host = [&](DaemonIndex peer) { return graph.daemons[peer].host; };
-  std::ranges::sort(peers, {}, [&](DaemonIndex peer) { return std::pair(get_host(peer), peer); });
-  peers.erase(std::ranges::unique(peers, {}, get_host).begin(), peers.end());
+  keep_one_peer_per_host(graph, peers);
   return peers;
 }
 

@@ -19,6 +19,7 @@ namespace seqlink::map {
 // Both are dense, and stable for the life of one leader.
 using DaemonIndex = std::uint32_t;
 using HostIndex = std::uint32_t;
+using DaemonPair = std::array<DaemonIndex, 2>;
 
 // One end's view of the path between two daemons.
 struct Path {
@@ -32,8 +33,11 @@ struct Path {
 struct DaemonNode {
   const MapEntry* entry = nullptr;
   HostIndex host = 0;
+  std::string_view zone;                // Empty without the label.
+  std::size_t peer_host_count = 0;      // See DaemonStatus.
   DaemonState state = DaemonState::up;  // That of `entry`. A copy saves a cache miss for each path.
   bool is_heard = false;           // The leader has a recent status, from a connection that is still open.
+  bool is_reporting = false;       // That status is younger than kReportLifetime.
   bool is_discounted = false;      // See DaemonStatus.
   bool is_overloaded = false;      // It, most of its host or much of the cluster is short of CPU.
   bool is_starved = false;         // Likewise, and so much that their statuses are late.
@@ -76,6 +80,8 @@ struct PathGraph {
   std::vector<DaemonNode> daemons;
   std::vector<Path> paths;
   std::vector<HostNode> hosts;
+  std::vector<DaemonPair> heard_paths;  // Those between zones, while any path is impaired.
+  Duration report_timeout{};
   std::size_t up_host_count = 0;
   std::size_t failure_domain_count = 0;  // At most 3 are counted.
 

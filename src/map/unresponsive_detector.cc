@@ -117,6 +117,7 @@ void UnresponsiveDetector::record_status(std::shared_ptr<const proto::DaemonStat
   if (!index) return;
   daemons_[*index].probe_timeout = milliseconds(status->probe_timeout_ms());
   daemons_[*index].status = std::move(status);
+  daemons_[*index].status_time = clock_;
 }
 
 void UnresponsiveDetector::record_report(const proto::ProbeReport& message, TimePoint now) {
@@ -233,7 +234,7 @@ void UnresponsiveDetector::open_inquiries() {
   hosts.merge(racks);
   for (const Domain* domain : hosts) {
     for (const DaemonIndex index : domain->daemons)
-      inquiries_.try_emplace(index, Inquiry{last_evaluation_time_, clock_, clock_});
+      inquiries_.try_emplace(index, Inquiry{last_evaluation_time_, clock_, clock_, clock_});
   }
 }
 
@@ -291,8 +292,14 @@ void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquir
   const TimePoint oldest_query = std::max(inquiry.first_query, last_evaluation_time_ - kReportLifetime);
   const Duration total_timeout =
       std::clamp(daemon.probe_timeout, median_timeout_, kMaxOwnTimeoutMultiple * median_timeout_);
+  // Reports that have lasted while it answered, possibly an earlier leader, are no news. It may only be
+  // changing its monitor.
+  const bool has_bad_paths =
+      daemon.entry->is_stalled && daemon.entry->stall_cause == StallCause::network &&
+      (inquiry.open_time < kReportLifetime || clock_ - inquiry.open_time >= kReportLifetime);
   const auto get_answer_timeout = [&](const Daemon& witness) {
-    return std::max({kMinAnswerTimeout, witness.probe_timeout / kProbeTimeoutDivisor,
+    return std::max({has_bad_paths ? kReportCollectionTime : kMinAnswerTimeout,
+                     witness.probe_timeout / kProbeTimeoutDivisor,
                      kAnswerDelayMultiple * witness.report.answer_delay,
                      total_timeout - witness.probe_timeout});
   };
@@ -329,49 +336,78 @@ void UnresponsiveDetector::judge_domain(const Domain& domain, Duration answer_ti
   }
 }
 
-void UnresponsiveDetector::check_zone_links() {
-  // A zone that has failed stops counting before its cut is judged.
-  const auto is_running = [this](const Daemon& daemon) {
-    return daemon.zone != nullptr && clock_ - daemon.report.arrival_time < kAttributionTime;
+// A status names peers that were heard seconds ago, so such a path counts only until a probe of it fails.
+std::vector<DaemonPair> UnresponsiveDetector::list_working_paths() const {
+  const auto is_current = [this](const Daemon& daemon) {
+    return daemon.zone != nullptr && clock_ - daemon.status_time < kAttributionTime;
   };
-  const auto make_end = [this](DaemonIndex index) {
-    const Domain& zone = *daemons_[index].zone;
-    const Domain& host = *daemons_[index].host;
-    return ZoneLinkDetector::PathEnd{index, zone.name, zone.daemons.size(), host.name, host.daemons.size()};
+  const auto is_unanswered = [this](DaemonIndex index, DaemonIndex peer) {
+    return std::ranges::binary_search(daemons_[index].report.get_listed_peers(), peer);
   };
-  std::vector<ZoneLinkDetector::BadPath> paths;
-  for (const DaemonIndex index : reporters_) {
-    if (!is_running(daemons_[index])) continue;
-    const Report& report = daemons_[index].report;
-    for (const DaemonIndex peer : report.is_isolated ? report.isolated_peers : report.unanswered_peers) {
-      if (is_running(daemons_[peer]) && daemons_[peer].zone != daemons_[index].zone)
-        paths.push_back({make_end(index), make_end(peer)});
-    }
+  std::vector<DaemonPair> paths;
+  for (DaemonIndex index = 0; index < daemons_.size(); ++index) {
+    if (!is_current(daemons_[index]) || daemons_[index].status == nullptr) continue;
+    visit_path_reports(*daemons_[index].status, [&](std::uint64_t peer_key, PathFlags flags) {
+      const std::optional<DaemonIndex> peer = peer_keys_.find_index(peer_key);
+      if (peer && (flags & kHeard) != 0 && is_current(daemons_[*peer]) &&
+          daemons_[*peer].zone != daemons_[index].zone && !is_unanswered(index, *peer) &&
+          !is_unanswered(*peer, index))
+        paths.push_back({index, *peer});
+    });
   }
-  zone_links_.record_paths(paths, clock_);
+  return paths;
 }
 
-const UnresponsiveDetector::Domain* UnresponsiveDetector::judge_zone_link() {
-  const std::optional<ZoneLinkDetector::Cut>& cut = zone_links_.get_cut();
-  if (!cut || clock_ - cut->start_time < kAttributionTime + std::max(kEvaluationInterval, median_timeout_))
-    return nullptr;
-  const Duration duration = clock_ - cut->start_time;
-  // Once a zone is flagged, every later leader chooses it too.
-  const auto count_available = [this](const Domain* zone) {
-    return std::ranges::count_if(zone->daemons, [this](DaemonIndex index) { return is_witness(index); });
+void UnresponsiveDetector::check_zone_links() {
+  // A zone that has failed stops counting before its cut is judged.
+  const auto is_reporting = [this](DaemonIndex index) {
+    return daemons_[index].host != nullptr && clock_ - daemons_[index].report.arrival_time < kAttributionTime;
   };
-  const Domain* kept_zone = &zones_.at(cut->zones[0]);
-  const Domain* yielding_zone = &zones_.at(cut->zones[1]);
-  if (count_available(kept_zone) < count_available(yielding_zone)) std::swap(kept_zone, yielding_zone);
-  // By then the other zone reports its silent paths, which keeps this one down.
-  const bool is_lasting = duration >= map_.get_settings().report_timeout + kAttributionTime;
-  for (const DaemonIndex index : yielding_zone->daemons) {
-    if (!is_lasting && !may_be_flagged(*daemons_[index].entry)) continue;
-    verdicts_.push_back({daemons_[index].entry, is_lasting ? Action::mark_down : Action::set_flag,
-                         fmt::format("its zone {} has had no link to {} for {} ms", yielding_zone->name,
-                                     kept_zone->name, duration / milliseconds(1))});
+  std::vector<DaemonPair> bad_paths;
+  for (const DaemonIndex index : reporters_) {
+    for (const DaemonIndex peer : daemons_[index].report.get_listed_peers()) {
+      if (is_reporting(index) && is_reporting(peer)) bad_paths.push_back({index, peer});
+    }
   }
-  return yielding_zone;
+  std::vector<ZoneMember> members;
+  std::vector<DaemonPair> working_paths;
+  const auto is_between_zones = [this](const DaemonPair& path) {
+    return daemons_[path[0]].zone != daemons_[path[1]].zone;
+  };
+  if (std::ranges::any_of(bad_paths, is_between_zones)) {
+    for (const Daemon& daemon : daemons_) members.push_back({daemon.entry, is_running(daemon)});
+    working_paths = list_working_paths();
+  } else {
+    bad_paths.clear();
+  }
+  zone_cuts_ =
+      zone_links_.find_cuts({members, bad_paths, working_paths},
+                            kAttributionTime + std::max(kEvaluationInterval, median_timeout_), clock_);
+  for (const auto& [index, peer] : zone_links_.get_refuting_paths()) queries_[index].push_back(peer);
+}
+
+bool UnresponsiveDetector::is_running(const Daemon& daemon) const {
+  return daemon.entry->state == DaemonState::up || (is_suspected(*daemon.entry) && !daemon.entry->is_held &&
+                                                    clock_ - daemon.status_time < kReportLifetime);
+}
+
+void UnresponsiveDetector::flag_yielding_zone(const ZoneCut& cut) {
+  std::vector<DaemonIndex> indexes = cut.yielding_daemons;
+  std::erase_if(indexes, [this](DaemonIndex index) { return !may_be_flagged(*daemons_[index].entry); });
+  if (indexes.empty()) return;
+  std::size_t running_count = 0;
+  std::size_t unavailable_count = indexes.size() + verdicts_.size();
+  for (const Daemon& daemon : daemons_) {
+    if (!is_running(daemon)) continue;
+    ++running_count;
+    unavailable_count += daemon.host == nullptr || has_probe_flag(*daemon.entry) ? 1 : 0;
+  }
+  if (2 * unavailable_count > running_count) return;
+  for (const DaemonIndex index : indexes) {
+    verdicts_.push_back({daemons_[index].entry, Action::set_flag,
+                         fmt::format("its zone {} has had no link to {} for {} ms", cut.yielding_zone,
+                                     cut.kept_zone, cut.duration / milliseconds(1))});
+  }
 }
 
 bool UnresponsiveDetector::has_recovered(const Daemon& daemon) const {
@@ -383,6 +419,8 @@ bool UnresponsiveDetector::has_recovered(const Daemon& daemon) const {
            heard_flagged_names_.contains(daemon.entry->name);
   }
   if (report.is_connecting) return false;  // ConnectionWait limits that time.
+  const auto is_kept = [&](const ZoneCut& cut) { return cut.kept_zone == get_label(*daemon.entry, "zone"); };
+  if (std::ranges::any_of(zone_cuts_, is_kept)) return true;  // The cut explains its unanswered probes.
   const bool has_all_connections =
       !report.is_isolated && !has_witness(daemon) &&
       std::ranges::none_of(report.unanswered_peers, [this](DaemonIndex index) { return is_witness(index); });
@@ -416,10 +454,15 @@ void UnresponsiveDetector::evaluate_daemons(TimePoint now) {
     for (auto& [index, evidence] : findings.evidence)
       verdicts_.push_back({daemons_[index].entry, Action::set_flag, std::move(evidence)});
   }
-  const Domain* yielding_zone = judge_zone_link();
+  for (const ZoneCut& cut : zone_cuts_) {
+    if (cut.is_proven) flag_yielding_zone(cut);
+  }
   for (const DaemonIndex index : flagged_) {
     const Daemon& daemon = daemons_[index];
-    if ((yielding_zone == nullptr || daemon.zone != yielding_zone) && has_recovered(daemon))
+    const auto is_yielding = [&](const ZoneCut& cut) {
+      return std::ranges::binary_search(cut.yielding_daemons, index);
+    };
+    if (std::ranges::none_of(zone_cuts_, is_yielding) && has_recovered(daemon))
       verdicts_.push_back({daemon.entry, Action::clear_flag});
   }
 }

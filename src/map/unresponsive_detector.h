@@ -10,7 +10,8 @@
 // Safety: a daemon that answers the leader is never flagged, whatever its peers report. The FailureDetector
 // judges such conflicts. Only a report that follows a recent query counts, so a delayed one flags nobody. No
 // flag is set while the flagged and the reported daemons together exceed a third of the cluster, or one zone.
-// The exception is a cut between two zones. The smaller one is flagged, and marked down if the cut lasts.
+// The exception is a cut between two zones. The smaller one is flagged, unless a majority would then be
+// unavailable.
 //
 // It holds only what this leader has observed. Sans-I/O, and owned by the map service's thread.
 #pragma once
@@ -78,11 +79,16 @@ class UnresponsiveDetector {
     Duration arrival_time = kNever;
     TimePoint latest_query;  // The latest one that it has answered.
     Duration answer_delay{};
+
+    [[nodiscard]] const std::vector<DaemonIndex>& get_listed_peers() const {
+      return is_isolated ? isolated_peers : unanswered_peers;
+    }
   };
 
   struct Inquiry {
     TimePoint first_query;
-    Duration start_time{};
+    Duration open_time{};
+    Duration start_time{};  // Of first_query, which restarts after each answer.
     Duration repeat_time{};
     Duration repeat_interval{};
     std::vector<DaemonIndex> asked_witnesses;
@@ -96,7 +102,8 @@ class UnresponsiveDetector {
     Domain* rack = nullptr;  // These two are also null without their label.
     Domain* zone = nullptr;
     std::shared_ptr<const proto::DaemonStatus> status;  // The latest. It names the peers that can probe it.
-    Duration probe_timeout{};                           // 0 if unknown.
+    Duration status_time = kNever;
+    Duration probe_timeout{};  // 0 if unknown.
     Report report;
     std::set<DaemonIndex> reporters;  // Those whose reports list it.
     MapEpoch flag_epoch;
@@ -138,9 +145,11 @@ class UnresponsiveDetector {
   void ask_witnesses(DaemonIndex index, Inquiry& inquiry);
   void judge_daemon(DaemonIndex index, const Inquiry& inquiry, Findings& findings) const;
   void judge_domain(const Domain& domain, Duration answer_timeout, Findings& findings) const;
+  [[nodiscard]] std::vector<DaemonPair> list_working_paths() const;
   void check_zone_links();
-  // Returns the zone that must yield, or null.
-  const Domain* judge_zone_link();
+  // See ZoneMember.
+  [[nodiscard]] bool is_running(const Daemon& daemon) const;
+  void flag_yielding_zone(const ZoneCut& cut);
   [[nodiscard]] bool has_recovered(const Daemon& daemon) const;
 
   const DaemonMap& map_;
@@ -156,6 +165,7 @@ class UnresponsiveDetector {
   Domains racks_;
   Domains zones_;
   ZoneLinkDetector zone_links_;
+  std::vector<ZoneCut> zone_cuts_;  // As of the last periodic check.
   std::size_t up_host_count_ = 0;
   std::size_t max_flag_count_ = 0;
   std::set<DaemonIndex> flagged_;

@@ -1,41 +1,199 @@
 #include "map/zone_link_detector.h"
 
-#include <map>
-#include <unordered_set>
+#include "map/daemon_requests.h"
+#include "map/vertex_cover.h"
 
 namespace seqlink::map {
+namespace {
 
-// Bad paths without a common end need one faulty daemon each. If they need over half of a zone, the link is
-// the simpler explanation. Several such links are a wider fault, such as overload. A host at one end
-// of every path explains them without the link, unless it is its whole zone.
-void ZoneLinkDetector::record_paths(std::span<const BadPath> paths, Duration time) {
-  struct Link {
-    std::unordered_set<DaemonIndex> matched_ends;
-    std::size_t smaller_zone_size = 0;
-    std::size_t path_count = 0;
-    std::map<std::string_view, std::size_t> path_counts_by_host;
-    std::size_t max_host_path_count = 0;
-  };
-  std::map<std::pair<std::string_view, std::string_view>, Link> links;
-  for (const auto& [first, second] : paths) {
-    Link& link = links[std::minmax(first.zone, second.zone)];
-    link.smaller_zone_size = std::min(first.zone_size, second.zone_size);
-    if (!link.matched_ends.contains(first.daemon) && !link.matched_ends.contains(second.daemon))
-      link.matched_ends.insert({first.daemon, second.daemon});
-    ++link.path_count;
-    for (const PathEnd& end : {first, second}) {
-      if (end.host_size < end.zone_size)
-        link.max_host_path_count = std::max(link.max_host_path_count, ++link.path_counts_by_host[end.host]);
-    }
+struct Zone {
+  std::string_view name;
+  std::vector<DaemonIndex> running_daemons;
+  std::size_t up_count = 0;
+  std::size_t available_count = 0;
+  std::size_t member_count = 0;  // Those that are up, or that the failure detector keeps down.
+};
+
+struct Link {
+  const Zone* yielding_zone = nullptr;
+  const Zone* kept_zone = nullptr;
+  std::vector<DaemonPair> bad_paths;  // The end in yielding_zone comes first.
+  std::vector<DaemonIndex> witnesses;
+  bool is_refuted = false;
+
+  [[nodiscard]] bool has_yielded() const {
+    return 2 * yielding_zone->up_count < yielding_zone->running_daemons.size();
   }
-  std::erase_if(links, [](const auto& link) {
-    return link.second.matched_ends.size() <= link.second.smaller_zone_size ||
-           link.second.max_host_path_count == link.second.path_count;
+  [[nodiscard]] std::size_t get_smaller_size() const {
+    return std::min(yielding_zone->running_daemons.size(), kept_zone->running_daemons.size());
+  }
+};
+
+using ZoneNames = std::pair<std::string_view, std::string_view>;  // Sorted.
+
+// The state of one call of find_cuts.
+class LinkSearch {
+ public:
+  explicit LinkSearch(const ZoneLinkDetector::Evidence& evidence);
+
+  // Those with enough bad paths for a cut.
+  [[nodiscard]] std::map<ZoneNames, Link> list_suspected_links() const;
+  // Nothing unless `path` is between two zones.
+  [[nodiscard]] std::optional<ZoneNames> find_link(const DaemonPair& path) const;
+  [[nodiscard]] bool is_explained_by_daemons(const ZoneNames& names, const Link& link) const;
+
+ private:
+  [[nodiscard]] Link make_link(const ZoneNames& names) const;
+  // Returns the second ends of a maximal set of `paths` without a common end, or an end in `is_excluded`.
+  [[nodiscard]] static std::vector<DaemonIndex> match_paths(const std::vector<DaemonPair>& paths,
+                                                            std::vector<bool> is_excluded);
+  [[nodiscard]] bool has_common_domain(const Link& link, std::size_t end_index) const;
+
+  const ZoneLinkDetector::Evidence& evidence_;
+  std::map<std::string_view, Zone> zones_;
+  std::vector<const Zone*> zones_by_daemon_;  // Null without the label.
+  std::size_t running_count_ = 0;
+  std::size_t member_count_ = 0;
+};
+
+LinkSearch::LinkSearch(const ZoneLinkDetector::Evidence& evidence)
+    : evidence_(evidence), zones_by_daemon_(evidence.daemons.size()) {
+  for (DaemonIndex index = 0; index < evidence.daemons.size(); ++index) {
+    const auto& [entry, is_running] = evidence.daemons[index];
+    if (entry->state != DaemonState::up && (!is_suspected(*entry) || entry->is_held)) continue;
+    ++member_count_;
+    running_count_ += is_running ? 1 : 0;
+    const std::string_view name = get_label(*entry, "zone");
+    if (name.empty()) continue;
+    Zone& zone = zones_.try_emplace(name, Zone{name}).first->second;
+    ++zone.member_count;
+    zone.up_count += entry->state == DaemonState::up ? 1 : 0;
+    zone.available_count += is_available(*entry) ? 1 : 0;
+    if (is_running) zone.running_daemons.push_back(index);
+    zones_by_daemon_[index] = &zone;
+  }
+}
+
+std::optional<ZoneNames> LinkSearch::find_link(const DaemonPair& path) const {
+  const Zone* first = zones_by_daemon_[path[0]];
+  const Zone* second = zones_by_daemon_[path[1]];
+  if (first == nullptr || second == nullptr || first == second) return std::nullopt;
+  return std::minmax(first->name, second->name);
+}
+
+Link LinkSearch::make_link(const ZoneNames& names) const {
+  const auto get_rank = [this](const Zone* zone) {
+    return std::tuple(2 * zone->member_count > member_count_, zone->up_count, zone->available_count);
+  };
+  Link link{.yielding_zone = &zones_.at(names.second), .kept_zone = &zones_.at(names.first)};
+  if (get_rank(link.kept_zone) < get_rank(link.yielding_zone)) std::swap(link.kept_zone, link.yielding_zone);
+  return link;
+}
+
+std::vector<DaemonIndex> LinkSearch::match_paths(const std::vector<DaemonPair>& paths,
+                                                 std::vector<bool> is_excluded) {
+  std::vector<DaemonIndex> ends;
+  for (const auto& [first, second] : paths) {
+    if (is_excluded[first] || is_excluded[second]) continue;
+    is_excluded[first] = is_excluded[second] = true;
+    ends.push_back(second);
+  }
+  return ends;
+}
+
+std::map<ZoneNames, Link> LinkSearch::list_suspected_links() const {
+  std::map<ZoneNames, Link> links;
+  for (DaemonPair path : evidence_.bad_paths) {
+    const std::optional<ZoneNames> names = find_link(path);
+    if (!names) continue;
+    const auto [found, is_new] = links.try_emplace(*names);
+    Link& link = found->second;
+    if (is_new) link = make_link(*names);
+    if (zones_by_daemon_[path[0]] != link.yielding_zone) std::swap(path[0], path[1]);
+    link.bad_paths.push_back(path);
+  }
+  for (auto& [names, link] : links)
+    link.witnesses = match_paths(link.bad_paths, std::vector<bool>(evidence_.daemons.size()));
+  std::erase_if(links, [this](const auto& item) {
+    const Link& link = item.second;
+    // Two maximal matchings of the same paths can differ by a factor of 2, which must not end a verdict.
+    return (link.has_yielded() ? 4 : 2) * link.witnesses.size() <= link.get_smaller_size() ||
+           2 * link.yielding_zone->running_daemons.size() > running_count_;
   });
-  if (links.size() != 1) return cut_.reset();
-  const auto [first_zone, second_zone] = links.begin()->first;
-  Cut cut{{std::string(first_zone), std::string(second_zone)}, time};
-  if (!cut_ || cut_->zones != cut.zones) cut_ = std::move(cut);
+  return links;
+}
+
+// Whether one host or rack, which is not its whole zone, is that end of every bad path.
+bool LinkSearch::has_common_domain(const Link& link, std::size_t end_index) const {
+  const auto get_domain = [this](DaemonIndex index) {
+    return get_failure_domain(*evidence_.daemons[index].entry);
+  };
+  const DaemonIndex first = link.bad_paths.front().at(end_index);
+  const auto is_in_domain = [&, domain = get_domain(first)](DaemonIndex index) {
+    return get_domain(index) == domain;
+  };
+  return std::ranges::all_of(link.bad_paths,
+                             [&](const DaemonPair& path) { return is_in_domain(path.at(end_index)); }) &&
+         !std::ranges::all_of(zones_by_daemon_[first]->running_daemons, is_in_domain);
+}
+
+// The daemons that explain the cluster's other bad paths also explain their own across this link.
+bool LinkSearch::is_explained_by_daemons(const ZoneNames& names, const Link& link) const {
+  std::vector<std::vector<std::uint32_t>> neighbors(evidence_.daemons.size());
+  for (const DaemonPair& path : evidence_.bad_paths) {
+    if (find_link(path) == names) continue;
+    neighbors[path[0]].push_back(path[1]);
+    neighbors[path[1]].push_back(path[0]);
+  }
+  remove_duplicate_edges(neighbors);
+  return 2 * match_paths(link.bad_paths, find_vertex_cover(neighbors)).size() <= link.get_smaller_size() ||
+         has_common_domain(link, 0) || has_common_domain(link, 1);
+}
+
+}  // namespace
+
+std::vector<ZoneCut> ZoneLinkDetector::find_cuts(const Evidence& evidence, Duration min_duration,
+                                                 Duration time) {
+  auto previous_suspicions = std::exchange(suspicions_, {});
+  refuting_paths_.clear();
+  if (evidence.bad_paths.empty()) return {};
+  const LinkSearch search(evidence);
+  std::map<ZoneNames, Link> links = search.list_suspected_links();
+  if (links.empty()) return {};
+  for (const DaemonPair& path : evidence.working_paths) {
+    const std::optional<ZoneNames> names = search.find_link(path);
+    const auto link = names ? links.find(*names) : links.end();
+    if (link == links.end()) continue;
+    link->second.is_refuted = true;
+    refuting_paths_.push_back(path);
+  }
+  const auto is_new_cut = [](const auto& item) {
+    return !item.second.is_refuted && !item.second.has_yielded();
+  };
+  const bool is_wider_fault = std::ranges::count_if(links, is_new_cut) > 1;
+
+  std::vector<ZoneCut> cuts;
+  for (auto& [names, link] : links) {
+    if (is_wider_fault && !link.has_yielded()) continue;
+    const std::pair<std::string, std::string> key(names);
+    suspicions_.insert(previous_suspicions.extract(key));
+    Suspicion& suspicion = suspicions_.try_emplace(key, Suspicion{time}).first->second;
+    const bool is_explained = !link.is_refuted && search.is_explained_by_daemons(names, link);
+    if (link.is_refuted || is_explained) suspicion.refutation_time = time;
+    if (link.is_refuted || (is_explained && !link.has_yielded())) continue;
+    const Duration duration = time - suspicion.start_time;
+    // Every daemon has reported again since the last refutation.
+    const bool is_unrefuted =
+        !suspicion.refutation_time || time - *suspicion.refutation_time >= kStatusInterval;
+    cuts.push_back({.yielding_zone = std::string(link.yielding_zone->name),
+                    .kept_zone = std::string(link.kept_zone->name),
+                    .yielding_daemons = link.yielding_zone->running_daemons,
+                    .witnesses = std::move(link.witnesses),
+                    .duration = duration,
+                    .is_best_explanation = !is_explained,
+                    .is_proven = duration >= min_duration && is_unrefuted});
+  }
+  return cuts;
 }
 
 }  // namespace seqlink::map

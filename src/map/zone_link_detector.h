@@ -1,8 +1,13 @@
-// Finds two zones that have lost the link between them. Their daemons all run and answer the leader, so no
-// other rule can blame one side. Sans-I/O, and owned by the map service's thread.
+// Finds the zones that have lost the link between them. Their daemons all run and answer the leader, so no
+// other rule can blame one side. A link is cut if no path across it works, and its bad paths without a common
+// end, which need one faulty daemon each, outnumber half of the smaller zone.
+//
+// The zone with fewer daemons that are up yields. Flags only break a tie, so a verdict cannot change that
+// choice, and a zone that holds a majority never yields. The UnresponsiveDetector gives it unanswered probes,
+// and the FaultLocator silent paths. Sans-I/O, and owned by one of those.
 #pragma once
 
-#include <optional>
+#include <map>
 #include <span>
 #include <string>
 
@@ -10,29 +15,46 @@
 
 namespace seqlink::map {
 
+struct ZoneMember {
+  const MapEntry* entry = nullptr;
+  bool is_running = false;  // It is up, or is down and sends statuses.
+};
+
+struct ZoneCut {
+  std::string yielding_zone;
+  std::string kept_zone;
+  std::vector<DaemonIndex> yielding_daemons;  // Those that run.
+  std::vector<DaemonIndex> witnesses;         // Of the kept zone. Not empty.
+  Duration duration{};
+  // Otherwise single daemons explain its paths better, and it only keeps those down that already are.
+  bool is_best_explanation = false;
+  bool is_proven = false;  // It has been that for long enough.
+};
+
 class ZoneLinkDetector {
  public:
-  struct PathEnd {
-    DaemonIndex daemon = 0;
-    std::string_view zone;
-    std::size_t zone_size = 0;  // Its daemons that are up.
-    std::string_view host;
-    std::size_t host_size = 0;
-  };
-  // An unanswered probe between running daemons of different zones.
-  using BadPath = std::array<PathEnd, 2>;
-
-  struct Cut {
-    std::array<std::string, 2> zones;  // Sorted.
-    Duration start_time{};
+  // Both lists of paths are between daemons that report. `bad_paths` includes those within a zone.
+  struct Evidence {
+    std::span<const ZoneMember> daemons;  // By DaemonIndex.
+    std::span<const DaemonPair> bad_paths;
+    std::span<const DaemonPair> working_paths;
   };
 
-  // `paths` holds all that are bad at `time`.
-  void record_paths(std::span<const BadPath> paths, Duration time);
-  [[nodiscard]] const std::optional<Cut>& get_cut() const { return cut_; }
+  // Returns at most one cut, besides those whose yielding zone is already down. Several new ones are a wider
+  // fault, such as overload. `time` never decreases.
+  [[nodiscard]] std::vector<ZoneCut> find_cuts(const Evidence& evidence, Duration min_duration,
+                                               Duration time);
+  // The working paths of the last call that alone refute a cut.
+  [[nodiscard]] const std::vector<DaemonPair>& get_refuting_paths() const { return refuting_paths_; }
 
  private:
-  std::optional<Cut> cut_;
+  struct Suspicion {
+    Duration start_time{};
+    std::optional<Duration> refutation_time;
+  };
+
+  std::map<std::pair<std::string, std::string>, Suspicion> suspicions_;  // By the sorted names of the zones.
+  std::vector<DaemonPair> refuting_paths_;
 };
 
 }  // namespace seqlink::map

@@ -3,7 +3,7 @@ seqlink_add_test(cluster_simulation_test LABEL simulation
           explanation_test.cc known_issue_test.cc missing_evidence_test.cc monitor_change_test.cc
           blocklist_test.cc map_values_test.cc monitor_group.cc
           progress_test.cc random_faults_test.cc regression_test.cc return_test.cc scenario_test.cc slow_test.cc
-          unresponsive_test.cc
+          topology_sweep_test.cc unresponsive_test.cc
           world.cc world_faults.cc world_flags.cc
   LIBRARIES seqlink::cluster_agent)
 

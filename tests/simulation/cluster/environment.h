@@ -26,7 +26,7 @@ inline constexpr Duration kUnhealthyBound = 15s;
 
 // A machine on the network: the monitors come first, then the hosts of daemons.
 using Machine = std::size_t;
-inline constexpr std::size_t kMaxMachines = 32;
+inline constexpr std::size_t kMaxMachines = 105;
 
 // What fails in one direction between two machines. The last two are on the clients' network.
 enum class PathFault {
@@ -39,6 +39,12 @@ enum class PathFault {
   client_dials,
 };
 inline constexpr std::size_t kPathFaultCount = 7;
+
+// Reads a number from the process's environment, such as SEQLINK_SEED_COUNT.
+inline std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
 
 class Environment {
  public:
@@ -56,7 +62,8 @@ class Environment {
 
   // Faults may overlap: a path works when each of its faults has ended.
   void add_fault(PathFault fault, Machine from, Machine to, int count) {
-    fault_counts_.at(static_cast<std::size_t>(fault)).at(from).at(to) += count;
+    std::int16_t& fault_count = fault_counts_.at(static_cast<std::size_t>(fault)).at(from).at(to);
+    fault_count = static_cast<std::int16_t>(fault_count + count);
   }
   [[nodiscard]] bool has_fault(PathFault fault, Machine from, Machine to) const {
     return fault_counts_[static_cast<std::size_t>(fault)][from][to] > 0;
@@ -88,7 +95,8 @@ class Environment {
   bool is_tracing_ = std::getenv("SEQLINK_LOG") != nullptr;
   TimePoint now_ = kStartTime;
   std::mt19937_64 random_;
-  std::array<std::array<std::array<int, kMaxMachines>, kMaxMachines>, kPathFaultCount> fault_counts_{};
+  std::array<std::array<std::array<std::int16_t, kMaxMachines>, kMaxMachines>, kPathFaultCount>
+      fault_counts_{};
   std::optional<std::string> violation_;
 };
 

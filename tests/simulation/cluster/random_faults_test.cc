@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "simulation/cluster/world.h"
 
@@ -254,11 +253,6 @@ class RandomRun {
   Environment& environment_ = world_.get_environment();
   TimePoint fault_end_time_ = kStartTime;
 };
-
-std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
-}
 
 class ClusterSimulationTest : public testing::TestWithParam<std::uint64_t> {};
 

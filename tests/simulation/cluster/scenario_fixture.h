@@ -12,9 +12,9 @@ namespace seqlink::cluster::simulation {
 
 class ClusterScenarioTest : public testing::TestWithParam<std::uint64_t> {
  protected:
-  void create_world(Topology topology = {}) { world.emplace(GetParam(), topology); }
+  void create_world(const Topology& topology = {}) { world.emplace(GetParam(), topology); }
 
-  void start_cluster(Topology topology = {}) {
+  void start_cluster(const Topology& topology = {}) {
     create_world(topology);
     world->start_all_daemons();
     world->require_convergence();

@@ -16,7 +16,15 @@ bool is_up_and_working(const MapEntry& entry) { return entry.state == DaemonStat
 
 }  // namespace
 
-World::World(std::uint64_t seed, Topology topology)
+std::optional<std::size_t> Topology::find_zone(std::size_t host_index) const {
+  for (std::size_t zone = 0; zone < zone_host_counts.size(); ++zone) {
+    if (host_index < zone_host_counts[zone]) return zone;
+    host_index -= zone_host_counts[zone];
+  }
+  return hosts_per_zone == 0 ? std::nullopt : std::optional(host_index / hosts_per_zone);
+}
+
+World::World(std::uint64_t seed, const Topology& topology)
     : environment_(seed),
       topology_(topology),
       records_(topology.host_count * topology.daemons_per_host),
@@ -31,8 +39,8 @@ World::World(std::uint64_t seed, Topology topology)
                       .has_client_address = topology.has_client_network});
     if (topology.hosts_per_rack != 0)
       slots_.back().labels["rack"] = fmt::format("rack.{}", host_index / topology.hosts_per_rack);
-    if (topology.hosts_per_zone != 0)
-      slots_.back().labels["zone"] = fmt::format("zone.{}", host_index / topology.hosts_per_zone);
+    if (const auto zone = topology.find_zone(host_index))
+      slots_.back().labels["zone"] = fmt::format("zone.{}", *zone);
     for (std::size_t peer_index = 0; peer_index < index; ++peer_index) {
       if (environment_.draw_index(100) >= topology.peer_percent) continue;
       slots_[index].peer_indexes.push_back(peer_index);

@@ -23,7 +23,11 @@ struct Topology {
   std::size_t hosts_per_rack = 0;     // With 0, no daemon has a rack label.
   std::size_t traffic_percent = 100;  // The probability that one direction of a session carries messages.
   bool has_client_network = false;
-  std::size_t hosts_per_zone = 0;  // With 0, no daemon has a zone label.
+  std::size_t hosts_per_zone = 0;             // With 0, no daemon has a zone label.
+  std::vector<std::size_t> zone_host_counts;  // Of unequal zones. It replaces hosts_per_zone.
+
+  [[nodiscard]] std::optional<std::size_t> find_zone(std::size_t host_index) const;
+  [[nodiscard]] std::size_t get_machine_count() const { return monitor_count + host_count; }
 };
 
 // The causes of the mark-downs that the failure detector decides.
@@ -44,7 +48,7 @@ struct HostFault {
 
 class World {
  public:
-  World(std::uint64_t seed, Topology topology);
+  World(std::uint64_t seed, const Topology& topology);
 
   // Each stops early at a violation.
   void run_for(Duration duration);
@@ -65,6 +69,10 @@ class World {
   void cut_hosts_apart(std::size_t first_host, std::size_t second_host, Duration duration);
   // Cuts hosts 0 to host_count - 1 from the other hosts, and not from the monitors.
   void cut_host_group(std::size_t host_count, Duration duration);
+  // Cuts each of `first_hosts` from each of `second_hosts`. That justifies any verdict about those hosts'
+  // zones, so the caller checks which ones are right.
+  void cut_host_groups_apart(const std::vector<std::size_t>& first_hosts,
+                             const std::vector<std::size_t>& second_hosts, Duration duration);
   // Monitor n is in zone n % 3.
   void cut_zones_apart(std::size_t first_zone, std::size_t second_zone, Duration duration);
   void add_host_fault(const HostFault& fault, Duration duration);
@@ -125,9 +133,10 @@ class World {
     // Until when a status that reports its starvation can reach the leader, and the leader can believe that.
     TimePoint starvation_report_time;
     TimePoint starvation_belief_time;
-    TimePoint unreachable_time;  // When it last did not run, or a host could not connect to it.
-    TimePoint unanswered_time;   // When a peer last listed it as unanswered.
-    TimePoint mute_time;         // When it last could not answer the leader.
+    TimePoint unreachable_time;   // When it last did not run, or a host could not connect to it.
+    TimePoint unanswered_time;    // When a peer last listed it as unanswered.
+    TimePoint mute_time;          // When it last could not answer the leader.
+    TimePoint zone_cut_end_time;  // Of the latest cut for which its zone may be flagged.
     TimePoint slowness_end_time;
     TimePoint down_time;
     TimePoint up_time;

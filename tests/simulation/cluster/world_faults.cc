@@ -160,17 +160,34 @@ void World::cut_hosts_apart(std::size_t first_host, std::size_t second_host, Dur
 void World::cut_host_group(std::size_t host_count, Duration duration) {
   const Machine first_other = topology_.monitor_count + host_count;
   for (Machine machine = topology_.monitor_count; machine < first_other; ++machine)
-    cut_machines(machine, first_other, kMaxMachines, duration, false);
+    cut_machines(machine, first_other, topology_.get_machine_count(), duration, false);
   for (const DaemonSlot& slot : slots_) {
     if (slot.machine < first_other) record_daemon_fault(slot.index, duration);
   }
 }
 
+void World::cut_host_groups_apart(const std::vector<std::size_t>& first_hosts,
+                                  const std::vector<std::size_t>& second_hosts, Duration duration) {
+  std::set<std::optional<std::size_t>> zones;
+  for (const std::size_t first : first_hosts) {
+    for (const std::size_t second : second_hosts) {
+      const Machine machine = topology_.monitor_count + second;
+      cut_machines(topology_.monitor_count + first, machine, machine + 1, duration, false);
+      zones.insert({topology_.find_zone(first), topology_.find_zone(second)});
+    }
+  }
+  for (const DaemonSlot& slot : slots_) {
+    if (!zones.contains(topology_.find_zone(slot.machine - topology_.monitor_count))) continue;
+    record_daemon_fault(slot.index, duration);
+    records_[slot.index].zone_cut_end_time = environment_.get_time() + duration;
+  }
+}
+
 void World::cut_zones_apart(std::size_t first_zone, std::size_t second_zone, Duration duration) {
-  const Machine machine_count = topology_.monitor_count + topology_.host_count;
+  const Machine machine_count = topology_.get_machine_count();
   const auto get_zone = [this](Machine machine) {
     return machine < topology_.monitor_count ? machine % 3
-                                             : (machine - topology_.monitor_count) / topology_.hosts_per_zone;
+                                             : topology_.find_zone(machine - topology_.monitor_count).value();
   };
   for (Machine first = 0; first < machine_count; ++first) {
     for (Machine second = 0; second < machine_count; ++second) {
@@ -192,7 +209,7 @@ void World::increment_for(int& fault_count, Duration duration) {
 
 void World::reject_host_dials(std::size_t host_index, Duration duration) {
   const Machine machine = topology_.monitor_count + host_index;
-  for (Machine other = topology_.monitor_count; other < kMaxMachines; ++other)
+  for (Machine other = topology_.monitor_count; other < topology_.get_machine_count(); ++other)
     add_path_fault(PathFault::rejected_dials, machine, other, duration);
   for (const DaemonSlot& slot : slots_) {
     if (slot.machine != machine) continue;
@@ -263,7 +280,8 @@ void World::pause_monitor(Machine index, Duration duration) {
 void World::cut_monitor(Machine index, Scope scope, Duration duration, bool is_one_way) {
   record_monitor_fault(duration);
   cut_machines(index, scope == Scope::peers ? topology_.monitor_count : 0,
-               scope == Scope::monitors ? topology_.monitor_count : kMaxMachines, duration, is_one_way);
+               scope == Scope::monitors ? topology_.monitor_count : topology_.get_machine_count(), duration,
+               is_one_way);
 }
 
 void World::send_admin_request(AdminRequest::Operation operation, const std::vector<std::size_t>& indexes) {

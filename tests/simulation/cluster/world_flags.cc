@@ -34,7 +34,7 @@ void World::record_flag_evidence() {
 void World::check_flags(const map::DaemonMap& previous, const map::DaemonMap& current) {
   const TimePoint start = monitors_.get_proposal_time(current.get_epoch()) - map::kReportLifetime - 1s;
   std::size_t flagged_count = 0;
-  const std::size_t previous_flag_count = flag_count_;
+  bool has_new_probe_flag = false;
   for (const auto& [name, entry] : current.get_entries()) {
     environment_.require_invariant(
         !entry.is_slow || previous.find_entry(name)->is_slow ||
@@ -44,6 +44,8 @@ void World::check_flags(const map::DaemonMap& previous, const map::DaemonMap& cu
     if (!has_verdict(&entry) || has_verdict(previous.find_entry(name))) continue;
     ++flag_count_;
     const DaemonRecord& record = records_[parse_name_index(name)];
+    if (record.zone_cut_end_time >= start) continue;
+    has_new_probe_flag = true;
     environment_.require_invariant(
         std::max({record.mute_time, record.hidden_time, monitor_fault_end_time_}) >= start,
         "{} was flagged although it answers the leader", name);
@@ -54,7 +56,7 @@ void World::check_flags(const map::DaemonMap& previous, const map::DaemonMap& cu
     environment_.require_invariant(std::ranges::any_of(current.get_entries(), is_reported),
                                    "{} was flagged although its failure domain answers every probe", name);
   }
-  if (flag_count_ == previous_flag_count) return;
+  if (!has_new_probe_flag) return;
   const auto up_count = static_cast<std::size_t>(std::ranges::count_if(
       previous.get_entries(), [](const auto& item) { return item.second.state == DaemonState::up; }));
   environment_.require_invariant(
