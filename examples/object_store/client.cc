@@ -20,7 +20,12 @@ Client::Client(const seqlink::ProcessConfig& config, std::vector<std::string> da
       monitors_(get_value_or_exit(seqlink::MonitorClient::create(config))),
       cluster_(get_value_or_exit(seqlink::ClusterClient::create(
           config, {}, [this](const seqlink::DaemonList& changes) { handle_map_change(changes); }))) {
-  for (seqlink::Result<void> result; !(result = take_over(config.messenger.name + '/'));) {
+  const auto try_take_over = [&] {
+    return get_lock_prefix(config.messenger.name).and_then([this](const std::string& key_prefix) {
+      return take_over(key_prefix);
+    });
+  };
+  for (seqlink::Result<void> result; !(result = try_take_over());) {
     const auto& [code, message] = result.error();
     if (code == seqlink::ErrorCode::fenced) exit_as_fenced();
     exit_unless(code == seqlink::ErrorCode::unavailable || code == seqlink::ErrorCode::outcome_unknown ||
@@ -31,38 +36,61 @@ Client::Client(const seqlink::ProcessConfig& config, std::vector<std::string> da
   placement_thread_ = std::jthread([this](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       const seqlink::MapEpoch epoch = cluster_->get_map_epoch();
+      probe_lagging_daemons();
       std::ignore = write_placement(/*is_forced=*/false);  // After a failure, the next round tries again.
       std::ignore = cluster_->wait_for_map_epoch(epoch.get_next(), kRetryDelay);
     }
   });
 }
 
-// This process can pause between any two steps, for longer than the lock lasts. The conditions keep it from
-// fencing a later holder, and it writes nothing before a later holder can find its ID.
+// Every certificate name must use the same lock. Another name than the first needs a grant for that prefix.
+seqlink::Result<std::string> Client::get_lock_prefix(const std::string& certificate_name) {
+  const auto creation =
+      monitors_->set_map_value(kLockPrefixKey, certificate_name + '/', {.value_epoch = seqlink::MapEpoch{}});
+  if (!creation) return tl::unexpected(creation.error());
+  if (const auto result = cluster_->wait_for_map_epoch(creation->epoch, kCallTimeout); !result)
+    return make_retry_error("the map is behind");
+  const auto prefix = cluster_->find_map_value(kLockPrefixKey);
+  if (!prefix || !prefix->value) return make_retry_error("the lock's prefix was deleted");
+  return *prefix->value;
+}
+
+// This process can pause between any two steps, for longer than the lock lasts. It fences only the ID of an
+// earlier holder, and it writes nothing before a later holder can find its own ID.
 seqlink::Result<void> Client::take_over(const std::string& key_prefix) {
-  lock_.reset();
-  auto lock = monitors_->acquire_lock(key_prefix + "lock", cluster_->get_client_id(), {.ttl = kLockTtl});
-  if (!lock) return tl::unexpected(lock.error());
-  lock_ = std::move(*lock);
-  const seqlink::KeyVersionEquals is_held{lock_->get_key(), lock_->get_fencing_token()};
+  if (!lock_) {
+    auto lock = monitors_->acquire_lock(key_prefix + "lock", cluster_->get_client_id(), {.ttl = kLockTtl});
+    if (!lock) return tl::unexpected(lock.error());
+    lock_ = std::move(*lock);
+  }
+  fencing_token_ = lock_->get_fencing_token();
+  const auto commit_if_held =
+      [&, is_held = seqlink::KeyVersionEquals{lock_->get_key(), fencing_token_}](
+          const seqlink::Transaction::Operation& operation) -> seqlink::Result<seqlink::TransactionResult> {
+    auto result = monitors_->commit_transaction({{is_held}, {operation}});
+    if (!result || result->is_applied) return result;
+    lock_.reset();
+    return make_retry_error("the lock is lost");
+  };
   const std::string writer_key = key_prefix + "writer";  // Unlike the lock, it outlives its holder.
 
-  const auto previous = monitors_->commit_transaction({{is_held}, {seqlink::GetValue{writer_key}}});
+  const auto previous = commit_if_held(seqlink::GetValue{writer_key});
   if (!previous) return tl::unexpected(previous.error());
-  if (!previous->is_applied) return make_retry_error("the lock is lost");
+  std::uint64_t previous_token = 0;
   seqlink::ClientId previous_id;
   if (const auto& entry = previous->entries[0])
-    std::istringstream(entry->value) >> generation_ >> previous_id;
-  if (!previous_id.empty() && previous_id != cluster_->get_client_id()) {
+    std::istringstream(entry->value) >> previous_token >> previous_id;
+  if (previous_id == cluster_->get_client_id()) {
+    // A holder between the two tokens may have read this ID, and can fence it at any time.
+    if (previous_token != fencing_token_) exit_as_fenced();
+  } else if (!previous_id.empty()) {
     if (const auto fence = monitors_->blocklist_client(previous_id); !fence)
       return tl::unexpected(fence.error());
   }
 
-  const std::string writer = std::to_string(++generation_) + ' ' + cluster_->get_client_id();
-  const auto registration =
-      monitors_->commit_transaction({{is_held}, {seqlink::PutValue{writer_key, writer}}});
-  if (!registration) return tl::unexpected(registration.error());
-  if (!registration->is_applied) return make_retry_error("the lock is lost");
+  const std::string writer = std::to_string(fencing_token_) + ' ' + cluster_->get_client_id();
+  if (const auto registration = commit_if_held(seqlink::PutValue{writer_key, writer}); !registration)
+    return tl::unexpected(registration.error());
 
   // The new table follows the fence. A daemon that has it also rejects what a primary forwards for the old
   // one.
@@ -76,7 +104,8 @@ seqlink::Result<seqlink::MapValueResult> Client::write_placement(bool is_forced)
   const seqlink::DaemonList map = cluster_->list_daemons();
   const auto is_available_in_map = [&](const std::string& name) {
     const auto daemon = std::ranges::find(map.daemons, name, &seqlink::DaemonInfo::name);
-    return daemon != map.daemons.end() && seqlink::is_available(*daemon);
+    const std::lock_guard lock(mutex_);
+    return daemon != map.daemons.end() && seqlink::is_available(*daemon) && !lagging_daemons_.contains(name);
   };
   std::string table;
   for (std::size_t group = 0; group < kGroupCount; ++group) {
@@ -125,13 +154,36 @@ Client::Reply Client::call_daemon(std::unique_lock<std::mutex>& lock, PendingCal
   lock.unlock();
   future.wait();
   lock.lock();
+  Reply reply = future.get();
+  // A daemon that reaches no monitor stays available in the map, but rejects each request for a later epoch.
+  if (!reply && reply.error() == seqlink::ErrorCode::unavailable)
+    lagging_daemons_.try_emplace(position->daemon_name, false);
   calls_.erase(position);
-  return future.get();
+  return reply;
+}
+
+// Such a daemon gets requests again once it answers one for the current table.
+void Client::probe_lagging_daemons() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [daemon_name, is_probe_pending] : lagging_daemons_) {
+    if (is_probe_pending) continue;
+    const auto handle_reply = [this, name = daemon_name](const seqlink::CallResult& reply) {
+      const std::lock_guard reply_lock(mutex_);
+      if (reply) {
+        lagging_daemons_.erase(name);
+      } else {
+        lagging_daemons_[name] = false;
+      }
+    };
+    const auto session = cluster_->get_messenger().open_session(daemon_name);
+    const auto request = make_message(kClientRequest, Kind::get_version, "probe", {}, placement_.epoch);
+    is_probe_pending = session && session->call(request, kCallTimeout, handle_reply);
+  }
 }
 
 bool Client::is_available(const std::string& daemon_name) const {
   const std::optional<seqlink::DaemonInfo> daemon = cluster_->find_daemon(daemon_name);
-  return daemon && seqlink::is_available(*daemon);
+  return daemon && seqlink::is_available(*daemon) && !lagging_daemons_.contains(daemon_name);
 }
 
 void Client::handle_map_change(const seqlink::DaemonList& changes) {

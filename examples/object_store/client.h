@@ -5,6 +5,7 @@
 #include <seqlink/monitor_client.h>
 
 #include <list>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -24,8 +25,7 @@ class Client {
   // Waits for the lock, and fences its previous holder.
   Client(const seqlink::ProcessConfig& config, std::vector<std::string> daemon_names);
 
-  // Counts the holders of the lock.
-  [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
+  [[nodiscard]] std::uint64_t get_fencing_token() const { return fencing_token_; }
   [[nodiscard]] seqlink::MapEpoch get_placement_epoch();
   // Goes to the object's primary, and ends as soon as the table names another one.
   [[nodiscard]] Reply write_object(const std::string& name, const Object& object);
@@ -39,20 +39,25 @@ class Client {
     seqlink::CallHandle handle;
   };
 
+  [[nodiscard]] seqlink::Result<std::string> get_lock_prefix(const std::string& certificate_name);
   [[nodiscard]] seqlink::Result<void> take_over(const std::string& key_prefix);
   // With `is_forced`, also if the table stays the same.
   [[nodiscard]] seqlink::Result<seqlink::MapValueResult> write_placement(bool is_forced);
   [[nodiscard]] Reply call_daemon(std::unique_lock<std::mutex>& lock, PendingCall call,
                                   const seqlink::Message& request);
+  void probe_lagging_daemons();
+  // Requires mutex_.
   [[nodiscard]] bool is_available(const std::string& daemon_name) const;
   void handle_map_change(const seqlink::DaemonList& changes);
 
   const std::vector<std::string> daemon_names_;
-  std::uint64_t generation_ = 0;
+  std::uint64_t fencing_token_ = 0;
 
   std::mutex mutex_;
   Placement placement_;           // Guarded by mutex_.
   std::list<PendingCall> calls_;  // Guarded by mutex_.
+  // The daemons that could not get the table's epoch, and whether a probe is pending. Guarded by mutex_.
+  std::map<std::string, bool> lagging_daemons_;
 
   // Both have the same ClientId, so one entry of the blocklist fences both.
   std::unique_ptr<seqlink::MonitorClient> monitors_;

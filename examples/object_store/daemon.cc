@@ -97,13 +97,12 @@ class Daemon {
         }
       });
     }
-    // A write is stored even after its deadline, because a primary relies on each one that was sent.
     const Object object{header.version, delivery.message.payload};
     if (!is_from_daemon)
       return replicate_write(delivery.session.get_messenger(), request, name, object, epoch);
     write_thread_.post_task([=, this] {
-      files_.write_object(name, object);
-      finish_request(request, kReplicaReply, {});
+      if (files_.write_object(name, object)) return finish_request(request, kReplicaReply, {});
+      request.reject(seqlink::ErrorCode::fenced);
     });
   }
 
@@ -111,18 +110,16 @@ class Daemon {
                        const std::string& name, const Object& object, seqlink::MapEpoch epoch) {
     const auto write = std::make_shared<Write>(Write{request});
     write_thread_.post_task([=, this] {
-      // The disk's time is better spent on the new holder of the lock.
-      if (request.is_fenced()) {
+      if (request.is_fenced() || !files_.write_object(name, object))
         std::exchange(write->request, {}).reject(seqlink::ErrorCode::fenced);
-      } else {
-        files_.write_object(name, object);
-      }
     });
     std::vector<seqlink::CallHandle> calls;
     for (Replica& replica : replicas_) {
-      const auto post_result = [=, this, &replica](bool is_stored, bool is_never_sent) {
+      // Only a reply shows that the replica has the write. It may reject one that was sent and then
+      // cancelled.
+      const auto post_result = [=, this, &replica](bool is_stored) {
         write_thread_.post_task([=, this, &replica] {
-          if (is_never_sent) start_repair(replica, {name});
+          if (!is_stored) start_repair(replica, {name});
           count_result(*write, is_stored ? replica.mask : 0);
         });
       };
@@ -130,9 +127,9 @@ class Daemon {
       if (session) {
         calls.push_back(request.call_or_defer(
             *session, make_message(kReplication, Kind::write, name, object, epoch), kCallTimeout,
-            [=](seqlink::CallResult& reply) { post_result(reply.has_value(), reply.is_never_sent()); }));
+            [=](seqlink::CallResult& reply) { post_result(reply.has_value()); }));
       }
-      if (!session || !calls.back()) post_result(false, true);
+      if (!session || !calls.back()) post_result(false);
     }
     write_thread_.post_task([=, this] {
       write->calls = calls;

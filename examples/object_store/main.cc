@@ -6,8 +6,8 @@
 //   object_store verify client.store/seqlink.toml daemon.0 daemon.1 daemon.2   (writes until its input ends)
 //
 // A write is acknowledged once it is on the disks of a majority, so one of three daemons may be down. A
-// daemon that missed a write is repaired in the background. The writer numbers an object's versions, and a
-// daemon keeps the highest. A write can therefore be repeated after any error.
+// daemon that has not confirmed a write is repaired in the background. A version is the writer's fencing
+// token and a number, and a daemon keeps the highest. A write can therefore be repeated after any error.
 //
 // One client writes at a time, and others wait for its lock. The holder keeps a table in the cluster map that
 // names each object's primary, and changes it when a primary is unavailable. A new holder fences the previous
@@ -15,6 +15,9 @@
 // that has answered it takes no further write of the previous holder:
 // - The blocklist stops those that come from that client, for an hour.
 // - The check of the table's epoch stops those that come from a primary with an old map.
+//
+// The lock is a key under the first client's certificate name. To share the store with another name, grant
+// that name `write client.store/`, and let each of the two blocklist the other.
 #include "protocol.h"
 
 int main(int argc, char** argv) {

@@ -31,30 +31,47 @@ class ObjectFiles {
     Object object;
     if (!fs::exists(directory_ / name)) return object;
     std::ifstream file(directory_ / name, std::ios::binary | std::ios::ate);
-    exit_unless(file.tellg() >= std::streamoff{sizeof(object.version)}, "cannot read object " + name);
-    std::string data(include_data ? static_cast<std::size_t>(file.tellg()) - sizeof(object.version) : 0,
-                     '\0');
-    file.seekg(0)
-        .read(reinterpret_cast<char*>(&object.version), sizeof(object.version))
-        .read(data.data(), std::ssize(data));
-    exit_unless(file.good(), "cannot read object " + name);
+    const std::streampos file_size = file.tellg();
+    file.seekg(0);
+    const auto read_integer = [&] {
+      std::uint64_t value = 0;
+      file.read(reinterpret_cast<char*>(&value), sizeof(value));
+      exit_unless(file.good(), "cannot read object " + name);
+      return value;
+    };
+    const std::uint64_t first_integer = read_integer();
+    object.version = {.fencing_token = (first_integer & kHasToken) != 0 ? read_integer() : 0,
+                      .number = first_integer & ~kHasToken};
+    std::string data(include_data ? static_cast<std::size_t>(file_size - file.tellg()) : 0, '\0');
+    exit_unless(file.read(data.data(), std::ssize(data)).good(), "cannot read object " + name);
     object.data = seqlink::Payload::adopt_string(std::move(data));
     return object;
   }
 
-  void write_object(const std::string& name, const Object& object) const {
-    if (object.version > read_object(name, false).version) {
+  // Returns false if a later holder of the lock has written the object.
+  [[nodiscard]] bool write_object(const std::string& name, const Object& object) const {
+    const Version stored_version = read_object(name, false).version;
+    if (object.version > stored_version) {
       std::ofstream file(temporary_path_, std::ios::binary);
-      file.write(reinterpret_cast<const char*>(&object.version), sizeof(object.version))
-          << object.data.get_text();
+      const auto write_integer = [&](std::uint64_t value) {
+        file.write(reinterpret_cast<const char*>(&value), sizeof(value));
+      };
+      const auto& [fencing_token, number] = object.version;
+      write_integer(fencing_token != 0 ? number | kHasToken : number);
+      if (fencing_token != 0) write_integer(fencing_token);
+      file << object.data.get_text();
       exit_unless(file.flush().good(), "cannot write " + temporary_path_.string());
       sync_path(temporary_path_);
       fs::rename(temporary_path_, directory_ / name);
     }
     sync_path(directory_);  // Also for a repeated write: the process may have crashed after the rename.
+    return object.version.fencing_token >= stored_version.fencing_token;
   }
 
  private:
+  // Set in the version's number if its token follows. A file without a token precedes every holder.
+  static constexpr std::uint64_t kHasToken = std::uint64_t{1} << 63;
+
   static void sync_path(const fs::path& path) {
     const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
     exit_unless(descriptor >= 0 && ::fdatasync(descriptor) == 0, "cannot sync " + path.string());

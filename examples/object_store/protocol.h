@@ -5,6 +5,7 @@
 #include <seqlink/messenger.h>
 
 #include <bit>
+#include <compare>
 #include <filesystem>
 #include <iostream>
 #include <numeric>
@@ -27,14 +28,23 @@ inline constexpr int kMaxDaemonCount = 64;
 
 enum class Kind : std::uint64_t { write, read, get_version };
 
+// Writes are ordered by their holder's fencing token, which even a restore of the monitors does not lower. So
+// a write that an earlier holder has left on a minority of the daemons cannot replace a later one.
+struct Version {
+  std::uint64_t fencing_token = 0;
+  std::uint64_t number = 0;  // 0: the object does not exist.
+
+  auto operator<=>(const Version&) const = default;
+};
+
 struct Header {
   Kind kind = Kind::read;
-  std::uint64_t version = 0;  // 0: the object does not exist.
+  Version version{};
   std::uint64_t holder_mask = 0;
 };
 
 struct Object {
-  std::uint64_t version = 0;
+  Version version{};
   seqlink::Payload data;
   std::uint64_t holder_mask = 0;  // In the reply to a write: bit i says that daemon i has stored it.
 };
@@ -87,6 +97,8 @@ struct Placement {
   }
 };
 inline constexpr const char* kPlacementKey = "placement";
+// The map value with the prefix of the lock's keys, which the store's first client chooses.
+inline constexpr const char* kLockPrefixKey = "placement.lock_prefix";
 
 // Returns whether `changes` has a new table.
 inline bool update_placement(Placement& placement, const seqlink::DaemonList& changes) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 #include <deque>
+#include <limits>
 #include <random>
 #include <syncstream>
 
@@ -12,10 +13,8 @@
 namespace object_store {
 namespace {
 
-// A version is the writer's generation, followed by the number of the object's writes. So a write that an
-// earlier holder has left on a minority of the daemons cannot replace a later one.
-constexpr unsigned kCountBits = 32;
-constexpr std::uint64_t kCountMask = (std::uint64_t{1} << kCountBits) - 1;
+// The low half of a version's number counts the object's writes.
+constexpr std::uint64_t kCountMask = std::numeric_limits<std::uint32_t>::max();
 
 // Ends one thread of the workload.
 struct FencedError {};
@@ -41,7 +40,7 @@ class ObjectVerifier {
   }
 
   void write_and_verify() {
-    version_ = client_.get_generation() << kCountBits | ((version_ & kCountMask) + 1);
+    version_ = {client_.get_fencing_token(), version_.number + 1};
     Client::Reply reply;
     retry_budget_.record_request();
     std::optional<seqlink::MapEpoch> failed_epoch;
@@ -52,9 +51,10 @@ class ObjectVerifier {
       reply = client_.write_object(name_, {version_, make_data(version_)});
       return check_not_fenced(reply);
     });
-    std::osyncstream(std::cout) << name_ << ' ' << (version_ & kCountMask) << '\n' << std::flush;
+    std::osyncstream(std::cout) << name_ << ' ' << (version_.number & kCountMask) << '\n' << std::flush;
     const std::uint64_t holder_mask = reply->holder_mask;
-    const std::string description = "acknowledged version " + std::to_string(version_) + " of " + name_;
+    const std::string description =
+        "acknowledged version " + std::to_string(version_.number) + " of " + name_;
     exit_unless(is_majority(holder_mask, daemon_names_.size()), "no majority has " + description);
     // One daemon may have lost its disk since, and wait for its repair.
     int loss_count = 0;
@@ -75,15 +75,15 @@ class ObjectVerifier {
  private:
   static constexpr auto kRetryTimeout = 100s;
 
-  [[nodiscard]] seqlink::Payload make_data(std::uint64_t version) const {
-    std::mt19937_64 generator(std::hash<std::string>()(name_) + version);
-    std::string data(version == 0 ? 0 : std::size_t{512} << generator() % 10, '\0');
+  [[nodiscard]] seqlink::Payload make_data(Version version) const {
+    std::mt19937_64 generator(std::hash<std::string>()(name_) + version.fencing_token + version.number);
+    std::string data(version.number == 0 ? 0 : std::size_t{512} << generator() % 10, '\0');
     std::ranges::generate(data, [&] { return static_cast<char>(generator()); });
     return seqlink::Payload::adopt_string(std::move(data));
   }
 
   // Also checks the data.
-  [[nodiscard]] std::optional<std::uint64_t> read_version(std::size_t daemon_index) const {
+  [[nodiscard]] std::optional<Version> read_version(std::size_t daemon_index) const {
     const Client::Reply object = client_.read_object(daemon_names_[daemon_index], Kind::read, name_);
     if (!object) return std::nullopt;
     exit_unless(
@@ -108,7 +108,7 @@ class ObjectVerifier {
   seqlink::RetryBudget& retry_budget_;
   std::vector<std::string> daemon_names_;
   std::string name_;
-  std::uint64_t version_ = 0;
+  Version version_;
 };
 
 }  // namespace
@@ -130,7 +130,7 @@ void run_client(const std::filesystem::path& config_path, const std::vector<std:
         if (count % kWritesPerObject == 0) {
           verifiers.emplace_back(
               client, retry_budget, daemon_names,
-              volume + '-' + std::to_string(client.get_generation()) + '-' + std::to_string(count));
+              volume + '-' + std::to_string(client.get_fencing_token()) + '-' + std::to_string(count));
         }
         verifiers.back().write_and_verify();
       }
