@@ -70,7 +70,7 @@ std::unique_ptr<Connection> Connection::create_accepted(FileDescriptor socket,
 void Connection::close_socket() {
   // With unread bytes, close would send a reset and discard the unsent ones.
   std::array<std::byte, 64> idle_record{};
-  if (is_idle_record_ignored_) ::recv(socket_.get(), idle_record.data(), idle_record.size(), 0);
+  if (readable_threshold_bytes_ > 1) ::recv(socket_.get(), idle_record.data(), idle_record.size(), 0);
   limit_orphan_lifetime(socket_.get());
   registration_.reset();
   early_close_socket_.close();
@@ -102,8 +102,9 @@ void Connection::update_readable_threshold(std::size_t max_frame_size) {
   const bool should_ignore =
       partial_record_.empty() || receiver_->get_record_size(partial_record_, max_frame_size).value_or(0) >=
                                      partial_record_.size() + threshold;
-  if (std::exchange(is_idle_record_ignored_, should_ignore) != should_ignore)
-    set_readable_threshold(socket_.get(), should_ignore ? threshold : 1);
+  const auto threshold_bytes = static_cast<std::uint8_t>(should_ignore ? threshold : 1);
+  if (std::exchange(readable_threshold_bytes_, threshold_bytes) != threshold_bytes)
+    set_readable_threshold(socket_.get(), threshold_bytes);
 }
 
 wire::MutableBytes Connection::get_send_buffer() {

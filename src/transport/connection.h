@@ -136,8 +136,8 @@ class Connection {
   void update_readable_threshold(std::size_t max_frame_size);
 
   FileDescriptor socket_;
-  FileDescriptor early_close_socket_;  // See exit_order.h.
-  bool is_idle_record_ignored_ = false;
+  FileDescriptor early_close_socket_;                  // See exit_order.h.
+  std::uint8_t readable_threshold_bytes_ = 1;          // Above 1, an idle record wakes no reader.
   bool has_sent_record_ = false;                       // Until then, unsent_ holds the request or the reply.
   std::uint32_t full_record_bytes_ = kMaxRecordBytes;  // The size of the last full record that was received.
   std::unique_ptr<Authenticator::Registration> registration_;  // Destroyed before socket_.

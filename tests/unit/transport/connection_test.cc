@@ -20,8 +20,11 @@ bool is_readable(int socket) {
 
 class ConnectionReadinessTest : public SetupTest, public testing::WithParamInterface<Security> {
  protected:
-  // The sender's records are made over a socket pair, and the test forwards them over TCP.
-  void SetUp() override {
+  void SetUp() override { connect_sockets(0); }
+
+  // The sender's records are made over a socket pair, and the test forwards them over TCP. The last
+  // `late_byte_count` bytes of the first record arrive in a later read.
+  void connect_sockets(std::size_t late_byte_count) {
     const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
     sender_socket =
         unwrap_result(start_connect("127.0.0.1", unwrap_result(get_local_address(listener.get()))));
@@ -29,8 +32,14 @@ class ConnectionReadinessTest : public SetupTest, public testing::WithParamInter
     const Process from = create_process("daemon.3", GetParam());
     const Process to = create_process("daemon.4", GetParam());
     ASSERT_FALSE(is_next_dial_resumed(from, to));
-    write_socket(sender_socket.get(), dial.emplace(from, to).take_first_flight());
+    const std::string flight = dial.emplace(from, to).take_first_flight();
+    write_socket(sender_socket.get(), flight.substr(0, flight.size() - late_byte_count));
     Endpoint acceptor(to, ::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK), "");
+    if (late_byte_count > 0) {
+      ASSERT_TRUE(test::wait_until([&] { return is_readable(acceptor.socket); }));
+      ASSERT_EQ(acceptor.run_step(), State::needs_input);
+      write_socket(sender_socket.get(), flight.substr(flight.size() - late_byte_count));
+    }
     ASSERT_TRUE(test::wait_until(
         [&] { return acceptor.result.connection || acceptor.run_step() == State::established; }));
     receiver = std::move(acceptor.result.connection);
@@ -87,6 +96,12 @@ TEST_P(ConnectionReadinessTest, TheRestOfASplitRecordIsReadableAtEveryOffset) {
     EXPECT_EQ(receive_record_count(), 1);
   }
   EXPECT_FALSE(deliver_bytes(make_record(wire::kIdleFrameBytes)));
+}
+
+// The first record has the trailer of an encrypted one in both modes.
+TEST_P(ConnectionReadinessTest, SmallRecordIsReadableAfterASplitFirstRecord) {
+  ASSERT_NO_FATAL_FAILURE(connect_sockets(sizeof(AesGcm::Tag) + std::strlen("request")));
+  EXPECT_TRUE(deliver_bytes(make_record(wire::kIdleFrameBytes + 1)));
 }
 
 TEST_P(ConnectionReadinessTest, AnUnreadIdleRecordDoesNotTurnTheCloseIntoAReset) {
