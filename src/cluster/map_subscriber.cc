@@ -12,6 +12,12 @@ constexpr client::MonitorSelector::Timeouts kMonitorTimeouts{.silence = 2 * map:
                                                              .retry_delay = std::chrono::milliseconds(250)};
 // A follower that lags for longer than kLeaderContactTimeout stops answering.
 constexpr Duration kMaxMonitorLag = 5 * map::kLeaderContactTimeout;
+// Between the requests to two monitors for an awaited epoch. The fourth request reaches the majority of
+// seven.
+constexpr Duration kFurtherRequestDelay = std::chrono::milliseconds(200);
+static_assert(3 * kFurtherRequestDelay < std::chrono::seconds(1), "the bound for a delay by another's fault");
+// After its last request. It outlasts the failover from a monitor that has stopped answering.
+constexpr Duration kUpdateSourceLifetime = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -21,7 +27,14 @@ MapSubscriber::MapSubscriber(std::string name, std::string cluster_id,
     : name_(std::move(name)),
       cluster_id_(std::move(cluster_id)),
       host_(host),
-      selector_(monitor_names, first_monitor_index, kMonitorTimeouts) {}
+      selector_(monitor_names, first_monitor_index, kMonitorTimeouts),
+      monitor_names_(monitor_names),
+      update_source_index_(first_monitor_index % monitor_names.size()) {}
+
+void MapSubscriber::set_monitors(const std::vector<std::string>& names) {
+  selector_.set_monitors(names);
+  monitor_names_ = names;
+}
 
 MapSubscriber::Event MapSubscriber::handle_message(const std::string& monitor_name, const Message& message,
                                                    TimePoint now) {
@@ -44,6 +57,9 @@ Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monit
         ErrorCode::permission_denied,
         fmt::format(R"(its cluster_id is "{:.80}", expected "{}")", body.cluster_id(), cluster_id_));
   }
+  if (const auto contact = contacted_monitors_.find(monitor_name);
+      contact != contacted_monitors_.end() && contact->second.update_source_until && !body.has_update())
+    return Event{};
   record_answer(monitor_name);
   if (body.has_probe_message()) return Event{.probe_message = std::move(*body.mutable_probe_message())};
   if (body.has_refusal()) return Event{.history_error = body.refusal().reason()};
@@ -85,8 +101,8 @@ void MapSubscriber::handle_heartbeat(const std::string& monitor_name, const map:
 
   // Sessions stay open until a monitor answers, so an outage of all of them causes no repeated handshakes.
   std::erase_if(contacted_monitors_, [&](const auto& monitor) {
-    const std::string& name = monitor.first;
-    if (name == monitor_name) return false;
+    const auto& [name, contact] = monitor;
+    if (name == monitor_name || contact.update_source_until > now) return false;
     host_.close_monitor_session(name);
     selector_.handle_connection_change(name, false, now);
     return true;
@@ -112,6 +128,39 @@ void MapSubscriber::await_answer(Duration timeout, TimePoint now) {
   answer_deadline_ = now + timeout;
 }
 
+void MapSubscriber::await_epoch(MapEpoch epoch, TimePoint now) {
+  const MapEpoch own_epoch = host_.get_map().get_epoch();
+  // Without a map, each further monitor would send all of it.
+  if (epoch <= own_epoch || own_epoch == MapEpoch{}) return;
+  if (!epoch_wait_ || epoch_wait_->epoch <= own_epoch)
+    epoch_wait_ = EpochWait{.next_request_time = now + kFurtherRequestDelay};
+  epoch_wait_->epoch = std::max(epoch_wait_->epoch, epoch);
+  epoch_wait_->end_time = now + kMapEpochTimeout;
+}
+
+void MapSubscriber::continue_epoch_wait(TimePoint now) {
+  if (epoch_wait_->epoch <= host_.get_map().get_epoch() || now >= epoch_wait_->end_time ||
+      monitor_names_.size() == 1)
+    return epoch_wait_.reset();
+  epoch_wait_->next_request_time = now + kFurtherRequestDelay;
+  do {
+    update_source_index_ = (update_source_index_ + 1) % monitor_names_.size();
+  } while (monitor_names_[update_source_index_] == selector_.get_target());
+  const std::string& name = monitor_names_[update_source_index_];
+  // A former target keeps its role, because the subscriber returns to it if it answers first.
+  if (const auto [contact, is_new] = contacted_monitors_.try_emplace(name);
+      is_new || contact->second.update_source_until)
+    contact->second.update_source_until = now + kUpdateSourceLifetime;
+  send_subscription(name);
+}
+
+void MapSubscriber::send_subscription(const std::string& monitor_name) {
+  map::proto::MapMessage body;
+  body.mutable_subscription()->set_map_epoch(host_.get_map().get_epoch().value);
+  set_common_fields(body);
+  host_.send_to_monitor(monitor_name, map::encode_map_message(std::move(body)));
+}
+
 void MapSubscriber::record_answer(const std::string& monitor_name) {
   if (monitor_name != selector_.get_target()) return;
   answer_timeout_ = {};
@@ -129,6 +178,7 @@ void MapSubscriber::send_probe_message(std::string probe_message) {
 }
 
 bool MapSubscriber::poll_monitor_change(TimePoint now) {
+  if (epoch_wait_ && now >= epoch_wait_->next_request_time) continue_epoch_wait(now);
   if (now >= answer_deadline_) {
     selector_.expire_silence_timeout(now);
     answer_timeout_ *= 2;
@@ -158,9 +208,14 @@ void MapSubscriber::send_message(map::proto::MapMessage body, TimePoint now) {
   selector_.handle_request_sent(now);
   // A monitor whose answers are late may still pass statuses on, and under overload the handshakes with the
   // others can take longer than the leader waits.
-  const bool is_target_connected = contacted_monitors_[selector_.get_target()].is_connected;
+  MonitorContact& target = contacted_monitors_[selector_.get_target()];
+  target.update_source_until.reset();
   for (const auto& [name, contact] : contacted_monitors_) {
-    if (name != selector_.get_target() && (is_target_connected || !contact.is_connected)) continue;
+    if (contact.update_source_until) {
+      if (contact.is_connected) send_subscription(name);  // A renewal, which also confirms its updates.
+      continue;
+    }
+    if (name != selector_.get_target() && (target.is_connected || !contact.is_connected)) continue;
     if (body.has_status()) body.mutable_status()->set_echoed_time_ms(contact.heartbeat_time_ms);
     host_.send_to_monitor(name, map::encode_map_message(body));
   }

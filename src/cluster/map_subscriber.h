@@ -3,6 +3,11 @@
 // The owner sends one message each second, and the monitor answers with a heartbeat and the missing epochs.
 // Each message carries the cluster's ID and the digest of the latest epoch, so neither another cluster nor
 // one that has lost epochs can extend this map. Sans-I/O, and owned by one thread.
+//
+// A failover takes seconds, and a monitor that is paused, cut off or behind cannot tell that it lacks an
+// epoch. So while the process waits for one, it also subscribes at further monitors, one after another. Those
+// only supply updates. Any peer can name an epoch that does not exist, and that must neither move the
+// statuses to another monitor nor cause repeated handshakes.
 #pragma once
 
 #include <cstdint>
@@ -71,11 +76,12 @@ class MapSubscriber {
   void handle_refused_dial(const std::string& monitor_name);
 
   // Precondition: `names` is not empty.
-  void set_monitors(const std::vector<std::string>& names) { selector_.set_monitors(names); }
-  // Returns true if it has changed its monitor. The owner then sends its message at once.
+  void set_monitors(const std::vector<std::string>& names);
+  // Does what is due. Returns true if it has changed its monitor. The owner then sends its message at once.
   [[nodiscard]] bool poll_monitor_change(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return std::min(selector_.get_next_deadline().value_or(TimePoint::max()), answer_deadline_);
+    return std::min({selector_.get_next_deadline().value_or(TimePoint::max()), answer_deadline_,
+                     epoch_wait_ ? epoch_wait_->next_request_time : TimePoint::max()});
   }
 
   // `body` holds a status or a subscription.
@@ -86,15 +92,27 @@ class MapSubscriber {
   // Changes the monitor unless it sends anything within `timeout`. Each further one that does not accept a
   // connection gets twice as long as the previous.
   void await_answer(Duration timeout, TimePoint now);
+  // Asks further monitors until the map has `epoch`, for at most kMapEpochTimeout after the last call.
+  void await_epoch(MapEpoch epoch, TimePoint now);
 
  private:
   struct MonitorContact {
     std::uint64_t heartbeat_time_ms = 0;  // From its latest heartbeat.
     bool is_connected = false;
+    // Set if the monitor only supplies updates: its session stays open at least until this time.
+    std::optional<TimePoint> update_source_until;
+  };
+
+  struct EpochWait {
+    MapEpoch epoch;
+    TimePoint next_request_time;
+    TimePoint end_time;
   };
 
   [[nodiscard]] Result<Event> handle_body(const std::string& monitor_name, map::proto::MapMessage body,
                                           TimePoint now);
+  void continue_epoch_wait(TimePoint now);
+  void send_subscription(const std::string& monitor_name);
   void record_answer(const std::string& monitor_name);
   void set_common_fields(map::proto::MapMessage& body) const;
   void handle_heartbeat(const std::string& monitor_name, const map::proto::Heartbeat& heartbeat,
@@ -104,6 +122,9 @@ class MapSubscriber {
   std::string cluster_id_;
   SubscriberHost& host_;
   client::MonitorSelector selector_;
+  std::vector<std::string> monitor_names_;
+  std::size_t update_source_index_;  // In monitor_names_, of the last one that an EpochWait has asked.
+  std::optional<EpochWait> epoch_wait_;
   std::map<std::string, MonitorContact> contacted_monitors_;  // The monitors that have a session.
   TimePoint answer_deadline_ = TimePoint::max();
   Duration answer_timeout_{};  // 0 if the target has answered since await_answer.
