@@ -141,7 +141,7 @@ struct CallTag {
 };
 }  // namespace detail
 
-// How long a received message waits for its min_map_epoch.
+// How long a received message waits for its min_map_epoch. The wait for on_map_change has no timeout.
 inline constexpr std::chrono::seconds kMapEpochTimeout{4};
 
 struct Message {

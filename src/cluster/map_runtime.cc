@@ -94,32 +94,35 @@ bool MapRuntime::is_blocklisted(std::string_view client_id) const {
   return map_.get_blocklist().find_entry(client_id) != nullptr;
 }
 
-// A client gets every epoch at once. A daemon would get one that is not urgent only with the answer to its
-// next status.
 void MapRuntime::fetch_map_epoch(MapEpoch epoch) {
-  if (process_config_.messenger.is_client) return;
   {
     const std::lock_guard lock(mutex_);
-    if (epoch <= map_.get_epoch()) return;
+    // A client can receive a message before monitor_messenger_ exists.
+    if (epoch <= map_.get_epoch() || (process_config_.messenger.is_client && !reported_epoch_)) return;
     awaited_epoch_ = std::max(awaited_epoch_, epoch);
     if (std::exchange(is_epoch_request_scheduled_, true)) return;
   }
   post_protocol_task([this] { request_awaited_epoch(); });
 }
 
-// The monitor then pushes each epoch until the daemon's next status, so one that lags needs no second
-// request.
 void MapRuntime::request_awaited_epoch() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_epoch_request_scheduled_ = std::exchange(awaited_epoch_, {}) > map_.get_epoch();
-    if (!is_epoch_request_scheduled_) return;
+  std::unique_lock lock(mutex_);
+  const MapEpoch epoch = std::exchange(awaited_epoch_, {});
+  is_epoch_request_scheduled_ = epoch > map_.get_epoch();
+  if (!is_epoch_request_scheduled_) return;
+  lock.unlock();
+  // A client gets every epoch at once. A daemon would get one that is not urgent only with the answer to its
+  // next status. After this request, the monitor pushes each epoch until then.
+  if (!process_config_.messenger.is_client) {
+    map::proto::MapMessage body;
+    body.mutable_subscription()->set_map_epoch(map_.get_epoch().value);
+    get_subscriber().send_request(std::move(body));
   }
-  map::proto::MapMessage body;
-  body.mutable_subscription()->set_map_epoch(map_.get_epoch().value);
-  get_subscriber().send_request(std::move(body));
-  monitor_messenger_->schedule_task(Clock::now() + kEpochRequestInterval,
-                                    [this] { request_awaited_epoch(); });
+  get_subscriber().await_epoch(epoch, Clock::now());
+  monitor_messenger_->schedule_task(Clock::now() + kEpochRequestInterval, [this] {
+    request_awaited_epoch();
+    run_protocol();
+  });
 }
 
 Result<void> MapRuntime::wait_for_map_epoch(MapEpoch epoch, Duration timeout) {
@@ -307,6 +310,7 @@ void MapRuntime::check_monitor_refusal(const SessionStatus& status) {
 }
 
 void MapRuntime::stop_messengers() {
+  if (messenger_) detail::MapAccess::stop_following_map(*messenger_);
   fail_waits({ErrorCode::shutting_down, process_config_.messenger.name + " has shut down"});
   if (monitor_messenger_) monitor_messenger_->shutdown();
   if (messenger_) messenger_->shutdown();
@@ -436,6 +440,7 @@ Result<MapChanges> MapRuntime::apply_map_update(const map::proto::MapUpdate& upd
 }
 
 void MapRuntime::queue_map_changes(const MapChanges& changes) {
+  detail::MapAccess::set_received_map_epoch(*messenger_, map_.get_epoch());
   if (!on_map_change_) detail::MapAccess::set_map_epoch(*messenger_, map_.get_epoch());
   const auto entries = on_map_change_ ? map::decode_rows(changes.rows) : std::vector<map::MapEntry>();
   std::unique_lock lock(mutex_);

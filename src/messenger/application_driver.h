@@ -12,11 +12,21 @@ namespace seqlink::detail {
 // Whether the calling thread runs handlers, or is attached to a shard whose handlers would wait for it.
 [[nodiscard]] bool is_waiting_forbidden();
 
+// What the drivers of one messenger share. One thread can run several shards, so only the last shard to
+// finish waits for closing connections, for those of all.
+struct ApplicationShutdown {
+  transport::ClosingConnections closing_connections;
+  std::atomic<std::size_t> unfinished_shard_count = 0;
+};
+
 // The functions that run handlers are noexcept, so an exception ends the process, as on a library thread.
 // Unwinding would leave a round half finished, and get_running_delivery() dangling.
 class ApplicationDriver {
  public:
-  explicit ApplicationDriver(Shard& shard) : shard_(shard) { shard_.start_timers(); }
+  ApplicationDriver(Shard& shard, ApplicationShutdown& shutdown) : shard_(shard), shutdown_(shutdown) {
+    shard_.start_timers();
+    ++shutdown_.unfinished_shard_count;
+  }
 
   // Returns false if a thread is attached already.
   [[nodiscard]] bool try_attach_thread();
@@ -37,6 +47,7 @@ class ApplicationDriver {
   enum class State : std::uint8_t { running, finishing, finished };
 
   Shard& shard_;
+  ApplicationShutdown& shutdown_;
   // Owned by the attached thread.
   std::optional<RunQueueDelayReader> delay_reader_;
   CpuShortageDetector shortage_detector_;

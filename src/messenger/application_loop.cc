@@ -63,6 +63,9 @@ void ApplicationDriver::try_finish_shard() noexcept {
     const Shard::DispatchScope dispatch_scope(shard_);
     shard_.finish_sessions();
   }
+  shutdown_.closing_connections.take_connections(shard_.get_closing_connections());
+  if (--shutdown_.unfinished_shard_count == 0) shutdown_.closing_connections.finish_connections();
+  shard_.mark_finished();
   const MutexLock lock(mutex_);
   state_ = State::finished;
   condition_.notify_all();

@@ -15,6 +15,11 @@ class MapAccess {
 
   // Lets peers send messages with a min_map_epoch. Call it in Handlers::on_start.
   static void follow_map(Messenger& messenger, EpochFetcher fetch_epoch);
+  // From now on, is_fenced is true for every client, because no later fence would reach its requests.
+  // Messenger::shutdown does this too.
+  static void stop_following_map(Messenger& messenger);
+  // The messages that wait for `epoch` or an earlier one no longer time out. Epochs must not decrease.
+  static void set_received_map_epoch(Messenger& messenger, MapEpoch epoch);
   // Dispatches the messages that wait for `epoch` or an earlier one.
   static void set_map_epoch(Messenger& messenger, MapEpoch epoch);
   // When this returns, the added clients' sessions are fenced, and new ones are refused.

@@ -19,6 +19,12 @@ class MapEpochSource {
   [[nodiscard]] std::optional<MapEpoch> get_epoch() const {
     return fetch_epoch_ ? std::optional(epoch_.load()) : std::nullopt;
   }
+  // The process has this epoch, although on_map_change may not have seen it yet.
+  [[nodiscard]] MapEpoch get_received_epoch() const { return received_epoch_; }
+  void set_received_epoch(MapEpoch epoch) { received_epoch_ = epoch; }
+  // Whether the process has followed the map, and no longer learns of its changes.
+  [[nodiscard]] bool has_stopped_following() const { return has_stopped_following_; }
+  void stop_following() { has_stopped_following_ = fetch_epoch_ != nullptr; }
   void fetch_epoch(MapEpoch epoch) const {
     if (fetch_epoch_) fetch_epoch_(epoch);
   }
@@ -28,6 +34,8 @@ class MapEpochSource {
 
  private:
   MapAccess::EpochFetcher fetch_epoch_;
+  std::atomic<bool> has_stopped_following_ = false;
+  std::atomic<MapEpoch> received_epoch_;
   std::atomic<MapEpoch> epoch_;  // Changes only under mutex_.
   Mutex mutex_;                  // No other mutex is taken under it.
   std::vector<std::weak_ptr<flow::WakeupHandler>> waiters_ ABSL_GUARDED_BY(mutex_);

@@ -173,6 +173,8 @@ void PeerLink::queue_events(bool wakes_waiters) {
   if (deadline_ != TimePoint::min() && !is_transmit_queued_)
     set_deadline(std::min(deadline_, peer_.get_next_deadline()));
   if (const auto time = peer_.take_wakeup_time()) shard_.schedule_wakeup(shared_from_this(), *time);
+  if (peer_.has_ended_holds()) [[unlikely]]
+    shard_.queue_ended_holds(peer_.take_ended_holds());
   if (!is_dispatch_queued_ && needs_regular_turn()) {
     shard_.queue_dispatch(shared_from_this());
     is_dispatch_queued_ = true;

@@ -112,9 +112,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
     return session.key_fingerprints;
   }
 
-  [[nodiscard]] bool is_fenced(const SessionHandle& session) const {
-    return is_blocklisted_ || session.has_revoked_key;
-  }
+  [[nodiscard]] bool is_fenced(const SessionHandle& session) const;
 
   // For SendBatch.
   void transmit_batch();
@@ -154,6 +152,16 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void handle_wakeup(TimePoint now);
 
  private:
+  // What the transmit queues of other shards hold of this link. Each shard queues the link by itself, because
+  // a handler can keep any other one from its flush.
+  struct ForeignTransmitter final : Transmitter {
+    explicit ForeignTransmitter(PeerLink& owner) : link(owner) {}
+    [[nodiscard]] Outcome transmit_queued(bool is_io_thread) override;
+
+    PeerLink& link;
+    const Shard* queuing_shard = nullptr;  // The last one, until any of them sends. Guarded by link.mutex_.
+  };
+
   std::shared_ptr<session::SessionState> create_session() override;
   void start_dial(Duration delay, bool is_urgent) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<session::DialedConnection> dial_now() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -176,6 +184,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   }
   session::ProbeTimers* get_probe_timers() override { return &shard_.get_probe_timers(); }
   std::optional<MapEpoch> get_map_epoch() const override;
+  MapEpoch get_received_map_epoch() const override;
   void fetch_map_epoch(MapEpoch known_epoch, MapEpoch awaited_epoch) override
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void schedule_wakeup() override;
@@ -220,7 +229,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   std::atomic<bool> is_blocklisted_ = false;  // Permanent: a client has one link for each session.
 
   // A submission changes only these two, so they have cache lines of their own.
-  alignas(64) bool is_transmit_queued_ ABSL_GUARDED_BY(mutex_) = false;
+  alignas(64) bool is_transmit_queued_ ABSL_GUARDED_BY(mutex_) = false;  // In the queue of shard_.
   mutable PeerMutex mutex_{&peer_};  // Also guards each open LinkConnection.
 
   alignas(64) Mutex send_mutex_ ABSL_ACQUIRED_AFTER(mutex_);
@@ -240,6 +249,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   std::uint64_t socket_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   session::Peer peer_ ABSL_GUARDED_BY(mutex_);
 
+  ForeignTransmitter foreign_transmitter_{*this};
   LinkConnections connections_ ABSL_GUARDED_BY(mutex_);
   session::ConnectionId last_connection_id_ ABSL_GUARDED_BY(mutex_);
   // Those that have had a connection. A worker can hold a request of one that has ended.

@@ -108,6 +108,14 @@ Transmitter::Outcome PeerLink::transmit_queued(bool is_io_thread) {
   return outcome;
 }
 
+Transmitter::Outcome PeerLink::ForeignTransmitter::transmit_queued(bool is_io_thread) {
+  const PeerLock lock(link.mutex_);
+  const Outcome outcome = link.write_records(is_io_thread ? Writer::io_thread : Writer::loop);
+  queuing_shard = nullptr;
+  link.queue_events();
+  return outcome;
+}
+
 // The only function that writes a session's frames. The analysis cannot follow a mutex that a callback
 // releases.
 Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFETY_ANALYSIS {
@@ -179,9 +187,14 @@ void PeerLink::finish_refusal() {
 }
 
 void PeerLink::queue_transmit(Shard& shard) {
-  if (is_transmit_queued_ || !peer_.has_output()) return;
-  is_transmit_queued_ = true;
-  shard.queue_transmit(shared_from_this());
+  if (&shard == &shard_) {
+    if (is_transmit_queued_ || !peer_.has_output()) return;
+    is_transmit_queued_ = true;
+    shard.queue_transmit(shared_from_this());
+  } else if (foreign_transmitter_.queuing_shard != &shard && peer_.has_output()) {
+    foreign_transmitter_.queuing_shard = &shard;
+    shard.queue_transmit({shared_from_this(), &foreign_transmitter_});
+  }
 }
 
 // Sends before the session or the connection closes, after which no other thread would.

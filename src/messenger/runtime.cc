@@ -113,7 +113,7 @@ Result<void> Runtime::add_shard() {
       std::make_unique<Shard>(shards_.size() % config_.dispatch_threads, std::move(*poller), handlers_,
                               config_, groups_[group_index]->peer_settings, probe_results_);
   if (config_.application_loops && group_index == 0) {
-    added.application_driver = std::make_unique<ApplicationDriver>(*added.shard);
+    added.application_driver = std::make_unique<ApplicationDriver>(*added.shard, application_shutdown_);
   } else {
     auto stall_timer = StallTimer::create_descriptor();
     SEQLINK_RETURN_IF_ERROR(stall_timer);
@@ -155,6 +155,7 @@ bool Runtime::has_shard(const Shard& shard) const {
 bool Runtime::shutdown() {
   // Before the stop, so that of this caller and an on_reset that it causes, this one waits.
   const ShutdownWait wait(*this);
+  map_epoch_source_.stop_following();
   resolver_.stop_resolving();
   {
     const MutexLock lock(table_mutex_);
@@ -184,8 +185,6 @@ void Runtime::finish_shutdown() {
   for (const DrivenShard& entry : shards_) {
     if (entry.threads) entry.threads->join_threads();
   }
-  // No later fence would reach the requests that workers hold, and a successor can start after this returns.
-  if (map_epoch_source_.get_epoch()) fence_all_clients();
   // Only now, because a shard that runs can queue a link on another one.
   for (const DrivenShard& entry : shards_) entry.shard->release_resources();
   handlers_ = {};

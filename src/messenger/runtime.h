@@ -156,6 +156,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   Handlers handlers_;                                    // Cleared by shutdown, after the threads have ended.
   std::vector<std::unique_ptr<PeerGroupState>> groups_;  // The default group, then config_.peer_groups.
   session::ProbeResults probe_results_;
+  ApplicationShutdown application_shutdown_{transport::ClosingConnections(config_.handshake_timeout)};
   std::vector<DrivenShard> shards_;  // dispatch_threads for each of groups_.
   std::unique_ptr<transport::Connector> connector_;
   transport::HandshakeWorkers disk_worker_{"seqlink-disk", 1};  // So that the connector waits for no fsync.

@@ -9,6 +9,14 @@ void MapAccess::follow_map(Messenger& messenger, EpochFetcher fetch_epoch) {
   messenger.runtime_->get_map_epoch_source().set_fetcher(std::move(fetch_epoch));
 }
 
+void MapAccess::stop_following_map(Messenger& messenger) {
+  messenger.runtime_->get_map_epoch_source().stop_following();
+}
+
+void MapAccess::set_received_map_epoch(Messenger& messenger, MapEpoch epoch) {
+  messenger.runtime_->get_map_epoch_source().set_received_epoch(epoch);
+}
+
 void MapAccess::set_map_epoch(Messenger& messenger, MapEpoch epoch) {
   messenger.runtime_->get_map_epoch_source().set_epoch(epoch);
 }
@@ -79,6 +87,11 @@ bool Runtime::is_key_revoked(const std::string& key_fingerprint) const {
   return revoked_keys_.contains(key_fingerprint);
 }
 
+bool PeerLink::is_fenced(const SessionHandle& session) const {
+  return is_blocklisted_ || session.has_revoked_key ||
+         (runtime_->get_map_epoch_source().has_stopped_following() && !get_client_id(get_name()).empty());
+}
+
 void PeerLink::fence_client(ResetReason reason) {
   is_blocklisted_ = true;
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
@@ -134,6 +147,10 @@ void PeerLink::apply_revocations() {
 
 std::optional<MapEpoch> PeerLink::get_map_epoch() const {
   return runtime_->get_map_epoch_source().get_epoch();
+}
+
+MapEpoch PeerLink::get_received_map_epoch() const {
+  return runtime_->get_map_epoch_source().get_received_epoch();
 }
 
 void PeerLink::fetch_map_epoch(MapEpoch known_epoch, MapEpoch awaited_epoch) {

@@ -119,6 +119,25 @@ void Shard::queue_transmit(std::shared_ptr<Transmitter> link) {
   poller_.wake_waiter();
 }
 
+void Shard::queue_ended_holds(session::Holds holds) {
+  {
+    const MutexLock lock(mutex_);
+    std::ranges::move(holds, std::back_inserter(ended_holds_));
+    if (has_ended_holds_.exchange(true) || polled_shard == this) return;
+  }
+  poller_.wake_waiter();
+}
+
+// The end of a hold updates its source's link, which can return further ones.
+void Shard::destroy_ended_holds() {
+  while (has_ended_holds_) {
+    session::Holds holds;  // Destroyed after the lock is released.
+    const MutexLock lock(mutex_);
+    holds.swap(ended_holds_);
+    has_ended_holds_ = false;
+  }
+}
+
 void Shard::queue_wakeup(std::shared_ptr<PeerLink> link) {
   {
     const MutexLock lock(mutex_);

@@ -83,12 +83,15 @@ class Shard {
   void wait_for_work();
   // `stall_timer` may be null.
   void dispatch_events(TimePoint now, StallTimer* stall_timer);
-  // After request_stop: resets the sessions, dispatches the notices and waits for the closing connections.
+  // After request_stop, in this order. The first resets the sessions and dispatches the notices. Between the
+  // two, the driver waits for the closing connections.
   void finish_sessions();
+  void mark_finished();
   // Returns the shard that sends what this thread queues on a link of `owner`, or null if the thread must
-  // send it at once.
+  // send it at once. The standby thread sends for a long handler: a system call for each message would make
+  // that handler several times longer, and the next one longer still.
   [[nodiscard]] Shard* choose_transmitter(Shard& owner) {
-    if (is_standby_active() && may_miss_flush()) return nullptr;
+    if (is_standby_active() && config_.separate_handler_thread) return nullptr;
     return &owner == this ? this : choose_foreign_transmitter(owner);
   }
   // Whether this thread may use the SubmissionQueues of the links of `owner`.
@@ -112,7 +115,7 @@ class Shard {
   // No further message or task is dispatched after the running handler.
   void request_stop();
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
-  // Whether finish_sessions has returned.
+  // Whether mark_finished has run.
   [[nodiscard]] bool is_finished();
   // Joins the I/O threads, and destroys the links and tasks. Precondition: no thread runs a step.
   void release_resources();
@@ -120,7 +123,8 @@ class Shard {
   void queue_dispatch(std::shared_ptr<PeerLink> link);
   // Makes the link send at the next flush, so that its acks and messages share a record.
   void queue_transmit(std::shared_ptr<Transmitter> link);
-  // The polling thread runs both of these, so they wait for no handler.
+  // The polling thread runs these three, so they wait for no handler.
+  void queue_ended_holds(session::Holds holds);
   void queue_wakeup(std::shared_ptr<PeerLink> link);
   void schedule_wakeup(std::shared_ptr<PeerLink> link, TimePoint time);
   // Destroys a closed connection once no epoll event can refer to it.
@@ -135,6 +139,7 @@ class Shard {
   [[nodiscard]] std::size_t get_index() const { return index_; }
   [[nodiscard]] transport::Poller& get_poller() { return poller_; }
   [[nodiscard]] const session::PeerSettings& get_peer_settings() const { return peer_settings_; }
+  [[nodiscard]] transport::ClosingConnections& get_closing_connections() { return closing_connections_; }
   [[nodiscard]] LinkTable& get_link_table() { return link_table_; }
   [[nodiscard]] session::ProbeTimers& get_probe_timers() { return probe_timers_; }
   // The links have been told of any pause of this process before that time.
@@ -155,11 +160,8 @@ class Shard {
   void wake_dispatch_thread();
   [[nodiscard]] TimePoint begin_sleep(TimePoint deadline);
   [[nodiscard]] Task take_task(TaskKey key);
-  // Whether the running handler may be blocked. A round that is merely long keeps batching its sends, or it
-  // would cost a system call for each, and make the next round longer still.
-  [[nodiscard]] bool may_miss_flush() const {
-    return config_.separate_handler_thread || handler_serial_ == stalled_serial_;
-  }
+  // Takes the mutexes of links.
+  void destroy_ended_holds();
   // Whether handlers have kept the dispatch thread from a flush for `delay`.
   [[nodiscard]] bool is_flush_delayed(Duration delay) const;
 
@@ -202,6 +204,7 @@ class Shard {
   const session::PeerSettings& peer_settings_;
   std::atomic<bool> is_standby_active_ = false;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_ended_holds_ = false;  // Changes only under mutex_.
   std::atomic<std::uint64_t> dispatch_phase_ = 0;
   std::atomic<TimePoint> flushed_at_{};  // Or the start of the dispatch phase, if that is later.
   std::atomic<std::uint64_t> stalled_serial_ = 0;
@@ -239,6 +242,7 @@ class Shard {
   Links ready_ ABSL_GUARDED_BY(mutex_);
   Links woken_ ABSL_GUARDED_BY(mutex_);
   std::multimap<TimePoint, std::shared_ptr<PeerLink>> timed_wakeups_ ABSL_GUARDED_BY(mutex_);
+  session::Holds ended_holds_ ABSL_GUARDED_BY(mutex_);
   LinkConnections retired_ ABSL_GUARDED_BY(mutex_);
   TaskQueue tasks_ ABSL_GUARDED_BY(mutex_);
   // The minimum while the dispatch thread is awake.

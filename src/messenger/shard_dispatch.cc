@@ -57,12 +57,14 @@ void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer) {
     now = dispatch_turn(std::move(link), Turn::regular, now);
   }
   dispatching_.clear();
+  const TimePoint tasks_started_at = now;
   for (const TaskKey key : due_tasks_) {
     // An earlier handler or task of this phase may have cancelled it.
     if (Task task = take_task(key); task && !is_stopping_) run_handler(task);
     now = flush_output_if_due(Clock::now());
   }
   due_tasks_.clear();
+  turn_allocator_.record_task_time(now - tasks_started_at);
   // A backlog that has begun in this round has had its slice.
   for (const TimePoint deadline = turn_allocator_.get_backlog_deadline(now);
        !backlogged_.empty() && (std::exchange(has_old_backlog, false) || now < deadline) && !is_stopping_;)
@@ -153,12 +155,15 @@ void Shard::finish_sessions() {
   is_batching_ = false;
   const Links links = link_table_.list_links();
   for (const auto& link : links) link->change_identity(std::nullopt, ResetReason::shutdown);
+  destroy_ended_holds();
   for (const auto& link : links) {
     bool needs_backlog_turn = false;
     while (auto event = link->take_event(Turn::backlog, false, needs_backlog_turn))
       run_handler([&] { dispatch_event(handlers_, *event); });
   }
-  closing_connections_.finish_connections();
+}
+
+void Shard::mark_finished() {
   const MutexLock lock(mutex_);
   is_finished_ = true;
   poller_.wake_waiter();

@@ -78,6 +78,7 @@ std::size_t Shard::poll_sockets(TimePoint deadline) {
   if (now >= next_wakeup_at_.load()) handle_timed_wakeups(now);
   probe_timers_.expire_timers(now);
   closing_connections_.update_connections(now);
+  if (has_ended_holds_) destroy_ended_holds();
   polled_shard = nullptr;
   return events.size();
 }

@@ -45,6 +45,8 @@ void ShardThreads::run_dispatch_loop() {
     shard_.dispatch_events(now, stall_timer);
   }
   shard_.finish_sessions();
+  shard_.get_closing_connections().finish_connections();
+  shard_.mark_finished();
   stall_timer_.wake_waiter();
 }
 

@@ -26,23 +26,29 @@ class TurnAllocator {
   static constexpr Duration kShortTimeSlice = std::chrono::microseconds(100);
   // A link's channels alternate, so this reaches the message beside a flooded channel.
   static constexpr std::uint32_t kMinShortTurnEventCount = 2;
+  // Longer tasks have probably blocked, and new messages have then waited for long enough.
+  static constexpr Duration kMaxTaskTime = std::chrono::milliseconds(250);
 
   void record_regular_turn() { ++regular_turn_count_; }
+  // Of all tasks of the round.
+  void record_task_time(Duration duration) { task_time_ = std::min(duration, kMaxTaskTime); }
   // A regular turn of that duration has left a backlog, so it was no other work.
   void record_new_backlog(Duration duration) { round_started_at_ += duration; }
   // Call after a round's other work. Backlog turns may start until the result, and the first one always does.
   [[nodiscard]] TimePoint get_backlog_deadline(TimePoint now) const {
     // A sleep or a delay of the thread itself is no work.
-    return now + std::min(now - round_started_at_, regular_turn_count_ * kTimeSlice);
+    return now + std::min(now - round_started_at_, regular_turn_count_ * kTimeSlice + task_time_);
   }
   void end_round(TimePoint now) {
     round_started_at_ = now;
     regular_turn_count_ = 0;
+    task_time_ = {};
   }
 
  private:
   TimePoint round_started_at_;
   Duration::rep regular_turn_count_ = 0;
+  Duration task_time_{};
 };
 
 }  // namespace seqlink::detail

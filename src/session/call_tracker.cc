@@ -13,13 +13,15 @@ Completions& use_completions(SessionState& session) {
   return *session.completions;
 }
 
-void return_hold(SessionState& session, std::shared_ptr<void>& hold) {
-  if (hold) use_completions(session).holds.push_back(std::move(hold));
+void end_hold(SessionState& session, std::shared_ptr<void>& hold) {
+  if (hold) use_completions(session).ended_holds.push_back(std::move(hold));
 }
 
+// For a message that will not be sent.
 void return_holds(SessionState& session, DeferralHolds& holds) {
-  return_hold(session, holds.pause);
-  return_hold(session, holds.confirmation);
+  for (std::shared_ptr<void>* hold : {&holds.pause, &holds.confirmation}) {
+    if (*hold) use_completions(session).holds.push_back(std::move(*hold));
+  }
 }
 
 // `reply_time` is the maximum if no reply has arrived.
@@ -294,7 +296,8 @@ bool CallTracker::try_accept_deferred_messages(SessionState& session, Channel ch
     if (!sequence) break;
     session.update_flush_targets(entry, *sequence);
     flow_.release_deferred(session, entry.message);
-    return_holds(session, entry.holds);
+    end_hold(session, entry.holds.pause);
+    end_hold(session, entry.holds.confirmation);
     queue.call_count -= session.deferrals->calls.erase(id);
     if (queue.refusal_ticket != 0 && entry.ticket >= queue.refusal_ticket) {
       queue.refusal_ticket = 0;
@@ -316,7 +319,7 @@ void CallTracker::update_stuck_calls(SessionState& session, Channel channel) {
   auto entry = queue.messages.end();
   while (entry != queue.messages.begin() && std::prev(entry)->ticket > queue.unpaused_ticket) --entry;
   for (; entry != queue.messages.end(); ++entry) {
-    if (is_deferred_call(*entry)) return_hold(session, entry->holds.pause);
+    if (is_deferred_call(*entry)) end_hold(session, entry->holds.pause);
   }
   queue.unpaused_ticket = session.last_deferral_ticket;
   // Each call also holds its source, so a long queue is a shortage in the inboxes of the sources' sessions.

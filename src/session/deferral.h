@@ -10,7 +10,7 @@
 namespace seqlink::session {
 
 // What a deferred message holds of the received message for which it was sent, which belongs to another Peer.
-// A Peer never destroys a hold. It returns each one in an event, and the host ends it without a lock.
+// A Peer never destroys a hold. It returns each one in its Completions, and the host ends it without a lock.
 struct DeferralHolds {
   std::shared_ptr<void> pause;         // Of that message's channel.
   std::shared_ptr<void> confirmation;  // Delays that message's release.
@@ -60,12 +60,15 @@ struct FailedCall {
   bool is_never_sent = false;  // The host then calls Peer::finish_withdrawal after the callback.
 };
 
+using Holds = std::vector<std::shared_ptr<void>>;
+
 // The host runs the callbacks in order, and then ends the holds.
 struct Completions {
   std::vector<FailedCall> failed_calls;
-  std::vector<std::shared_ptr<void>> holds;
+  Holds holds;        // Of messages that were not sent. The application must first learn of that.
+  Holds ended_holds;  // These need no handler before their end.
 
-  [[nodiscard]] bool is_empty() const { return failed_calls.empty() && holds.empty(); }
+  [[nodiscard]] bool is_empty() const { return failed_calls.empty() && holds.empty() && ended_holds.empty(); }
 };
 
 }  // namespace seqlink::session

@@ -20,8 +20,10 @@ class MapEpochWait {
   [[nodiscard]] bool is_ahead(const Message& message) const {
     return is_active() && message.min_map_epoch > known_epoch_;
   }
-  [[nodiscard]] bool has_expired(Milliseconds arrival_time) const {
-    return std::chrono::milliseconds(time_ - arrival_time) > kMapEpochTimeout;
+  // The wait for the process's own on_map_change has no timeout.
+  [[nodiscard]] bool has_expired(const Message& message, Milliseconds arrival_time) const {
+    return message.min_map_epoch > received_epoch_ &&
+           std::chrono::milliseconds(time_ - arrival_time) > kMapEpochTimeout;
   }
   [[nodiscard]] MapEpoch get_awaited_epoch() const { return awaited_epoch_; }
 
@@ -30,7 +32,11 @@ class MapEpochWait {
     awaited_epoch_ = std::max(awaited_epoch_, min_map_epoch);
     return time_;
   }
-  void set_known_epoch(MapEpoch epoch) { known_epoch_ = epoch; }
+  // See PeerHost::get_map_epoch and PeerHost::get_received_map_epoch.
+  void set_epochs(MapEpoch known_epoch, MapEpoch received_epoch) {
+    known_epoch_ = known_epoch;
+    received_epoch_ = received_epoch;
+  }
   void handle_tick(Duration elapsed, bool has_undispatched_message) {
     if (!has_undispatched_message) awaited_epoch_ = {};
     if (is_active()) time_ += static_cast<Milliseconds>(elapsed / std::chrono::milliseconds(1));
@@ -39,6 +45,7 @@ class MapEpochWait {
  private:
   MapEpoch awaited_epoch_;  // No undispatched message needs a later one.
   MapEpoch known_epoch_;
+  MapEpoch received_epoch_;
   Milliseconds time_ = 0;
 };
 

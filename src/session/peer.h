@@ -58,6 +58,13 @@ class Peer {
   [[nodiscard]] bool has_event() const;
   // Precondition: has_event(), and the previous event's handler has returned.
   [[nodiscard]] Event take_event();
+  // Completions::ended_holds, ahead of their event, so that a blocked handler does not delay them.
+  [[nodiscard]] bool has_ended_holds() const {
+    const SessionState* session = context_.session.get();
+    return session != nullptr && session->completions && !session->completions->ended_holds.empty();
+  }
+  // Precondition: has_ended_holds().
+  [[nodiscard]] Holds take_ended_holds();
   // Called once for each message event, when the application has finished with it.
   void release_message(SessionState& session, Channel channel, SequenceNumber sequence,
                        ReleasedBy released_by = ReleasedBy::handler);
@@ -182,6 +189,7 @@ class Peer {
   // keeps the connection for the next identity, and with an `identity` also a session that has not opened.
   void change_identity(std::optional<Identity> identity, ResetReason reason, TimePoint now) {
     connections_.change_identity(identity, reason, now);
+    if (reason == ResetReason::shutdown) discard_ended_sessions_messages();
   }
   [[nodiscard]] ConnectionId get_active_connection() const { return connections_.get_active().id; }
   [[nodiscard]] Incarnation get_known_incarnation() const { return connections_.get_peer_incarnation(); }

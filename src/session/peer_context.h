@@ -83,7 +83,7 @@ struct PeerContext {
   void update_epoch_wait(MapEpochWait& wait) const {
     if (!wait.is_active()) return;
     const MapEpoch epoch = host.get_map_epoch().value_or(MapEpoch{});
-    wait.set_known_epoch(epoch);
+    wait.set_epochs(epoch, host.get_received_map_epoch());
     if (wait.is_active()) host.fetch_map_epoch(epoch, wait.get_awaited_epoch());
   }
 

@@ -47,6 +47,13 @@ bool Peer::has_event() const {
              [this](const ChannelState& channel) { return flow_.may_dispatch(channel); });
 }
 
+Holds Peer::take_ended_holds() {
+  std::unique_ptr<Completions>& completions = context_.session->completions;
+  Holds holds = std::exchange(completions->ended_holds, {});
+  if (completions->is_empty()) completions.reset();
+  return holds;
+}
+
 Event Peer::take_event() {
   const bool has_ended = !sessions_.get_ended_sessions().empty();
   Event event{.session = has_ended ? sessions_.get_ended_sessions()[0] : context_.session};

@@ -70,6 +70,8 @@ class PeerHost : public Dialer, public flow::WakeupHandler {
   [[nodiscard]] virtual ProbeTimers* get_probe_timers() { return nullptr; }
   // The epoch up to which messages may be dispatched. Empty if the process follows no map.
   [[nodiscard]] virtual std::optional<MapEpoch> get_map_epoch() const { return std::nullopt; }
+  // A message that needs at most this epoch waits only for the process's own handlers.
+  [[nodiscard]] virtual MapEpoch get_received_map_epoch() const { return {}; }
   // Asks the monitors for `awaited_epoch`. A wakeup follows once get_map_epoch exceeds `known_epoch`.
   virtual void fetch_map_epoch(MapEpoch /*known_epoch*/, MapEpoch /*awaited_epoch*/) {}
   // Sends one record, after everything written to that connection so far.

@@ -188,7 +188,7 @@ class ReceiveChannel {
   // These three need !entries_.empty().
   [[nodiscard]] bool is_call_next() const { return is_request_tag(entries_[0].message.call_tag); }
   [[nodiscard]] bool has_epoch_wait_expired() const {
-    return epoch_wait_.has_expired(entries_[0].arrival_time);
+    return epoch_wait_.has_expired(entries_[0].message, entries_[0].arrival_time);
   }
   [[nodiscard]] bool is_request_limited() const {
     return held_.is_limit_reached() && is_work_next() && held_.is_request(entries_[0].message.call_tag);

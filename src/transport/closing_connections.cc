@@ -30,6 +30,19 @@ void ClosingConnections::add_connection(Connection connection, TimePoint now) {
   next_deadline_ = std::min(next_deadline_.load(), now + kMinCheckInterval);
 }
 
+void ClosingConnections::take_connections(ClosingConnections& other) {
+  std::list<Entry> entries;
+  {
+    const MutexLock lock(other.mutex_);
+    entries.swap(other.entries_);
+    other.next_deadline_ = TimePoint::max();
+  }
+  const MutexLock lock(mutex_);
+  entries_.merge(entries,
+                 [](const Entry& left, const Entry& right) { return left.added_at < right.added_at; });
+  next_deadline_ = TimePoint::min();
+}
+
 void ClosingConnections::update_connections(TimePoint now) {
   if (now >= get_next_deadline()) update_entries(/*is_final=*/false, now);
 }

@@ -21,6 +21,8 @@ class ClosingConnections {
 
   // The caller then has update_connections called soon.
   void add_connection(Connection connection, TimePoint now);
+  // Moves all connections of `other` here.
+  void take_connections(ClosingConnections& other);
   void update_connections(TimePoint now);
   // When update_connections is due.
   [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_.load(std::memory_order_relaxed); }

@@ -176,6 +176,23 @@ TEST_F(FencingTest, ShutdownFencesTheRequestsThatWorkersStillHold) {
   EXPECT_TRUE(request.is_fenced());
 }
 
+TEST_F(FencingTest, ShutdownInAHandlerFencesTheRequestsOfClientsAtOnce) {
+  Daemon& daemon = start_daemon(0);
+  const auto client = start_client();
+  ASSERT_TRUE(open_session(client->get_messenger()).send({.payload = Payload::copy_from("hold")}));
+  wait_until("the request", [&] { return !daemon.copy_list(&Daemon::held_requests).empty(); });
+  EXPECT_EQ(start_call(open_session(start_daemon(1).member->get_messenger()), "write").get(), "0");
+  std::promise<bool> is_fenced;
+  daemon.member->get_messenger().post_task([&] {
+    daemon.member->shutdown();
+    is_fenced.set_value(daemon.copy_list(&Daemon::held_requests).front().is_fenced());
+  });
+  EXPECT_TRUE(is_fenced.get_future().get());
+  daemon.member->shutdown();
+  EXPECT_FALSE(daemon.copy_list(&Daemon::sessions).back().is_fenced());
+  EXPECT_THAT(daemon.copy_list(&Daemon::reset_reasons), testing::Each(ResetReason::shutdown));
+}
+
 TEST_F(FencingTest, FencedClientOnlyReadsAtTheMonitorsAndLosesItsLock) {
   const auto tenant = create_client("client.0");
   const ClientId other_id = start_client(1)->get_client_id();

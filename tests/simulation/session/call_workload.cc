@@ -114,6 +114,7 @@ void CallWorkload::handle_event(SessionRecord& session, Event& event) {
   if (event.completions) {
     for (const FailedCall& failure : event.completions->failed_calls) handle_failure(session, failure);
     for (const std::shared_ptr<void>& hold : event.completions->holds) end_hold(hold);
+    for (const std::shared_ptr<void>& hold : event.completions->ended_holds) end_hold(hold);
   }
   if (event.kind != Event::Kind::message) return;
   const bool is_above_limit = event.tenant_verdict.reached_limit != flow::TenantQuota::Limit::none;

@@ -37,6 +37,17 @@ TEST(TurnAllocatorTest, TurnsThatStartABacklogAreNoOtherWork) {
   EXPECT_EQ(allocator.get_backlog_deadline(started_at + 2500us), started_at + 2600us);
 }
 
+TEST(TurnAllocatorTest, TasksAreOtherWorkUpToALimit) {
+  TurnAllocator allocator;
+  TimePoint now = TimePoint() + 1h;
+  for (const Duration task_time : {35ms, 10'000ms, 0ms}) {
+    allocator.end_round(now);
+    allocator.record_task_time(task_time);
+    now += task_time + 1s;
+    EXPECT_EQ(allocator.get_backlog_deadline(now) - now, std::min(task_time, TurnAllocator::kMaxTaskTime));
+  }
+}
+
 TEST(TurnAllocatorTest, SleepOrDelayOfTheThreadFreesNoSlice) {
   EXPECT_EQ(get_backlog_time(0, 1s), 0s);
   EXPECT_EQ(get_backlog_time(2, 1s), 2 * TurnAllocator::kTimeSlice);

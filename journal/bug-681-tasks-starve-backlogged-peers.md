@@ -1,0 +1,9 @@
+# Bug 681: tasks starved the peers with a backlog
+
+Found by a study of daemons that fall behind. Beside tasks of 35 ms, 180 peers with a backlog together got one slice of 500 us in each round. It was a regression of 0.5.0.
+
+**Cause.** The backlogs get as much time as the round's other work, but at most 500 us for each regular turn, so that a sleep does not count. Tasks added nothing to that limit.
+
+**Fix.** The tasks' time counts, up to 250 ms in a round. Without that limit, a task that blocks for 10 s would make new messages wait for another 10 s of backlog turns.
+
+**Tests.** `ShardIsolationTest.BacklogGetsSeveralSlicesAfterALongTask` and `TurnAllocatorTest.TasksAreOtherWorkUpToALimit`.
