@@ -62,19 +62,20 @@ class LimitedWait {
   }
 
   // Returns once exactly `key` has a change after `after_version`, the watch is cancelled, or
-  // `is_still_needed` returns false. In each case, the caller reads the store again.
-  [[nodiscard]] Result<void> wait_for_key_change(const std::string& key, std::uint64_t after_version,
+  // `is_still_needed` returns false. The result is whether that change is a deletion.
+  [[nodiscard]] Result<bool> wait_for_key_change(const std::string& key, std::uint64_t after_version,
                                                  const std::function<bool()>& is_still_needed = {}) {
     SEQLINK_RETURN_IF_ERROR(check_may_wait());
     const Result<Watch> watch = client_.watch_prefix_async(key, after_version, {});
     SEQLINK_RETURN_IF_ERROR(watch);
     while (!is_still_needed || is_still_needed()) {
       const auto change = watch->wait_for_change(get_wake_delay());
-      if (change ? *change && (*change)->key == key : change.error().code == ErrorCode::not_found) break;
+      if (!change && change.error().code == ErrorCode::not_found) break;
       if (!change && change.error().code != ErrorCode::unavailable) SEQLINK_RETURN_IF_ERROR(change);
       SEQLINK_RETURN_IF_ERROR(check_limits());
+      if (change && *change && (*change)->key == key) return !(*change)->value;
     }
-    return {};
+    return false;
   }
 
  private:
@@ -109,9 +110,14 @@ struct QueuePosition {
 // changes no state, so an outage or a cancelled watch keeps the position.
 class MonitorClient::LockWaiter {
  public:
-  // queued: the waiter's key may exist. acquired: the lock's key was created. held: and its lease is valid.
-  // dropped: the lease or the key is gone, so the caller needs a new waiter.
-  enum class Phase { unqueued, queued, acquired, held, dropped };
+  enum class Phase {
+    unqueued,
+    queued,
+    next,      // No waiter precedes it, and the lock was free.
+    acquired,  // It has created the lock's key.
+    held,      // Its lease is also valid.
+    dropped    // Its lease or its key is gone, so the caller needs a new waiter.
+  };
 
   LockWaiter(MonitorClient& client, LimitedWait& wait, const std::string& key, const std::string& value,
              std::shared_ptr<Lease::State> lease_state)
@@ -138,7 +144,8 @@ class MonitorClient::LockWaiter {
   Result<Phase> run_step() {
     SEQLINK_RETURN_IF_ERROR(lease_.state_->check_not_ended());
     if (phase_ == Phase::unqueued) return join_queue();
-    return phase_ == Phase::queued ? advance_in_queue() : confirm_lease();
+    if (phase_ == Phase::queued) return advance_in_queue();
+    return phase_ == Phase::next ? create_lock_key() : confirm_lease();
   }
 
   Result<Phase> join_queue() {
@@ -160,18 +167,20 @@ class MonitorClient::LockWaiter {
 
   Result<Phase> advance_in_queue() {
     // Before the queue: if the waiter's key still exists afterwards, this holder is not the waiter itself.
-    const Result<GetResult> holder = wait_.get_value(holder_.key);
+    // The first attempt saves this read, and assumes that the lock is free.
+    const Result<GetResult> holder = wait_.has_started() ? wait_.get_value(holder_.key) : GetResult{};
     SEQLINK_RETURN_IF_ERROR(holder);
     const Result<QueuePosition> position = read_queue_position();
     SEQLINK_RETURN_IF_ERROR(position);
     if (!position->is_queued) return find_own_acquisition();
-    if (!position->predecessor && !holder->entry) return create_lock_key();
+    const std::optional<KeyValue>& predecessor = position->predecessor;
+    if (!predecessor && !holder->entry) return Phase::next;
     const auto has_lease = [this] { return !lease_.has_ended(); };
-    SEQLINK_RETURN_IF_ERROR(
-        position->predecessor
-            ? wait_.wait_for_key_change(position->predecessor->key, position->index, has_lease)
-            : wait_.wait_for_key_change(holder_.key, holder->index, has_lease));
-    return Phase::queued;
+    const Result<bool> is_deleted =
+        predecessor ? wait_.wait_for_key_change(predecessor->key, position->index, has_lease)
+                    : wait_.wait_for_key_change(holder_.key, holder->index, has_lease);
+    SEQLINK_RETURN_IF_ERROR(is_deleted);
+    return !predecessor && *is_deleted ? Phase::next : Phase::queued;
   }
 
   Result<QueuePosition> read_queue_position() {
@@ -286,8 +295,8 @@ Result<ElectedLeader> MonitorClient::wait_for_leader(const std::string& key, std
     Result<GetResult> current = wait.get_value(key);
     if (current && current->entry && current->entry->version > after_token)
       return ElectedLeader{std::move(current->entry->value), current->entry->version};
-    SEQLINK_RETURN_IF_ERROR(current ? wait.wait_for_key_change(key, current->index)
-                                    : wait.prepare_retry(current.error()));
+    if (current) SEQLINK_RETURN_IF_ERROR(wait.wait_for_key_change(key, current->index));
+    if (!current) SEQLINK_RETURN_IF_ERROR(wait.prepare_retry(current.error()));
   }
 }
 

@@ -52,6 +52,8 @@ void RequestRouter::schedule_hedged_renewal(const std::shared_ptr<Renewal>& rene
 void RequestRouter::send_hedged_renewal(const std::shared_ptr<Renewal>& renewal) {
   schedule_hedged_renewal(renewal);
   proto::Request request = renewal->request;
+  // In place of the probe, this keeps a cluster that has lost a write of this client from answering.
+  request.mutable_local_read();
   std::vector<std::string> names;
   {
     const std::lock_guard lock(mutex_);
