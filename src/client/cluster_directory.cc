@@ -239,7 +239,7 @@ Result<bool> ClusterDirectory::merge_update(const proto::Directory& update) {
   SEQLINK_RETURN_IF_ERROR(addresses);
   const std::size_t old_revocation_count = revoked_keys_.size();
   revoked_keys_.insert(update.revoked_keys().begin(), update.revoked_keys().end());
-  bool has_changed = revoked_keys_.size() != old_revocation_count;
+  bool has_changed = remove_fallback() || revoked_keys_.size() != old_revocation_count;
   if (update.has_log_id() && !log_id_) {
     log_id_ = update.log_id();
     has_changed = true;
@@ -263,11 +263,52 @@ Result<bool> ClusterDirectory::merge_update(const proto::Directory& update) {
 }
 
 void ClusterDirectory::apply_configured_monitors(const std::map<std::string, Address>& addresses) {
+  remove_fallback();
   for (const auto& [name, address] : addresses) {
     const auto previous = configured_monitors_.find(name);
     if (previous == configured_monitors_.end() || previous->second != address) monitors_[name] = address;
   }
   if (std::exchange(configured_monitors_, addresses) != addresses) origin_ = 0;
+}
+
+std::optional<std::string> ClusterDirectory::find_next_fallback(const std::string& after_name) const {
+  for (const auto& [name, address] : configured_monitors_) {
+    const auto learned = monitors_.find(name);
+    if (name > after_name && (learned == monitors_.end() || learned->second != address)) return name;
+  }
+  return std::nullopt;
+}
+
+bool ClusterDirectory::remove_fallback() {
+  const std::optional<Fallback> fallback = std::exchange(fallback_, std::nullopt);
+  if (!fallback) return false;
+  monitors_.erase(fallback->name);
+  if (fallback->learned_address) monitors_[fallback->name] = *fallback->learned_address;
+  return true;
+}
+
+bool ClusterDirectory::is_connected(const Messenger& messenger) const {
+  return std::ranges::any_of(messenger.list_sessions(), [this](const SessionStatus& session) {
+    return session.connection.state != ConnectionState::disconnected &&
+           monitors_.contains(session.peer_name) && !find_conflict(session.peer_name);
+  });
+}
+
+// After the last fallback, the learned list has a turn by itself.
+bool ClusterDirectory::advance_fallback(bool is_connected) {
+  const std::string previous_name = get_fallback_name().value_or("");
+  const bool had_fallback = remove_fallback();
+  const bool is_outage = !std::exchange(was_connected_, is_connected) && !is_connected;
+  const std::optional<std::string> name = is_outage ? find_next_fallback(previous_name) : std::nullopt;
+  if (!name) return had_fallback;
+  fallback_ = {.name = *name};
+  if (monitors_.contains(*name)) fallback_->learned_address = monitors_.at(*name);
+  monitors_[*name] = configured_monitors_.at(*name);
+  return true;
+}
+
+std::optional<std::string> ClusterDirectory::get_fallback_name() const {
+  return fallback_ ? std::optional(fallback_->name) : std::nullopt;
 }
 
 void ClusterDirectory::configure_messenger(Messenger& messenger) const {

@@ -13,6 +13,10 @@
 // A monitor is also not used while its list precedes the known history, or precedes the known list and omits
 // a known member. It either lags, or runs on a stale disk and has a majority of its own.
 //
+// A configured monitor that the learned list lacks, or has at another address, is a fallback. While no
+// monitor is reachable, one fallback at a time joins the list, so that an outdated table delays no
+// reconnection to the others. It only supplies a directory, and leaves the list before that is merged.
+//
 // The owner serializes all calls. Only the constructor and the destructor wait for the disk, the latter for
 // at most 5 s.
 #pragma once
@@ -32,6 +36,7 @@ namespace seqlink::client {
 class ClusterDirectory {
  public:
   static constexpr std::string_view kFileName = "cluster-directory";
+  static constexpr Duration kFallbackInterval = std::chrono::seconds(2);
 
   // Starts from config.messenger.peer_addresses and the saved file. A damaged file is logged and ignored. If
   // config.cluster_id is empty, the first monitor that answers determines it, and nothing is saved.
@@ -44,6 +49,13 @@ class ClusterDirectory {
   [[nodiscard]] Result<bool> apply_update(const proto::Directory& update);
   // Applies an edit of the [[monitors]] tables: each added or changed entry overrides what was learned.
   void apply_configured_monitors(const std::map<std::string, Address>& addresses);
+
+  [[nodiscard]] bool has_fallbacks() const { return fallback_ || find_next_fallback(""); }
+  // Whether `messenger` has a connection with a monitor that is not refused.
+  [[nodiscard]] bool is_connected(const Messenger& messenger) const;
+  // Call every kFallbackInterval. Returns whether the monitors changed. The owner then dials the fallback.
+  [[nodiscard]] bool advance_fallback(bool is_connected);
+  [[nodiscard]] std::optional<std::string> get_fallback_name() const;
 
   // Why the last directory of `monitor_name` was refused or is outdated, or nullptr. Such a monitor must
   // serve nothing.
@@ -67,6 +79,14 @@ class ClusterDirectory {
     std::string conflict;  // Empty unless the list is outdated.
   };
 
+  struct Fallback {
+    std::string name;
+    std::optional<Address> learned_address;  // What it has replaced in monitors_.
+  };
+
+  [[nodiscard]] std::optional<std::string> find_next_fallback(const std::string& after_name) const;
+  // Returns whether there was one.
+  bool remove_fallback();
   void record_monitor_list(const std::string& monitor_name, const proto::Directory& update);
   [[nodiscard]] bool is_separate_cluster(const proto::Directory& update) const;
   [[nodiscard]] Result<bool> merge_update(const proto::Directory& update);
@@ -75,6 +95,8 @@ class ClusterDirectory {
   std::string cluster_id_;
   std::map<std::string, Address> configured_monitors_;
   std::map<std::string, Address> monitors_;
+  std::optional<Fallback> fallback_;
+  bool was_connected_ = false;  // At the last advance_fallback.
   std::uint64_t member_list_version_ = 0;
   // The highest version from a monitor of 0.4.0 or later. That of an earlier release may have been given up.
   std::uint64_t ordered_list_version_ = 0;

@@ -404,6 +404,16 @@ void RequestRouter::apply_directory() {
   if (!addresses.contains(selector_.get_target())) is_target_leader_ = false;
   selector_.set_monitors(directory_.list_monitor_names());
   update_sessions();
+  schedule_fallback();
+}
+
+void RequestRouter::advance_fallback() {
+  run_locked([&] {
+    is_fallback_scheduled_ = false;
+    if (!directory_.advance_fallback(directory_.is_connected(*messenger_))) return schedule_fallback();
+    apply_directory();
+    if (const std::optional<std::string> name = directory_.get_fallback_name()) request_list(*name);
+  });
 }
 
 void RequestRouter::record_position(const proto::Response& response) {
@@ -738,7 +748,9 @@ void RequestRouter::send_probe(const std::string& name, TimePoint now) {
   probe.set_open_watch_count(static_cast<std::uint32_t>(open_watch_count_));
   proto::FindLeader& find_leader = *probe.mutable_find_leader();
   *find_leader.mutable_seen_position() = get_highest_position();
-  *find_leader.mutable_seen_map_position() = seen_map_position_;
+  *find_leader.mutable_seen_map_position() = subscribed_map_position_.epoch() > seen_map_position_.epoch()
+                                                 ? subscribed_map_position_
+                                                 : seen_map_position_;
   link.probed_index = seen_position_.index();
   link.probed_epoch = seen_map_position_.epoch();
   link.last_probe_time = link.last_use_time = now;

@@ -94,12 +94,14 @@ class RequestRouter {
   [[nodiscard]] std::optional<Session> choose_stream_monitor() const;
   void avoid_follower(const std::string& name);
 
-  // These five are for the subscriber.
+  // These are for the subscriber.
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
   [[nodiscard]] std::string get_home_monitor() const;
   // The router keeps it open until release_session. Empty if the monitor is unknown or the router is closed.
   [[nodiscard]] Session hold_session(const std::string& name);
   void release_session(const std::string& name);
+  // A leader that has lost this epoch then refuses the client.
+  void record_subscribed_map(MapEpoch epoch, std::uint64_t digest);
   void apply_configured_monitors(const std::map<std::string, Address>& addresses);
 
   // Runs `task` on the client's thread, unless the router closes first. It must not block.
@@ -173,12 +175,15 @@ class RequestRouter {
   void record_position(const proto::Response& response);
   // Makes the messenger, the links and the selector match directory_.
   void apply_directory();
+  void advance_fallback();  // See ClusterDirectory::advance_fallback.
   void report_revoked_keys(const Delivery& directory_delivery) const;
 
   // Sessions (request_router_sessions.cc).
   void open_session(const std::string& name);
   void forget_session(const std::string& name);
   void request_unconfirmed_lists(const proto::Directory& directory);
+  void request_list(const std::string& name);
+  void schedule_fallback();
   void schedule_session_update();
   void update_sessions();
   [[nodiscard]] bool prefers_forwarding(TimePoint now) const;
@@ -225,6 +230,7 @@ class RequestRouter {
   FollowerSelector followers_;
   std::optional<SessionPolicy> policy_;  // Empty: a session with every monitor.
   bool is_session_update_scheduled_ = false;
+  bool is_fallback_scheduled_ = false;
   std::weak_ptr<StreamListener> stream_listener_;
   bool is_target_leader_ = false;
   std::string last_leader_name_;  // The latest that a monitor has named or served for.
@@ -248,7 +254,8 @@ class RequestRouter {
   // The highest from a stream or a local read. A probe that had to cover later ones might never succeed.
   proto::WritePosition follower_position_;
   proto::MapPosition seen_map_position_;
-  std::uint64_t seen_index_ = 0;  // The highest log index in a response.
+  proto::MapPosition subscribed_map_position_;  // Separate for the same reason as follower_position_.
+  std::uint64_t seen_index_ = 0;                // The highest log index in a response.
   std::uint64_t next_request_number_ = 1;
   RequestMap leader_requests_;
   std::set<std::pair<TimePoint, std::uint64_t>> deadlines_;  // Of leader_requests_, with their numbers.

@@ -38,14 +38,22 @@ void RequestRouter::forget_session(const std::string& name) {
 // those sends its own list on a new session. Once is enough, because later lists are pushed to this client.
 void RequestRouter::request_unconfirmed_lists(const proto::Directory& directory) {
   if (!policy_ || !directory.has_log_id() || std::exchange(has_requested_lists_, true)) return;
-  for (const std::string& name : directory.unconfirmed_names()) {
-    proto::Request request;
-    request.mutable_get_status();
-    add_request({.request = std::move(request),
-                 .deadline = Clock::now() + kListRequestTimeout,
-                 .completion = [](Result<proto::Response>&&) {},
-                 .monitor_name = name});
-  }
+  for (const std::string& name : directory.unconfirmed_names()) request_list(name);
+}
+
+// The request keeps the session open until the monitor has sent its directory.
+void RequestRouter::request_list(const std::string& name) {
+  proto::Request request;
+  request.mutable_get_status();
+  add_request({.request = std::move(request),
+               .deadline = Clock::now() + kListRequestTimeout,
+               .completion = [](Result<proto::Response>&&) {},
+               .monitor_name = name});
+}
+
+void RequestRouter::schedule_fallback() {
+  if (!directory_.has_fallbacks() || std::exchange(is_fallback_scheduled_, true)) return;
+  schedule_task(Clock::now() + ClusterDirectory::kFallbackInterval, [this] { advance_fallback(); });
 }
 
 void RequestRouter::schedule_session_update() {
@@ -121,6 +129,12 @@ Session RequestRouter::hold_session(const std::string& name) {
   if (!std::exchange(monitor->second.is_held, true)) schedule_session_update();
   open_session(name);
   return monitor->second.session;
+}
+
+void RequestRouter::record_subscribed_map(MapEpoch epoch, std::uint64_t digest) {
+  const std::lock_guard lock(mutex_);
+  subscribed_map_position_.set_epoch(epoch.value);
+  subscribed_map_position_.set_digest(digest);
 }
 
 void RequestRouter::release_session(const std::string& name) {

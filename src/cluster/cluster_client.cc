@@ -78,6 +78,7 @@ class ClientRuntime final : public MapRuntime {
   void handle_map_message(const std::string& monitor_name, const Message& message) override {
     const MapSubscriber::Event event = subscriber_->handle_message(monitor_name, message, Clock::now());
     if (event.changes) {
+      router_->record_subscribed_map(get_map().get_epoch(), subscriber_->get_map_digest());
       for (const map::DaemonRow* row : event.changes->contact_changes) {
         messenger_->update_peer(row->name, {row->get_address_for_clients(), row->incarnation,
                                             row->get_state() == DaemonState::retired});

@@ -250,6 +250,7 @@ Result<void> MapRuntime::start_monitor_messenger() {
   configure_monitor_messenger();
   post_protocol_task([this] { start_protocol(shuffle_monitor_names(), process_config_.cluster_id); });
   enable_probes();
+  if (!base.is_client) schedule_fallback({});  // The router of a client has its own.
   config::start_config_reload(
       *monitor_messenger_, process_config_,
       {.on_credentials_change =
@@ -294,6 +295,18 @@ void MapRuntime::apply_directory() {
   configure_monitor_messenger();
   messenger_->set_revoked_keys(directory_.get_revoked_keys());
   get_subscriber().set_monitors(shuffle_monitor_names());
+}
+
+// The subscriber does not learn of a fallback, which may be a removed monitor with an outdated map.
+void MapRuntime::schedule_fallback(Session previous_session) {
+  const TimePoint time = Clock::now() + client::ClusterDirectory::kFallbackInterval;
+  monitor_messenger_->schedule_task(time, [this, session = std::move(previous_session)] {
+    if (directory_.advance_fallback(directory_.is_connected(*monitor_messenger_)))
+      configure_monitor_messenger();
+    if (session && !monitor_sessions_.contains(session.get_peer_name())) release_monitor_session(session);
+    const std::optional<std::string> name = directory_.get_fallback_name();
+    schedule_fallback(name ? hold_monitor_session(*name) : Session());
+  });
 }
 
 // No monitor tells a revoked process of its revocation. So after a refusal, the connections that are older

@@ -94,6 +94,7 @@ class MapRuntime : public virtual SubscriberHost {
   void handle_monitor_message(const Delivery& delivery);
   void handle_monitor_connection(const Session& session, bool is_connected);
   void apply_directory();
+  void schedule_fallback(Session previous_session);
   void check_monitor_refusal(const SessionStatus& status);
   void enable_probes();
   void run_protocol();

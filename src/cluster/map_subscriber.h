@@ -84,6 +84,8 @@ class MapSubscriber {
                      epoch_wait_ ? epoch_wait_->next_request_time : TimePoint::max()});
   }
 
+  [[nodiscard]] std::uint64_t get_map_digest() const { return map_digest_; }
+
   // `body` holds a status or a subscription.
   void send_message(map::proto::MapMessage body, TimePoint now);
   // Sends `body` to the current monitor. A missing answer causes no change of monitor.

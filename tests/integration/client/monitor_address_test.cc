@@ -1,5 +1,8 @@
 // The addresses that clients learn from a monitor whose configuration file is outdated.
+#include "client/cluster_directory.h"
 #include "common/file.h"
+#include "seqlink/cluster.h"
+#include "seqlink/cluster_client.h"
 #include "support/cluster/command_test.h"
 
 namespace seqlink::test {
@@ -36,6 +39,30 @@ TEST_F(MonitorAddressTest, OutdatedFileOfAMonitorReplacesNoCorrectAddressOfAClie
     return unwrap_result(outdated_client->get_monitor_statuses()).at(1).address == correct_address;
   });
   wait_until("the warning", [&] { return count_log_matches("monitor.0", "correct its") > 0; });
+}
+
+TEST_F(MonitorAddressTest, ConfiguredMonitorIsDialedIfTheSavedOnesAreGone) {
+  start_cluster({.monitor_count = 1, .daemon_count = 1});
+  const auto save_outdated_list = [this](const std::string& name, const std::string& monitor_name) {
+    if (name != "daemon.0") std::ignore = create_client(name);  // Issues the certificate.
+    ProcessConfig config = unwrap_result(load_process_config(get_layout().get_config_path(name)));
+    Address address = config.messenger.peer_addresses.at("monitor.0");
+    address.port += 50;
+    client::proto::Directory outdated;
+    outdated.set_cluster_id(config.cluster_id);
+    outdated.set_member_list_version(1);
+    (*outdated.mutable_addresses())[monitor_name] = to_string(address);
+    unwrap_result(client::ClusterDirectory(config).apply_update(outdated));
+    return config;
+  };
+  const auto store =
+      unwrap_result(MonitorClient::create(save_outdated_list("client.0", "monitor.9"), {kTimeout}));
+  const auto client = unwrap_result(ClusterClient::create(save_outdated_list("client.1", "monitor.0")));
+  const auto member = unwrap_result(ClusterMember::create(
+      unwrap_result(load_cluster_config(save_outdated_list("daemon.0", "monitor.9").path)), {}, {}));
+  unwrap_result(store->get_value("client.0/key"));
+  unwrap_result(client->wait_for_map(kTimeout));
+  unwrap_result(member->wait_until_joined(kTimeout));
 }
 
 }  // namespace

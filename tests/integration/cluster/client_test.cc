@@ -60,5 +60,25 @@ TEST_F(ClusterClientTest, GetsEachChangeWhileTheMonitorsRestartInTurn) {
   wait_until("the settings", [&] { return is_in_maintenance.load(); });
 }
 
+TEST_F(ClusterClientTest, StoreRefusesAClientWhoseMapHasALostEpoch) {
+  start_cluster();
+  const auto client = create_cluster_client();
+  wait_for_convergence();
+  kill_process("monitor.2");
+  const MapEpoch epoch = unwrap_result(create_client("admin.0")->set_map_value("key", "lost")).epoch;
+  unwrap_result(client->wait_for_map_epoch(epoch, kTimeout));
+  kill_process("monitor.0");
+  wipe_disk("monitor.1");
+  for (const char* name : {"monitor.1", "monitor.2"}) start_process(name);
+  wait_until("the recovery", [&] { return run_seqlink({"monitor", "recover", "--yes"}).exit_status == 0; });
+  Result<GetResult> result;
+  wait_until("an answer", [&] {
+    result = client->get_monitor_client().get_value("client.0/key");
+    return result || result.error().code != ErrorCode::unavailable;
+  });
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::corrupt_data);
+}
+
 }  // namespace
 }  // namespace seqlink::test

@@ -40,6 +40,27 @@ TEST_F(ClusterDirectoryTest, KeepsTheLatestMembersAndAllRevocationsAcrossRestart
   EXPECT_THAT(directory.get_revoked_keys(), ElementsAre("a", "b"));
 }
 
+TEST_F(ClusterDirectoryTest, FallbackJoinsTheListOnlyDuringAnOutageAndUntilADirectoryArrives) {
+  config.messenger.peer_addresses["monitor.1"] = {"192.0.2.8", 7000};
+  ClusterDirectory directory(config);
+  EXPECT_FALSE(directory.has_fallbacks());
+  EXPECT_EQ(directory.apply_update(make_update(5, "monitor.1", "a")), true);
+  const std::map<std::string, Address> learned_monitors = directory.get_monitors();
+  EXPECT_FALSE(directory.advance_fallback(/*is_connected=*/true));
+  EXPECT_FALSE(directory.advance_fallback(false));
+
+  EXPECT_TRUE(directory.advance_fallback(false));
+  EXPECT_THAT(directory.list_monitor_names(), ElementsAre("monitor.0", "monitor.1"));
+  EXPECT_TRUE(directory.advance_fallback(false));
+  EXPECT_THAT(directory.get_monitors(), ElementsAre(*config.messenger.peer_addresses.find("monitor.1")));
+  EXPECT_TRUE(directory.advance_fallback(false));
+  EXPECT_EQ(directory.get_monitors(), learned_monitors);
+
+  EXPECT_TRUE(directory.advance_fallback(false));
+  EXPECT_EQ(directory.apply_update(make_update(4, "monitor.0", "a")), true);  // A removed monitor's old list.
+  EXPECT_EQ(directory.get_monitors(), learned_monitors);
+}
+
 TEST_F(ClusterDirectoryTest, RefusesAMonitorWhileItsEarlierListOmitsAKnownMember) {
   ClusterDirectory directory(config);
   const auto apply_list = [&](const std::string& sender, std::uint64_t version, bool has_log_id = true) {
