@@ -351,10 +351,11 @@ void ClientService::handle_tick() {
 
 // An expiry is an administrator's revocation, so it is ordered, logged and watched like any other write.
 void ClientService::revoke_expired_leases() {
-  if (leases_.get_lease_count() == 0 || !host_.is_leader() || !has_applied_policy()) return;
+  if (leases_.get_lease_count() == 0 || !host_.is_leader() || !has_applied_current_term()) return;
   // Clients leave an isolated leader, so it receives no renewals.
   if (replica_.get_status().is_isolated) return;
-  const std::size_t max_count = kMaxPendingExpiryCount - write_quota_.get_request_count(kExpiryClientName);
+  const std::size_t max_count = kMaxPendingExpiryCount - write_quota_.get_request_count(kExpiryClientName) -
+                                queue_quota_.get_request_count(kExpiryClientName);
   for (const LeaseId id : leases_.take_expired_leases(environment_.get_time(), max_count)) {
     while (expiry_client_id_.size() < client::kClientIdBytes)
       append_integer(expiry_client_id_, environment_.draw_random());
@@ -365,7 +366,7 @@ void ClientService::revoke_expired_leases() {
     request.set_first_seen_index(store_state_.get_version());
     *request.mutable_transaction() = client::make_lease_revocation(id);
     const std::size_t size_bytes = request.ByteSizeLong();
-    propose_write({kExpiryClientName, {}, std::move(request), size_bytes});
+    submit_change({kExpiryClientName, {}, std::move(request), size_bytes});
   }
 }
 
@@ -422,6 +423,7 @@ void ClientService::start_queued_changes() {
 }
 
 void ClientService::start_change(Change change) {
+  if (change.client_name == kExpiryClientName) return propose_write(std::move(change));
   if (change.deadline != TimePoint::max() && environment_.get_time() > change.deadline)
     return send_error(change.client_name, change.request, make_late_write_error());
   // A fence can end, so a fenced client must be able to cancel its writes.

@@ -21,7 +21,10 @@ using client::proto::Response;
 using client::proto::TransactionResult;
 
 // Bounds on one background task of reads. Each lane has at most one, which bounds the memory of responses.
-constexpr std::size_t kMaxBatchReadCount = 64;
+constexpr std::size_t kMaxBatchReadCost = 64;
+// The cost of a read that can scan megabytes, in gets. Its response can be small, so the bytes do not bound
+// it.
+constexpr std::size_t kScanCost = 8;
 constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20;
 // Bounds the work for one batch on the node's thread to about a millisecond. A step is one key
 // comparison.
@@ -42,6 +45,23 @@ static_assert(client::kMaxResponseOverheadBytes + kMaxValueBytes + kMaxPrefixDel
                   kMaxTransactionOperationCount * (kMaxKeyBytes + kMaxChangeOverheadBytes) +
                   kMaxPrefixDeleteKeyCount * kMaxChangeOverheadBytes <=
               client::kMaxReadResponseBytes);
+
+PendingRead take_front(std::deque<PendingRead>& queue) {
+  PendingRead read = std::move(queue.front());
+  queue.pop_front();
+  return read;
+}
+
+bool needs_only_memory(const PendingRead& read) {
+  return read.request.has_renew_lease() || read.refusal_check;
+}
+
+std::size_t get_read_cost(const PendingRead& read) {
+  const Request& request = read.request;
+  const bool is_scan = request.has_list() || request.has_list_events() || request.has_list_quotas() ||
+                       !read.trial_command.empty();
+  return is_scan ? kScanCost : 1;
+}
 
 Result<void> verify_seen_position(const Snapshot& snapshot, const client::proto::WritePosition& seen,
                                   Response& response) {
@@ -131,6 +151,11 @@ Result<void> fit_entries(const Request& request, Response& response) {
 
 }  // namespace
 
+void ReadQueue::Batch::add_read(PendingRead read) {
+  read_cost += get_read_cost(read);
+  reads.push_back(std::move(read));
+}
+
 void ReadQueue::set_store_state(const StoreState& state) {
   store_state_ = state;
   recent_changes_ = RecentChanges(state.applied.index, config_.recent_key_bytes);
@@ -140,15 +165,19 @@ std::deque<PendingRead>& ReadQueue::get_confirmed_queue(const PendingRead& read)
   return read.request.has_watch() ? confirmed_watches_ : confirmed_reads_;
 }
 
+RequestQuota& ReadQueue::get_quota(const PendingRead& read) {
+  return read.request.has_renew_lease() ? renewal_quota_ : read_quota_;
+}
+
 bool ReadQueue::admit_read(PendingRead& read) {
   read.size_bytes = read.request.ByteSizeLong();
   const bool is_watch = read.request.has_watch();
   if (is_watch ? watch_quota_.try_admit_watch(read.client_name, read.size_bytes)
-               : read_quota_.try_admit_request(read.client_name, read.size_bytes))
+               : get_quota(read).try_admit_request(read.client_name, read.size_bytes))
     return true;
   send_error(read, {ErrorCode::would_block,
                     is_watch ? fmt::format("{} watches are pending", watch_quota_.get_watch_count())
-                             : fmt::format("{} reads are pending", read_quota_.get_request_count())});
+                             : fmt::format("{} reads are pending", get_quota(read).get_request_count())});
   return false;
 }
 
@@ -264,22 +293,43 @@ void ReadQueue::start_reads() {
     for (PendingRead& read : client->second) get_confirmed_queue(read).push_back(std::move(read));
     client = blocked_reads_.erase(client);
   }
+  if (!ready_reads_.is_empty()) queue_ready_reads();
+  const auto has_ready_read = [this] {
+    return !resumed_reads_.empty() || !ready_reads_.is_empty() || is_ready(confirmed_reads_) ||
+           is_ready(confirmed_watches_);
+  };
   for (std::size_t lane_index = 0; lane_index < kReadLanes.size(); ++lane_index) {
     if (batch_states_[lane_index] != BatchState::none) continue;
     Batch batch;
-    const auto has_ready_read = [this] { return is_ready(confirmed_reads_) || is_ready(confirmed_watches_); };
-    while (has_ready_read() && batch.reads.size() < kMaxBatchReadCount &&
-           batch.step_count < kMaxBatchStepCount) {
-      for (auto* queue : {&confirmed_reads_, &confirmed_watches_}) {
-        if (!is_ready(*queue)) continue;
-        start_read(std::move(queue->front()), batch);
-        queue->pop_front();
-      }
+    while (has_ready_read() && batch.read_cost < kMaxBatchReadCost && batch.step_count < kMaxBatchStepCount) {
+      start_next_read(batch);
+      if (is_ready(confirmed_watches_)) start_read(take_front(confirmed_watches_), batch);
     }
     // The end of a batch causes the next call, also if it is empty.
     if (!batch.reads.empty() || has_ready_read()) start_batch(lane_index, std::move(batch.reads));
-    if (batch.step_count >= kMaxBatchStepCount) return;
+    if (batch.step_count >= kMaxBatchStepCount) break;
   }
+  queue_ready_reads();
+}
+
+void ReadQueue::queue_ready_reads() {
+  while (is_ready(confirmed_reads_)) {
+    PendingRead read = take_front(confirmed_reads_);
+    if (needs_only_memory(read)) {
+      Batch unused_batch;
+      start_read(std::move(read), unused_batch);
+      continue;
+    }
+    const std::string tenant_name(get_certificate_name(read.client_name));
+    const std::size_t cost = get_read_cost(read);
+    ready_reads_.add_item(tenant_name, cost, std::move(read));
+  }
+}
+
+void ReadQueue::start_next_read(Batch& batch) {
+  if (!resumed_reads_.empty()) return start_read(take_front(resumed_reads_), batch);
+  if (!ready_reads_.is_empty()) return start_read(ready_reads_.take_next_item(), batch);
+  if (is_ready(confirmed_reads_)) start_read(take_front(confirmed_reads_), batch);
 }
 
 bool ReadQueue::is_ready(const std::deque<PendingRead>& queue) const {
@@ -291,7 +341,8 @@ void ReadQueue::start_read(PendingRead read, Batch& batch) {
   if (read.client_deadline != TimePoint::max() && environment_.get_time() > read.client_deadline)
     return fail_read(read, {ErrorCode::would_block, "the read has waited longer than its timeout"});
   const ChannelState state = output_.get_read_channel_state(read.client_name);
-  if (state == ChannelState::full && !read.request.has_find_leader()) return block_read(std::move(read));
+  const bool has_small_response = read.request.has_find_leader() || needs_only_memory(read);
+  if (state == ChannelState::full && !has_small_response) return block_read(std::move(read));
   if (state == ChannelState::closed) return release_read(read);
   if (const Result<void> access = host_.check_access(read); !access) return fail_read(read, access.error());
   if (host_.answer_from_memory(read)) return release_read(read);
@@ -306,7 +357,7 @@ void ReadQueue::start_read(PendingRead read, Batch& batch) {
   }
   if (std::optional<Message> message = read_from_cache(read))
     return finish_read(std::move(read), {.message = std::move(message)}, /*may_wait=*/true);
-  batch.reads.push_back(std::move(read));
+  batch.add_read(std::move(read));
 }
 
 void ReadQueue::start_watch(PendingRead watch, Batch& batch) {
@@ -340,7 +391,7 @@ void ReadQueue::start_watch(PendingRead watch, Batch& batch) {
                                     after_version)});
     }
   }
-  if (!watch.plan.ranges.empty()) return batch.reads.push_back(std::move(watch));
+  if (!watch.plan.ranges.empty()) return batch.add_read(std::move(watch));
   if (environment_.get_time() < watch.wait_deadline) return watches_.add_watch(std::move(watch));
   host_.send_response(watch.client_name, host_.make_applied_response(watch.request));
   release_read(watch);
@@ -453,7 +504,8 @@ void ReadQueue::finish_batch(std::size_t lane_index, Result<std::vector<Executed
     } else if (served_clients.contains(batch->back().client_name)) {
       get_confirmed_queue(batch->back()).push_back(std::move(batch->back()));
     } else {
-      get_confirmed_queue(batch->back()).push_front(std::move(batch->back()));
+      (batch->back().request.has_watch() ? confirmed_watches_ : resumed_reads_)
+          .push_front(std::move(batch->back()));
     }
   }
   if (!results) host_.handle_client_read_error(results.error());
@@ -486,7 +538,7 @@ void ReadQueue::block_read(PendingRead read) {
 
 void ReadQueue::release_read(const PendingRead& read) {
   if (read.request.has_watch()) return watch_quota_.release_watch(read.client_name, read.size_bytes);
-  read_quota_.release_request(read.client_name, read.size_bytes);
+  get_quota(read).release_request(read.client_name, read.size_bytes);
 }
 
 void ReadQueue::send_error(const PendingRead& read, const Error& error) {
@@ -504,7 +556,8 @@ void ReadQueue::fail_pending_reads() {
   if (replica_.get_status().role != consensus::Role::leader) send_watch_progress();
   std::ranges::replace(batch_states_, BatchState::running, BatchState::running_after_role_change);
   finish_held_batches();
-  for (auto* reads : {&confirmed_reads_, &confirmed_watches_, &unconfirmed_reads_}) {
+  while (!ready_reads_.is_empty()) fail_read(ready_reads_.take_next_item());
+  for (auto* reads : {&resumed_reads_, &confirmed_reads_, &confirmed_watches_, &unconfirmed_reads_}) {
     for (const PendingRead& read : std::exchange(*reads, {})) fail_read(read);
   }
   for (const auto& [client_name, reads] : std::exchange(blocked_reads_, {})) {

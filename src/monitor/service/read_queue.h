@@ -4,6 +4,8 @@
 // Invariant: a response is either in the messenger's bounded send queue or does not exist. If that queue has
 // no space, the response is discarded and the request, which is small, runs again later.
 //
+// While all lanes are busy, tenants take turns, and what needs no lane, such as a renewal, does not wait.
+//
 // A batch takes its snapshot at some time between its start and its end, so each access policy in that
 // interval must permit its reads. The leader proposes no write between a change of the policy and its apply,
 // so a snapshot holds no value that follows a policy which the node's thread has not seen.
@@ -13,6 +15,7 @@
 #include <deque>
 
 #include "consensus/replica.h"
+#include "monitor/service/fair_queue.h"
 #include "monitor/service/forwarding.h"
 #include "monitor/service/read_index_source.h"
 #include "monitor/service/request_quota.h"
@@ -101,14 +104,21 @@ class ReadQueue {
   // The work of one lane.
   struct Batch {
     std::vector<PendingRead> reads;  // Those that need the background.
+    std::size_t read_cost = 0;       // Their sum of get_read_cost.
     std::size_t step_count = 0;      // The work done on the node's thread.
+
+    void add_read(PendingRead read);
   };
 
   [[nodiscard]] std::deque<PendingRead>& get_confirmed_queue(const PendingRead& read);
+  // Precondition: `read` is no watch.
+  [[nodiscard]] RequestQuota& get_quota(const PendingRead& read);
   // Returns false after it has refused `read`.
   [[nodiscard]] bool admit_read(PendingRead& read);
   void send_error(const PendingRead& read, const Error& error);
   void request_read_index(PendingRead read);
+  void queue_ready_reads();
+  void start_next_read(Batch& batch);
   void start_read(PendingRead read, Batch& batch);
   void start_watch(PendingRead watch, Batch& batch);
   [[nodiscard]] std::optional<Message> read_from_cache(const PendingRead& read) const;
@@ -137,9 +147,12 @@ class ReadQueue {
   StoreState store_state_;
   // Watches have their own limit and queue, so that thousands of them neither refuse nor delay a read.
   RequestQuota read_quota_{kMaxPendingCount, kMaxPendingBytes};
+  RequestQuota renewal_quota_{kMaxPendingCount, kMaxPendingBytes};  // Likewise, so that no read ends a lease.
   WatchQuota watch_quota_;
   std::deque<PendingRead> unconfirmed_reads_;
   std::deque<PendingRead> confirmed_reads_;
+  FairQueue<PendingRead> ready_reads_;     // The store has reached them, and no lane was free.
+  std::deque<PendingRead> resumed_reads_;  // Their batch has reached its byte limit.
   std::deque<PendingRead> confirmed_watches_;
   std::map<std::string, std::vector<PendingRead>> blocked_reads_;  // By the client whose send queue is full.
   RecentChanges recent_changes_;

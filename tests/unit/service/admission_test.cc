@@ -1,4 +1,4 @@
-// What the leader keeps out of its log, and when it may refuse a request.
+// What the leader keeps out of its log, how tenants take turns, and when it may refuse a request.
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -15,9 +15,9 @@ constexpr const char* kTenant = "client.a#0123456789abcdef.1";
 constexpr const char* kOtherTenant = "client.b#1";
 constexpr std::uint64_t kLeaseId = 7;
 
-class WriteAdmissionTest : public testing::Test {
+class AdmissionTest : public testing::Test {
  protected:
-  WriteAdmissionTest() { cluster.run_for(1s); }
+  AdmissionTest() { cluster.run_for(1s); }
 
   // Each write has the first_pending_number 1, so that none cancels another.
   Request make_put(const std::string& key, std::size_t value_bytes = 1) {
@@ -109,7 +109,7 @@ class WriteAdmissionTest : public testing::Test {
   std::uint64_t request_count = 0;
 };
 
-TEST_F(WriteAdmissionTest, WriteThatArrivesAfterItsDeadlineOrInAnotherTermHasNoEffect) {
+TEST_F(AdmissionTest, WriteThatArrivesAfterItsDeadlineOrInAnotherTermHasNoEffect) {
   const Request late_write = add_deadline(make_put("late"), 1s);
   const Request timely_write = add_deadline(make_put("timely"), 3s);
   Request write_of_earlier_term = add_deadline(make_put("late"), 3s);
@@ -121,7 +121,7 @@ TEST_F(WriteAdmissionTest, WriteThatArrivesAfterItsDeadlineOrInAnotherTermHasNoE
   EXPECT_FALSE(has_key("late"));
 }
 
-TEST_F(WriteAdmissionTest, StagedWriteEndsAtItsDeadline) {
+TEST_F(AdmissionTest, StagedWriteEndsAtItsDeadline) {
   block_staging();
   cluster.submit_request(leader, add_deadline(make_put("key", 100'000), 500ms));
   cluster.run_for(2s);
@@ -130,7 +130,7 @@ TEST_F(WriteAdmissionTest, StagedWriteEndsAtItsDeadline) {
   EXPECT_FALSE(has_key("key"));
 }
 
-TEST_F(WriteAdmissionTest, StagedWriteEndsWithItsSession) {
+TEST_F(AdmissionTest, StagedWriteEndsWithItsSession) {
   block_staging();
   cluster.submit_request(leader, make_put("client.a/key", 100'000), kTenant);
   cluster.get_node(leader).handle_client_reset(kTenant);
@@ -139,7 +139,7 @@ TEST_F(WriteAdmissionTest, StagedWriteEndsWithItsSession) {
   EXPECT_FALSE(has_key("client.a/key"));
 }
 
-TEST_F(WriteAdmissionTest, LargeWriteEntersTheLogBesideMegabytesOfSmallOnes) {
+TEST_F(AdmissionTest, LargeWriteEntersTheLogBesideMegabytesOfSmallOnes) {
   cluster.stalled_lanes.emplace(leader, Lane::apply);
   for (int count = 0; count < 400; ++count) cluster.submit_request(leader, make_put("small", 15'000));
   cluster.run_for(100ms);
@@ -149,7 +149,7 @@ TEST_F(WriteAdmissionTest, LargeWriteEntersTheLogBesideMegabytesOfSmallOnes) {
   EXPECT_EQ(get_last_index(), last_index + 1);
 }
 
-TEST_F(WriteAdmissionTest, PrefixDeletesOfOneTenantDelayAnotherByFewOfThem) {
+TEST_F(AdmissionTest, PrefixDeletesOfOneTenantDelayAnotherByFewOfThem) {
   constexpr int kDeleteCount = 200;
   const std::uint64_t first_index = call_leader(make_put("key")).index();
   for (int count = 0; count < kDeleteCount; ++count)
@@ -166,7 +166,7 @@ TEST_F(WriteAdmissionTest, PrefixDeletesOfOneTenantDelayAnotherByFewOfThem) {
   }
 }
 
-TEST_F(WriteAdmissionTest, TenantThatExceedsItsQuotaGetsOnlyItsAcceptedWritesIntoTheLog) {
+TEST_F(AdmissionTest, TenantThatExceedsItsQuotaGetsOnlyItsAcceptedWritesIntoTheLog) {
   ASSERT_TRUE(call_leader(make_quota_change({.max_bytes = 10'000})).is_applied());
   const Request first_write = make_put("client.a/first", 8000);
   ASSERT_TRUE(call_leader(first_write, kTenant).is_applied());
@@ -181,7 +181,7 @@ TEST_F(WriteAdmissionTest, TenantThatExceedsItsQuotaGetsOnlyItsAcceptedWritesInt
   EXPECT_TRUE(call_leader(first_write, kTenant).is_applied());
 }
 
-TEST_F(WriteAdmissionTest, DeposedLeaderDoesNotAnswerFenced) {
+TEST_F(AdmissionTest, DeposedLeaderDoesNotAnswerFenced) {
   ASSERT_TRUE(call_leader(make_transaction(Operation::GRANT_LEASE), kTenant).is_applied());
   ASSERT_EQ(call_leader(make_fence(1h)).code(), client::proto::OK);
   Request renewal = make_put("key");
@@ -195,14 +195,14 @@ TEST_F(WriteAdmissionTest, DeposedLeaderDoesNotAnswerFenced) {
     EXPECT_EQ(cluster.wait_for_response().code(), client::proto::NOT_LEADER);
 }
 
-TEST_F(WriteAdmissionTest, FencedClientCanCancelItsWrites) {
+TEST_F(AdmissionTest, FencedClientCanCancelItsWrites) {
   ASSERT_EQ(call_leader(make_fence(1h)).code(), client::proto::OK);
   Request cancellation = make_put("key");
   cancellation.mutable_transaction();
   EXPECT_EQ(call_leader(cancellation, kTenant).code(), client::proto::OK);
 }
 
-TEST_F(WriteAdmissionTest, DeposedLeaderDoesNotRefuseAWatchForItsQuota) {
+TEST_F(AdmissionTest, DeposedLeaderDoesNotRefuseAWatchForItsQuota) {
   ASSERT_TRUE(call_leader(make_quota_change({.max_watches = 1})).is_applied());
   Request watch = make_put("key");
   watch.mutable_watch()->set_prefix("client.a/");
@@ -213,7 +213,7 @@ TEST_F(WriteAdmissionTest, DeposedLeaderDoesNotRefuseAWatchForItsQuota) {
   EXPECT_EQ(call_leader(watch, kTenant).code(), client::proto::NOT_LEADER);
 }
 
-TEST_F(WriteAdmissionTest, RevocationOfALeaseNeedsTheGrantsOfItsKeys) {
+TEST_F(AdmissionTest, RevocationOfALeaseNeedsTheGrantsOfItsKeys) {
   ASSERT_TRUE(call_leader(make_grant_change(true)).is_applied());
   Request grant = make_transaction(Operation::GRANT_LEASE);
   for (const char* key : {"client.a/key", "shared/key"}) {
@@ -231,6 +231,39 @@ TEST_F(WriteAdmissionTest, RevocationOfALeaseNeedsTheGrantsOfItsKeys) {
   ASSERT_TRUE(call_leader(make_grant_change(true)).is_applied());
   EXPECT_TRUE(call_leader(make_transaction(Operation::REVOKE_LEASE), kTenant).is_applied());
   EXPECT_FALSE(has_key("shared/key"));
+}
+
+TEST_F(AdmissionTest, LeaseExpiresWhileThePolicyKeepsChanging) {
+  Request grant = make_transaction(Operation::GRANT_LEASE);
+  grant.mutable_transaction()->mutable_operations(0)->set_ttl_ms(1000);
+  ASSERT_TRUE(call_leader(grant, kTenant).is_applied());
+  // A change is pending at each tick.
+  for (std::uint64_t count = 1; count <= 200; ++count) {
+    cluster.stalled_lanes.emplace(leader, Lane::apply);
+    cluster.submit_request(leader, make_quota_change({.max_watches = count}));
+    cluster.run_for(10ms);
+    cluster.stalled_lanes.clear();
+    for (Response response; response.request_number() != request_count;)
+      response = cluster.wait_for_response();
+  }
+  EXPECT_EQ(cluster.get_node(leader).get_client_service().get_lease_table().get_lease_count(), 0);
+}
+
+TEST_F(AdmissionTest, ListsOfOneTenantDelayNoRenewalAndAnotherReadByOneBatch) {
+  ASSERT_TRUE(call_leader(make_transaction(Operation::GRANT_LEASE), kOtherTenant).is_applied());
+  for (const Lane lane : kReadLanes) cluster.stalled_lanes.emplace(leader, lane);
+  Request list;
+  list.mutable_list()->set_prefix("client.a/");
+  for (int count = 0; count < 1000; ++count) cluster.submit_request(leader, list, kTenant);
+  Request renewal = make_put("key");
+  renewal.mutable_renew_lease()->set_lease_id(kLeaseId);
+  ASSERT_EQ(call_leader(renewal, kOtherTenant).leases_size(), 1);
+  cluster.submit_request(leader, make_get(++request_count, "client.b/key"), kOtherTenant);
+  cluster.run_for(20ms);
+  cluster.stalled_lanes.clear();
+  int list_count = 0;
+  while (cluster.wait_for_response().request_number() != request_count) ++list_count;
+  EXPECT_LE(list_count, 32);
 }
 
 TEST(AdministratorLeaseTest, AdministratorExceedsTheDefaultLeaseQuota) {
