@@ -13,7 +13,7 @@ from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def release(request):
     return request.param
 
