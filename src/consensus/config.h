@@ -5,20 +5,34 @@
 #include <chrono>
 #include <functional>
 
+#include "consensus/log_id.h"
 #include "consensus/membership.h"
 
 namespace seqlink::consensus {
+
+// The host stores these apart from the log, before it reports a LogWrite that changes them as completed.
+struct RecordedLists {
+  LogId log_id;
+  Membership committed;
+  Membership latest;
+  friend bool operator==(const RecordedLists&, const RecordedLists&) = default;
+};
 
 struct Config {
   MonitorId id = 0;
   // The monitors of the configuration file. Recovery probes them, and they form the cluster if no disk stores
   // a member list.
   Membership configured_membership;
+  // As of the start. They replace the lists of a log that has lost them, until the monitor has recovered.
+  RecordedLists recorded_lists;
   // At most a minority of the voters takes effect.
   std::uint32_t max_stale_disks = kMaxMonitors / 2;
 
   // Whether the leader may make a learner that has caught up a voter. It must not call the replica.
   std::function<bool(const Member&)> may_promote_learner = [](const Member&) { return true; };
+  // Whether a recovery that no operator has forced may copy a log that ends after this position, which ends
+  // the own log. It must not call the replica.
+  std::function<bool(Position)> may_extend_log = [](Position) { return true; };
 
   // Also the interval of probes and of other retries.
   Duration heartbeat_interval = std::chrono::milliseconds(100);

@@ -59,8 +59,11 @@ HistoryOrder compare_histories(const Forks& forks, const Forks& other_forks) {
 }
 
 const Fork* find_excluding_fork(const Forks& forks, Position position) {
-  const auto fork = std::ranges::upper_bound(forks, position.term, {}, &Fork::term);
-  return fork != forks.end() && fork->excludes_position(position) ? &*fork : nullptr;
+  // A fork from the prefix of a damaged log can have a lower parent than an earlier fork.
+  const auto fork = std::ranges::find_if(forks, [position](const Fork& each) {
+    return each.term > position.term && each.excludes_position(position);
+  });
+  return fork != forks.end() ? &*fork : nullptr;
 }
 
 bool has_unique_indexes(const Forks& forks, Position last, Term padded_term) {

@@ -9,7 +9,7 @@ namespace {
 // The end of the log, without the forks of recoveries that never elected a leader.
 Position find_end_before_forks(const State& state) {
   Position end = state.log.get_last_position();
-  for (const Fork& fork : std::views::reverse(state.get_membership().forks)) {
+  for (const Fork& fork : std::views::reverse(state.get_membership_at(end.index).forks)) {
     if (fork.parent.index < state.get_commit_index() ||
         state.log.has_data_between(fork.parent.index.get_next(), end.index))
       break;
@@ -66,7 +66,12 @@ bool has_given_up_write(const State& state, const PeerMessage& message, const Fo
 
 const Fork* find_conflicting_fork(const State& state, const PeerMessage& message) {
   const Fork& first_unshared = find_first_unshared_fork(message.forks, state.get_membership().forks);
-  return has_given_up_write(state, message, first_unshared) ? &first_unshared : nullptr;
+  // A fork from the prefix of a damaged log can have a lower parent than an earlier fork.
+  for (const Fork& fork : std::span(&first_unshared, std::to_address(message.forks.end()))) {
+    const bool is_relevant = &fork == &first_unshared || fork.parent < first_unshared.parent;
+    if (is_relevant && has_given_up_write(state, message, fork)) return &fork;
+  }
+  return nullptr;
 }
 
 }  // namespace seqlink::consensus

@@ -207,6 +207,9 @@ void Recovery::start_copy(const Replies& counted) {
            compare_histories(reply.lists->latest.forks, provider.lists->latest.forks) == HistoryOrder::later;
   };
   if (std::ranges::any_of(replies_ | std::views::values, has_later_history)) return;
+  if (copy.provider != state_.config.id && !state_.recovery_command &&
+      !state_.config.may_extend_log(state_.log.get_last_position()))
+    return;
   for (const auto& [id, reply] : counted) {
     if (id != copy.provider && id != state_.config.id && reply.position.term == copy.target.term &&
         reply.log_identity.id == copy.log_id) {

@@ -64,7 +64,8 @@ bool has_recovery_quorum(const Replies& replies, const Config& config) {
 
 bool has_started_history(const Replies& replies, const RecoveryCommand& command) {
   return std::ranges::any_of(replies, [&command](const auto& item) {
-    return item.second.has_log() &&
+    // A log that has lost the fork's entry still lists the fork.
+    return item.second.has_log() && item.second.position.term >= command.term &&
            contains_fork(item.second.lists->latest.forks, {.term = command.term, .id = command.id});
   });
 }

@@ -171,6 +171,22 @@ class RaftReplica final : public Replica {
     store_durable_index_ = std::max(store_durable_index_, index);
   }
 
+  bool start_repair_sync(const AppliedState& store, TimePoint now) override {
+    advance_time(now);
+    if (is_halted() || !state_.can_adopt_store(store)) return false;
+    // No copy or round of an earlier role may change the log before finish_sync.
+    if (get_role() == Role::recovering) {
+      start_recovery({});
+    } else if (get_role() != Role::follower) {
+      resign_leadership(state_.config.id);
+      become_follower();
+      election_timeout_ = state_.config.failover_timeout;
+      reset_election_timer();
+    }
+    state_.start_sync();
+    return true;
+  }
+
   void finish_sync(const AppliedState& store, TimePoint now) override {
     const Position applied = store.position;
     SEQLINK_ASSERT(state_.is_syncing());
@@ -322,7 +338,7 @@ class RaftReplica final : public Replica {
   [[nodiscard]] const LogMetadata& get_metadata() const override { return state_.get_metadata(); }
   [[nodiscard]] const Membership& get_membership() const override { return state_.get_membership(); }
   [[nodiscard]] const Membership& get_committed_membership() const override {
-    return state_.get_membership_at(state_.get_commit_index());
+    return state_.get_committed_membership();
   }
 
   [[nodiscard]] RecoveryOutlook get_recovery_outlook(const std::set<MonitorId>& monitors) const override {

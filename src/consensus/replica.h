@@ -158,7 +158,10 @@ class Replica {
   virtual void handle_applied(LogIndex index) = 0;
   // No crash can take the store below `index` once a later LogWrite is durable. Permits trimming up to it.
   virtual void handle_store_durable(LogIndex index) = 0;
-  // Ends the SyncRequest. `store` describes the live store, which must be durable if it was
+  // Starts a sync that the host needs, to replace a damaged store by `store`. A leader resigns. Returns
+  // false, and changes nothing, unless this log contains the position of `store` or may continue from it.
+  [[nodiscard]] virtual bool start_repair_sync(const AppliedState& store, TimePoint now) = 0;
+  // Ends either kind of sync. `store` describes the live store, which must be durable if it was
   // replaced. If no peer provides a store, pass the old one: the replica then reconsiders.
   virtual void finish_sync(const AppliedState& store, TimePoint now) = 0;
   // Until the next call, keeps the log after `index`, up to max_retained_log_bytes + `extra_bytes`.

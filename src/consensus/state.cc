@@ -33,6 +33,11 @@ State::State(const Config& initial_config, const LogMetadata& metadata, Log init
       durable_write_id_(metadata.write_id),
       settled_index_(metadata.settled_index.value_or(LogIndex{})),
       commit_index_(std::max(metadata.base.index, settled_index_)) {
+  if (origin_ != 0 && (metadata.is_abstaining || !metadata.is_initialized)) {
+    lost_lists_ = lost_lists_without_forks_ = config.recorded_lists;
+    lost_lists_without_forks_.committed.forks.clear();
+    lost_lists_without_forks_.latest.forks.clear();
+  }
   draw_run_id();
 }
 
@@ -49,6 +54,7 @@ void State::raise_term(Term term) {
 void State::set_initialized() {
   update_metadata(metadata_.is_initialized, true);
   update_metadata(metadata_.is_abstaining, false);
+  lost_lists_.reset();
 }
 
 void State::set_padded_term(Term term) {
@@ -63,6 +69,29 @@ LogIndex State::get_apply_limit() const {
 
 bool State::has_deferred_metadata() const {
   return metadata_.settled_index != settled_index_ || metadata_.may_apply_ahead != may_apply_ahead;
+}
+
+// A repair keeps a prefix of the log, whose list can be a quorum apart from the cluster's. Judging by a later
+// list that this log has held is safe: a majority of its voters intersects one that committed the list before
+// it, so a reply with an intact log then has a higher position than the prefix, and supplies the list
+// instead.
+const Membership& State::select_later_list(LogIndex index, Membership RecordedLists::* recorded) const {
+  const Membership& logged = get_membership_at(index);
+  if (!lost_lists_) return logged;
+  const Membership& lost = *lost_lists_.*recorded;
+  const bool has_left_history = !logged.forks.empty() && !contains_fork(lost.forks, logged.forks.back());
+  if (lost.index <= logged.index || has_left_history || get_log_identity().differs_from(lost_lists_->log_id))
+    return logged;
+  // An empty log shows no ID, so the monitors of another log would take its forks for their own.
+  return log.get_last_index() == LogIndex{} ? lost_lists_without_forks_.*recorded : lost;
+}
+
+const Membership& State::get_membership() const {
+  return select_later_list(log.get_last_index(), &RecordedLists::latest);
+}
+
+const Membership& State::get_committed_membership() const {
+  return select_later_list(commit_index_, &RecordedLists::committed);
 }
 
 const Membership& State::get_membership_at(LogIndex index) const {
@@ -166,6 +195,16 @@ void State::raise_commit_index(LogIndex index) {
 void State::raise_settled_index(LogIndex index) {
   raise_commit_index(index);
   settled_index_ = std::max(settled_index_, index);
+}
+
+bool State::can_adopt_store(const AppliedState& store) const {
+  if (store.position != Position{} && store.log_id != log.get_id()) return false;
+  if (log.contains_position(store.position)) return true;
+  // The log would restart at the store. Only a recovery checks what another history gives up, and a fenced
+  // log must stay as its monitor has reported it.
+  return store.position.index > commit_index_ && get_log_identity().is_committed() && !recovery_command &&
+         compare_histories(store.membership.value_or(Membership{}).forks, get_membership().forks) ==
+             HistoryOrder::same;
 }
 
 void State::adopt_store(const AppliedState& store) {

@@ -46,13 +46,15 @@ class State {
   [[nodiscard]] LogIndex get_apply_limit() const;
   // Whether a fork of this log would keep every version.
   [[nodiscard]] bool has_unique_indexes() const {
-    return consensus::has_unique_indexes(get_membership().forks, log.get_last_position(),
-                                         metadata_.padded_term);
+    return consensus::has_unique_indexes(get_membership_at(log.get_last_index()).forks,
+                                         log.get_last_position(), metadata_.padded_term);
   }
 
-  // The last list in the log, committed or not. While the disk stores none, the configured list.
-  [[nodiscard]] const Membership& get_membership() const { return get_membership_at(log.get_last_index()); }
-  // Precondition: `index` is not below the commit index.
+  // The last list in the log, committed or not, or a later one that the log has lost. While the disk stores
+  // none, the configured list.
+  [[nodiscard]] const Membership& get_membership() const;
+  [[nodiscard]] const Membership& get_committed_membership() const;
+  // Ignores the lost lists. Precondition: `index` is not below the commit index.
   [[nodiscard]] const Membership& get_membership_at(LogIndex index) const;
   [[nodiscard]] const Membership& get_initial_membership() const;
   void set_initial_membership(const Membership& membership);
@@ -104,6 +106,8 @@ class State {
   // Each write stores it, and probe_disk_if_idle causes one for it.
   [[nodiscard]] LogIndex get_settled_index() const { return settled_index_; }
   void raise_settled_index(LogIndex index);
+  // Whether adopt_store would keep this log in its history, for a store that no SyncRequest has selected.
+  [[nodiscard]] bool can_adopt_store(const AppliedState& store) const;
   // Makes the log and the commit index agree with `store`.
   void adopt_store(const AppliedState& store);
   // adopt_store at a start. It also settles the entries that earlier processes have applied.
@@ -118,7 +122,11 @@ class State {
   [[nodiscard]] bool is_syncing() const { return is_syncing_; }
   // `message` shows that the log of `provider` starts after message.position.
   void request_sync(MonitorId provider, const PeerMessage& message);
-  void end_sync() { is_syncing_ = false; }
+  void start_sync() { is_syncing_ = true; }
+  void end_sync() {
+    is_syncing_ = false;
+    ready.sync_request.reset();
+  }
 
   // For messages that make no promise about the disk. Sets the fields that describe the sender.
   void send_now(MonitorId recipient, PeerMessage message);
@@ -163,6 +171,8 @@ class State {
   [[nodiscard]] bool has_deferred_metadata() const;
   void describe_sender(PeerMessage& message) const;
   void merge_registration(MonitorId id, Registration registration);
+  [[nodiscard]] const Membership& select_later_list(LogIndex index,
+                                                    Membership RecordedLists::* recorded) const;
 
   std::function<std::uint64_t()> draw_random_;
   RunId run_id_{};
@@ -171,7 +181,10 @@ class State {
   bool has_unwritten_metadata_ = false;
   std::uint64_t origin_;                        // The fingerprint of metadata_.initial_membership.
   std::optional<Membership> store_membership_;  // At the last adopt_store.
-  Generation confirmed_generation_;             // The last one that this process has confirmed.
+  // Config::recorded_lists, from a start on an incomplete disk until the install.
+  std::optional<RecordedLists> lost_lists_;
+  RecordedLists lost_lists_without_forks_;
+  Generation confirmed_generation_;  // The last one that this process has confirmed.
   bool is_disk_current_ = false;
   bool is_disk_probe_due_ = false;
   std::uint64_t next_write_id_;

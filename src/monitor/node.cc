@@ -108,6 +108,10 @@ Result<void> Node::load_state() {
   config_.consensus.may_promote_learner = [this](const consensus::Member& learner) {
     return address_verifier_.is_address_reached(learner);
   };
+  config_.consensus.may_extend_log = [this](consensus::Position last) {
+    return disk_repair_.may_extend_log(last);
+  };
+  config_.consensus.recorded_lists = recorded_lists_ = volume_->get_recorded_lists();
   SEQLINK_RETURN_IF_ERROR(create_replica(*applied));
   write_marker_ = advance_marker(write_marker_, replica_->get_metadata());
   replica_->handle_store_durable(state->applied.index);
@@ -364,6 +368,17 @@ void Node::flush() {
   } while (has_new_proposal_);
 }
 
+std::optional<consensus::RecordedLists> Node::take_unrecorded_lists() {
+  const consensus::LogIdentity identity = handled_status_.log_identity;
+  const consensus::Membership& committed = replica_->get_committed_membership();
+  const consensus::Membership& latest = replica_->get_membership();
+  if (!identity.is_committed() ||
+      std::tie(identity.id, committed, latest) ==
+          std::tie(recorded_lists_.log_id, recorded_lists_.committed, recorded_lists_.latest))
+    return std::nullopt;
+  return recorded_lists_ = {identity.id, committed, latest};
+}
+
 void Node::write_log(consensus::LogWrite write) {
   const consensus::LogIndex base_index = write.metadata.base.index;
   write.metadata.committed_state =
@@ -374,9 +389,13 @@ void Node::write_log(consensus::LogWrite write) {
   const bool is_only_copy = !write.entries.empty() && replica_->get_membership().count_voters() == 1;
   environment_.run_task(
       Lane::log,
-      [&log = volume_->get_log(), write = std::move(write), is_only_copy] {
-        return log.write_log(write).and_then(
-            [&] { return is_only_copy ? log.sync_end_record() : Result<void>{}; });
+      [&volume = *volume_, write = std::move(write), is_only_copy,
+       lists = take_unrecorded_lists()]() -> Result<void> {
+        SEQLINK_RETURN_IF_ERROR(volume.get_log().write_log(write));
+        if (is_only_copy) SEQLINK_RETURN_IF_ERROR(volume.get_log().sync_end_record());
+        // After the log, so that the superblock names no fork that was never durable.
+        return lists ? volume.store_recorded_lists(*lists, write.metadata.initial_membership)
+                     : Result<void>{};
       },
       [this, base_index, marker, start_time = environment_.get_time()](const Result<void>& result) {
         if (!result) return handle_storage_error(result.error());
@@ -404,10 +423,6 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
     if (disk_repair_.is_apply_paused()) return;
     entries = std::exchange(held_entries_, {});
   }
-  // A repair has replaced the store by one that is ahead of the replica.
-  if (std::erase_if(entries,
-                    [this](const consensus::Entry& entry) { return entry.index <= submitted_index_; }) > 0)
-    replica_->handle_applied(std::min(submitted_index_, returned_index_));
   if (entries.empty()) return;
   submitted_index_ = entries.back().index;
   std::vector<CommittedEntry>& batch = waiting_batches_.emplace_back();

@@ -28,7 +28,7 @@ struct NodeConfig {
   std::string cluster_id;
   std::string name;
   MemberDirectory::Addresses monitor_addresses;  // From the configuration file. Includes `name`.
-  consensus::Config consensus;                   // The node sets id and configured_membership.
+  consensus::Config consensus;                   // The node sets id, the lists and the functions.
   std::set<std::string> revoked_keys;            // From the files outside the store.
   SyncConfig sync;
   WatchConfig watches;
@@ -157,6 +157,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
 
   // The work of a Ready (node.cc).
   void write_log(consensus::LogWrite write);
+  // Returns the replica's lists if the superblock lacks them.
+  [[nodiscard]] std::optional<consensus::RecordedLists> take_unrecorded_lists();
   void apply_committed_entries(std::vector<consensus::Entry> entries);
   void submit_batch(std::vector<CommittedEntry> batch);
   void stop_serving();
@@ -199,6 +201,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   void start_transfer_if_ready();
   void copy_store(const consensus::SyncRequest& request) override;
   void complete_sync(std::optional<SyncedStore> synced) override;
+  void install_store(std::optional<SyncedStore> synced);
+  void discard_staging_store(SyncedStore synced, const std::string& reason);
   void adopt_synced_store(const StoreState& state);
   void update_log_retention();
   void send_announcements();
@@ -281,6 +285,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   std::deque<std::vector<CommittedEntry>> waiting_batches_;
   consensus::LogIndex submitted_index_;  // The last entry in waiting_batches_ or given to Lane::apply.
   consensus::LogIndex durable_base_index_;
+  consensus::RecordedLists recorded_lists_;  // In the superblock, once the outstanding log write is complete.
   consensus::ReplicaStatus handled_status_;  // At the last handle_role_change.
   std::map<std::string, PeerState> peers_;
   std::optional<TimePoint> sync_start_time_;

@@ -114,6 +114,8 @@ std::string Node::describe_wait(const consensus::ReplicaStatus& status) const {
     return conflict + names;
   if (status.role != Role::recovering) return "no leader is elected" + names;
 
+  if (awaited.empty() && !disk_repair_.may_extend_log(status.last_position))
+    return "`seqlink-monitor reinstate` has dropped an entry that no monitor's store has applied";
   if (status.needs_list_confirmation) {
     return fmt::format("no disk stores a member list, so an operator must confirm [{}]{}",
                        fmt::join(replica_->get_membership().list_names(), ", "), names);
@@ -240,7 +242,7 @@ client::proto::MonitorStatus Node::get_status() const {
   status.set_is_disk_unverified(disk_repair_.is_unverified());
   status.set_disk_damage(disk_repair_.describe_damage());
   status.set_has_intact_peer(!status.disk_damage().empty() && disk_repair_.has_intact_peer());
-  status.set_has_unreadable_record(disk_repair_.has_unreadable_record());
+  status.set_has_unreadable_record(disk_repair_.has_unreadable_record() || disk_repair_.has_blocking_entry());
   status.set_is_store_behind_log(disk_repair_.is_store_behind_log());
   for (const DatabaseId name : volume_->list_archive_names()) status.add_archive_names(name.value);
   status.set_log_base_index(replica.base.index.value);

@@ -73,6 +73,36 @@ void Node::copy_store(const consensus::SyncRequest& request) {
 
 void Node::complete_sync(std::optional<SyncedStore> synced) {
   if (is_stopped()) return;
+  if (!synced || !disk_repair_.is_copying_store()) return install_store(std::move(synced));
+  // The replica has kept running during a repair, and may have entered another history. It stops only now,
+  // once Lane::apply has no batch left that a damaged disk could delay.
+  const auto store = std::make_shared<SyncedStore>(std::move(*synced));
+  environment_.run_task(
+      Lane::apply,
+      [&database = *store->staging.database] { return read_applied_state(*database.create_snapshot()); },
+      [this, store](const Result<consensus::AppliedState>& applied) {
+        if (is_stopped()) return;
+        if (!applied) return discard_staging_store(std::move(*store), applied.error().message);
+        if (!replica_->start_repair_sync(*applied, environment_.get_time()))
+          return discard_staging_store(std::move(*store), "the log cannot continue from it");
+        if (!sync_start_time_) sync_start_time_ = disk_repair_.get_pause_time();
+        handle_role_change();
+        provider_.review_transfers();
+        install_store(std::move(*store));
+      });
+}
+
+void Node::discard_staging_store(SyncedStore synced, const std::string& reason) {
+  environment_.write_log(LogLevel::warning, fmt::format("repair: discarding the store at index {}: {}",
+                                                        synced.state.applied.index.value, reason));
+  const DatabaseId id = synced.staging.id;
+  environment_.release_in_background(Lane::maintenance, std::move(synced.staging.database));
+  run_maintenance([&volume = *volume_, id] { return volume.remove_staging_store(id); });
+  install_store(std::nullopt);
+}
+
+// Precondition: with a store, the replica is syncing, so it neither leads nor changes its log.
+void Node::install_store(std::optional<SyncedStore> synced) {
   const std::optional<StoreState> state = synced ? std::optional(synced->state) : std::nullopt;
   // On Lane::apply even without a store, so that every earlier batch is in store_state_ when the sync ends.
   environment_.run_task(
@@ -106,7 +136,9 @@ void Node::complete_sync(std::optional<SyncedStore> synced) {
 void Node::adopt_synced_store(const StoreState& state) {
   store_state_ = state;
   submitted_index_ = flushed_index_ = state.applied.index;
-  const Duration elapsed = environment_.get_time() - sync_start_time_.value_or(disk_repair_.get_pause_time());
+  std::erase_if(held_entries_,
+                [this](const consensus::Entry& entry) { return entry.index <= submitted_index_; });
+  const Duration elapsed = environment_.get_time() - sync_start_time_.value();
   ++counters_.sync_count;
   counters_.sync_bytes += state.digest.byte_count;
   counters_.sync_time += elapsed;

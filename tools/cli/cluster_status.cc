@@ -122,12 +122,28 @@ bool has_store_for_log(const std::vector<MonitorStatus>& monitors, const Monitor
   });
 }
 
+// Whether its log has a committed entry that its own store has failed to apply, and no intact store answers.
+bool has_unappliable_entry(const std::vector<MonitorStatus>& monitors, const MonitorStatus& monitor) {
+  const auto may_apply_entry = [](const MonitorStatus& other) {
+    return is_reachable(other) && other.is_disk_initialized && !other.is_store_behind_log &&
+           !other.has_unreadable_record;
+  };
+  return is_reachable(monitor) && monitor.has_unreadable_record && !monitor.is_store_behind_log &&
+         monitor.applied_index < monitor.commit_index && std::ranges::none_of(monitors, may_apply_entry);
+}
+
 // Otherwise a recovery would give up every write, or start a history that no monitor can join.
 Result<void> check_source_is_usable(const std::vector<MonitorStatus>& monitors, const MonitorStatus& source) {
   if (source.last_log_index == 0 && !source.archive_names.empty()) {
     return make_error(
         ErrorCode::unavailable,
         "no monitor that answers has a readable prefix of the writes; start any other, or restore a backup");
+  }
+  if (has_unappliable_entry(monitors, source)) {
+    return make_error(ErrorCode::unavailable,
+                      fmt::format("no store can apply the most recent log; before a recovery, stop {}, run "
+                                  "`seqlink-monitor reinstate`, and start it",
+                                  source.name));
   }
   if (source.log_base_index == 0 || has_store_for_log(monitors, source)) return {};
   if (source.is_store_behind_log) {
@@ -201,7 +217,8 @@ void append_damage_advice(Report& report, const ClusterStatus& status) {
     const bool is_damaged = !monitor.disk_damage.empty();
     const bool blocks_recovery = &monitor == source && !has_store_for_log(status.monitors, monitor) &&
                                  has_monitor_waiting_for_disks(status.monitors);
-    if (monitor.is_store_behind_log && (is_serving(monitor) || blocks_recovery))
+    if ((monitor.is_store_behind_log && (is_serving(monitor) || blocks_recovery)) ||
+        has_unappliable_entry(status.monitors, monitor))
       behind_names.push_back(monitor.name);
     has_damaged_store |= is_serving(monitor) && is_damaged && !monitor.is_store_behind_log;
     has_usable_store |= (is_serving(monitor) && !is_damaged) || monitor.sync_total_keys > 0;
@@ -210,17 +227,16 @@ void append_damage_advice(Report& report, const ClusterStatus& status) {
   if (has_damaged_store) {
     report.text +=
         "No running monitor has an intact disk. Wipe none: start any that is down, copy the readable keys "
-        "with a "
-        "client, or restore a backup. If none applies entries, stop each, and run `seqlink-monitor "
-        "reinstate`.\n";
+        "with a client, or restore a backup.\n";
   }
   if (!behind_names.empty()) {
     report.json["reinstate_names"] = behind_names;
     report.text += fmt::format(
-        "No serving monitor has a store that reaches the log of {}. Start any monitor that is down. If none "
+        "No serving monitor has a store that can apply the log of {}. Start any monitor that is down. If "
+        "none "
         "provides one, stop each of these, run `seqlink-monitor reinstate`, and start it. That archives the "
-        "entries "
-        "that it cannot apply.\n",
+        "entries that it cannot apply. If the command finds no readable prefix, move that data directory "
+        "away, and keep it.\n",
         fmt::join(behind_names, ", "));
   }
 }
@@ -248,7 +264,9 @@ void append_feature_version(Report& report, const ClusterStatus& status) {
 }
 
 void append_recovery_advice(Report& report, const ClusterStatus& status) {
-  if (status.members || !has_monitor_waiting_for_disks(status.monitors)) return;
+  const bool are_all_empty =
+      std::ranges::any_of(status.monitors, is_reachable) && find_most_recent_log(status.monitors) == nullptr;
+  if (status.members || (!are_all_empty && !has_monitor_waiting_for_disks(status.monitors))) return;
   constexpr std::string_view kCommand = "seqlink monitor recover --yes";
   const Result<RecoveryPlan> plan = plan_recovery(status);
   if (plan) report.json["recovery_command"] = kCommand;

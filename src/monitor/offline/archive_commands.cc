@@ -10,6 +10,7 @@
 #include "monitor/repair/archive.h"
 #include "monitor/repair/log_repair.h"
 #include "monitor/state/log_replay.h"
+#include "monitor/storage/history_start.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -20,6 +21,12 @@ Result<void> check_disk_is_incomplete(Disk& disk) {
   const Result<consensus::LogMetadata> metadata = (*volume)->get_log().read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
   if (!metadata->is_initialized || metadata->is_abstaining) return {};
+  // A start cannot use a store whose leases or access policy are damaged, although every entry applies.
+  if (const Result<Digest> digest = compute_digest(*(*volume)->get_store()->create_snapshot()); !digest) {
+    return make_error(digest.error().code,
+                      "no prefix of the writes is readable, because the store has a damaged record: " +
+                          digest.error().message);
+  }
   return make_error(ErrorCode::not_found, "the disk is complete, so there is nothing to reinstate");
 }
 
@@ -27,13 +34,12 @@ Result<StoreState> verify_readable_prefix(Disk& disk, const RepairOptions& optio
   Result<CompleteVolume> source =
       Volume::open(disk, std::nullopt, OpenMode::read_only, options).and_then(read_complete_volume);
   SEQLINK_RETURN_IF_ERROR(source);
-  const consensus::LogMetadata& metadata = source->metadata;
-  const auto committed = decode_committed_state(metadata).value_or(consensus::AppliedState{});
-  if (metadata.last_index.value == 0 && source->state.applied.index.value == 0 &&
-      committed.log_id != consensus::LogId{} &&
-      committed.membership.value_or(metadata.initial_membership).members.size() == 1) {
-    return make_error(ErrorCode::corrupt_data, "no prefix of the writes is readable, so restore a backup: " +
-                                                   source->volume->get_superblock().loss());
+  // An empty log would get a new ID, and the disk would serve none of the keys that are still readable.
+  if (source->metadata.last_index.value == 0 && source->state.applied.index.value == 0 &&
+      (source->volume->get_superblock().has_recorded_lists() || options.store_damage)) {
+    return make_error(ErrorCode::corrupt_data,
+                      "no prefix of the writes is readable, so start another monitor or restore a backup: " +
+                          source->volume->get_superblock().loss());
   }
   SEQLINK_RETURN_IF_ERROR(source->volume->get_store()->verify_checksums());
   SEQLINK_RETURN_IF_ERROR(replay_log(*source, ReplayLimit::whole_log));
@@ -103,13 +109,13 @@ Result<StoreState> select_prefix(Disk& disk, RepairOptions& options) {
 
 }  // namespace
 
-Result<StoreState> reinstate_disk(Disk& disk) {
+Result<StoreState> reinstate_disk(Disk& disk, const HistorySeed& seed) {
   RepairOptions options{.may_leave_store_behind = false};
   Result<StoreState> state = select_prefix(disk, options);
   SEQLINK_RETURN_IF_ERROR(state);
   const auto volume = Volume::open(disk, std::nullopt, OpenMode::read_write, options);
   SEQLINK_RETURN_IF_ERROR(volume);
-  SEQLINK_RETURN_IF_ERROR(accept_lost_writes(**volume));
+  SEQLINK_RETURN_IF_ERROR(accept_lost_writes(**volume, seed.time, seed.random));
   return state;
 }
 

@@ -12,7 +12,7 @@ namespace seqlink::monitor {
 // member then starts a new history, and any other disk abstains. Returns the state of the store. Errors:
 // not_found (the disk is complete), corrupt_data (the prefix fails a full verification, or is empty).
 // An entry that needs a damaged record of the store ends the prefix too. That store stays in use, unverified.
-[[nodiscard]] Result<StoreState> reinstate_disk(Disk& disk);
+[[nodiscard]] Result<StoreState> reinstate_disk(Disk& disk, const HistorySeed& seed = draw_history_seed());
 
 // One line for each archive.
 [[nodiscard]] Result<std::string> describe_archives(Disk& disk);

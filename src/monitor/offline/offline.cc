@@ -6,6 +6,7 @@
 #include "common/result.h"
 #include "monitor/state/state_machine.h"
 #include "monitor/storage/encoding.h"
+#include "monitor/storage/history_start.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -125,7 +126,8 @@ Result<void> trust_disk(Disk& disk, const DiskOwner& owner) {
       Volume::open(disk, owner, OpenMode::read_write, {.may_leave_store_behind = false})
           .and_then(read_complete_volume);
   SEQLINK_RETURN_IF_ERROR(source);
-  SEQLINK_RETURN_IF_ERROR(accept_lost_writes(*source->volume));
+  const HistorySeed seed = draw_history_seed();
+  SEQLINK_RETURN_IF_ERROR(accept_lost_writes(*source->volume, seed.time, seed.random));
   return source->volume->mark_diverged("");
 }
 

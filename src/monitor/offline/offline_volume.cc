@@ -7,7 +7,6 @@
 #include "common/result.h"
 #include "monitor/offline/overlay_database.h"
 #include "monitor/state/log_replay.h"
-#include "monitor/storage/history_start.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -85,12 +84,10 @@ Result<CompleteVolume> read_complete_volume(std::unique_ptr<Volume> volume) {
   return CompleteVolume{std::move(volume), *metadata, std::move(snapshot), *state};
 }
 
-Result<void> accept_lost_writes(Volume& volume) {
+HistorySeed draw_history_seed() {
   std::random_device random_device;
-  return accept_lost_writes(volume.get_superblock().monitor_name(), volume.get_log(),
-                            *volume.get_store()->create_snapshot(),
-                            std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now()),
-                            std::uniform_int_distribution<std::uint64_t>()(random_device));
+  return {std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now()),
+          std::uniform_int_distribution<std::uint64_t>()(random_device)};
 }
 
 Result<void> verify_digest(const Digest& actual, const Digest& expected) {

@@ -24,8 +24,14 @@ struct CompleteVolume {
 [[nodiscard]] Result<void> create_first_volume(Disk& disk, const DiskOwner& owner,
                                                const Volume::Initializer& initialize,
                                                bool is_upgraded = false);
-// See storage/history_start.h. Uses this machine's clock.
-[[nodiscard]] Result<void> accept_lost_writes(Volume& volume);
+// What a new history takes from its environment. See storage/history_start.h.
+struct HistorySeed {
+  consensus::WallTime time;
+  std::uint64_t random = 0;
+};
+
+// Uses this machine's clock.
+[[nodiscard]] HistorySeed draw_history_seed();
 [[nodiscard]] Result<void> verify_digest(const Digest& actual, const Digest& expected);
 
 // The entries in (commit_index, last_index], which the disk does not show as committed.

@@ -152,6 +152,36 @@ Result<ReadableDatabases> find_readable_databases(Disk& disk, std::vector<Databa
   return readable;
 }
 
+Result<bool> is_derived_from_log(Disk& disk, DatabaseId id, DatabaseId log_id) {
+  const Result<ReadableDatabases> derived = find_readable_databases(disk, {id});
+  SEQLINK_RETURN_IF_ERROR(derived);
+  if (derived->is_empty()) return true;
+  const Result<ReadableDatabases> source = find_readable_databases(disk, {log_id});
+  SEQLINK_RETURN_IF_ERROR(source);
+  if (!source->log) return false;
+  LogStorage& log = *source->log;
+  const Result<consensus::LogMetadata> metadata = log.read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  const std::vector<consensus::IndexRange> ranges = list_readable_ranges(log, *metadata);
+  const auto is_readable = [&ranges](consensus::IndexRange needed) {
+    return std::ranges::any_of(ranges, [needed](consensus::IndexRange range) {
+      return range.first <= needed.first && needed.last <= range.last;
+    });
+  };
+  if (derived->log) {
+    return derived->log->read_metadata().map([&](const consensus::LogMetadata& copied) {
+      return copied.write_id == metadata->write_id &&
+             std::ranges::all_of(list_readable_ranges(*derived->log, copied), is_readable);
+    });
+  }
+  const consensus::Position applied = derived->store->position;
+  if (!is_readable({{1}, applied.index}) || read_log_id(log, *metadata) != derived->store->log_id)
+    return false;
+  return log.read_entries({applied.index, applied.index}, 1).map([applied](const auto& entries) {
+    return entries.front().get_position() == applied;
+  });
+}
+
 Result<proto::Archive> describe_archive(LogStorage* log, const std::optional<consensus::AppliedState>& store,
                                         const std::string& reason) {
   consensus::Position last = store ? store->position : consensus::Position{};

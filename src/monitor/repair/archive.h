@@ -26,6 +26,10 @@ struct ReadableDatabases {
 };
 [[nodiscard]] Result<ReadableDatabases> find_readable_databases(Disk& disk, std::vector<DatabaseId> ids);
 
+// Whether database `id` holds nothing that log `log_id` cannot supply, like an interrupted copy or replay of
+// that log.
+[[nodiscard]] Result<bool> is_derived_from_log(Disk& disk, DatabaseId id, DatabaseId log_id);
+
 // Sets the history and the last position of what `log` and `store` hold, and names no database. Either is
 // absent if it is unreadable.
 [[nodiscard]] Result<proto::Archive> describe_archive(LogStorage* log,

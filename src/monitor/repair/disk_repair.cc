@@ -47,6 +47,7 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
   repair_log(replica, progress);
   const consensus::ReplicaStatus status = replica.get_status();
   if (status.role == consensus::Role::recovering) return;
+  has_dropped_blocking_entry_ = false;
   if (!std::exchange(loss_, "").empty()) {
     environment_.run_task(
         Lane::maintenance, [&volume = volume_] { return volume.store_loss(""); },
@@ -81,6 +82,11 @@ void DiskRepair::handle_failed_apply(const Error& error) {
   handle_failed_read(error);
 }
 
+bool DiskRepair::may_extend_log(consensus::Position last) const {
+  return !has_dropped_blocking_entry_ ||
+         std::ranges::any_of(offers_, [last](const auto& item) { return item.second.applied > last; });
+}
+
 bool DiskRepair::has_intact_peer() const {
   return std::ranges::any_of(offers_, [](const auto& item) { return !item.second.is_damaged; });
 }
@@ -111,6 +117,8 @@ void DiskRepair::repair_superblock() {
 
 void DiskRepair::repair_store(const consensus::Replica& replica, const StoreProgress& progress) {
   const TimePoint now = environment_.get_time();
+  // A monitor can also win an election while it copies a store.
+  if (is_store_damaged()) host_.resign_for_damage(Successor::intact_voter);
   if (store_step_ == StoreStep::idle && should_replace_store(replica, progress.submitted_index)) {
     store_step_ = StoreStep::choosing_source;
     pause_time_ = now;
@@ -135,7 +143,6 @@ void DiskRepair::repair_store(const consensus::Replica& replica, const StoreProg
 
 bool DiskRepair::should_replace_store(const consensus::Replica& replica, LogIndex minimum_index) {
   if (!is_store_damaged()) return false;
-  host_.resign_for_damage(Successor::intact_voter);
   const consensus::ReplicaStatus status = replica.get_status();
   const bool is_leader = status.role == consensus::Role::leader;
   const TimePoint now = environment_.get_time();

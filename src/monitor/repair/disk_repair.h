@@ -3,9 +3,8 @@
 //
 // - A superblock is written again from memory.
 // - A store is rebuilt from the log if that is whole, and otherwise copied from a peer. Applying pauses, so
-// that
-//   the new store is at or above every entry that the old one received. The old one stays live until the new
-//   one is durable, so any number of monitors may do this at once.
+//   that the new store is at or above every entry that the old one received. The old one stays live until the
+//   new one is durable, so any number of monitors may do this at once. The switch is that of a sync.
 // - A log is trimmed past its damaged files, once an intact store holds their entries.
 // - An archive is deleted once the repaired disk is verified, and has caught up in the same history.
 #pragma once
@@ -71,6 +70,13 @@ class DiskRepair {
   [[nodiscard]] bool is_store_behind_log() const { return store_condition_ == StoreCondition::behind; }
   [[nodiscard]] bool is_store_damaged() const { return is_apply_blocked() || verifier_.get_damage().store; }
   [[nodiscard]] bool has_unreadable_record() const { return has_failed_transfer_ && is_store_damaged(); }
+  // Whether the store has failed to apply its next entry, in this process or in `reinstate`.
+  [[nodiscard]] bool has_blocking_entry() const {
+    return store_condition_ == StoreCondition::blocked || has_dropped_blocking_entry_;
+  }
+  // After `reinstate` has dropped such an entry, a copy would bring it back. That helps only if a peer's
+  // store has passed `last`, the end of this log.
+  [[nodiscard]] bool may_extend_log(consensus::Position last) const;
   [[nodiscard]] bool has_intact_peer() const;
   [[nodiscard]] bool is_unverified() const { return verifier_.is_unverified(); }
   // Since the start, whether or not it was repaired.
@@ -110,6 +116,7 @@ class DiskRepair {
   std::map<consensus::MonitorId, Offer> offers_;  // Of the peers that can provide their stores.
   std::set<consensus::MonitorId> damaged_peers_;
   std::string loss_ = volume_.get_superblock().loss();
+  bool has_dropped_blocking_entry_ = volume_.get_superblock().has_dropped_blocking_entry();
   bool has_found_damage_ = !loss_.empty() || !volume_.get_initial_damage().empty();
 
   StoreCondition store_condition_ = StoreCondition::applying;

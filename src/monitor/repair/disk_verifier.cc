@@ -41,7 +41,7 @@ void DiskVerifier::start_verification(VerificationPriority priority) {
 }
 
 void DiskVerifier::record_result(VolumeDamage damage, Duration elapsed) {
-  if (damage.log && !damage.store) has_failed_read_ = false;
+  is_checking_log_error_ = false;
   if (has_failed_read_) damage.store = damage_.store;
   damage_ = std::move(damage);
   const std::string description = describe_damage();
@@ -54,6 +54,11 @@ void DiskVerifier::record_result(VolumeDamage damage, Duration elapsed) {
 }
 
 void DiskVerifier::handle_failed_read(const Error& error) {
+  if (is_log_error(error)) {
+    if (!damage_.log && !std::exchange(is_checking_log_error_, true))
+      start_verification(VerificationPriority::urgent);
+    return;
+  }
   if (std::exchange(has_failed_read_, true)) return;
   damage_.store = error;
   environment_.write_log(LogLevel::error, "the disk is damaged: " + error.message);

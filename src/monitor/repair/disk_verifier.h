@@ -17,8 +17,8 @@ class DiskVerifier {
       : interval_(interval), volume_(volume), environment_(environment) {}
 
   void handle_tick();
-  // Counts as damage of the store until it is replaced, because it may be only in a cache, which no
-  // verification reads. If a verification finds only the log damaged, that explains the read instead.
+  // An error of the log only starts a verification. Any other counts as damage of the store until that is
+  // replaced, because it may be only in a cache, which no verification reads.
   void handle_failed_read(const Error& error);
   void handle_replaced_component(Component component);
   // Replaces a running verification.
@@ -44,6 +44,7 @@ class DiskVerifier {
 
   bool is_unverified_ = true;
   bool has_failed_read_ = false;
+  bool is_checking_log_error_ = false;
   VolumeDamage damage_;
 };
 

@@ -122,6 +122,12 @@ class DatabaseOpener {
       metadata_ = std::move(metadata);
       if (!metadata_.initial_membership.members.empty())
         superblock_.set_initial_membership(encode_membership(metadata_.initial_membership));
+      // A disk of format 6 has this only in its log.
+      if (const auto committed = decode_committed_state(metadata_);
+          committed && metadata_.settled_index > LogIndex{} && !superblock_.has_recorded_lists()) {
+        const consensus::Membership list = committed->membership.value_or(metadata_.initial_membership);
+        *superblock_.mutable_recorded_lists() = encode_recorded_lists({committed->log_id, list, list});
+      }
       live_.log = std::move(*log);
       if (const std::optional<LogDamage> damage = live_.log->get_damage()) add_damage(damage->description);
     });
@@ -149,12 +155,15 @@ class DatabaseOpener {
                                            .term = position.term,
                                            .base = position,
                                            .last_index = position.index,
-                                           .initial_membership =
-                                               consensus::decode_membership(superblock_.initial_membership())
-                                                   .value_or(consensus::Membership{}),
+
                                            .is_abstaining = true}};
     SEQLINK_RETURN_IF_ERROR(repair);
     LogMetadata& metadata = repair->metadata;
+    // The log may have lost every write since it adopted that list.
+    if (metadata.initial_membership.members.empty()) {
+      metadata.initial_membership =
+          consensus::decode_membership(superblock_.initial_membership()).value_or(consensus::Membership{});
+    }
     metadata.is_abstaining = metadata.is_initialized && (metadata.is_abstaining || options_.unknown_loss);
     if (options_.max_last_index) {
       metadata.last_index = std::min(metadata.last_index, *options_.max_last_index);
@@ -171,6 +180,10 @@ class DatabaseOpener {
     SEQLINK_RETURN_IF_ERROR(archive);
     if (!live_.log || (repair->metadata.is_abstaining && !metadata_.is_abstaining))
       superblock_.set_loss(live_.damage);
+    if (options_.max_last_index) {
+      superblock_.set_loss(live_.damage);
+      superblock_.set_has_dropped_blocking_entry(true);
+    }
     const bool needs_replay = repair->replay_index > applied.position.index;
     if (mode_ != OpenMode::read_only &&
         (needs_replay || !is_store_behind(applied.position, repair->metadata.base)))
@@ -206,7 +219,12 @@ class DatabaseOpener {
     SEQLINK_RETURN_IF_ERROR(id);
     auto log = disk_.open_log(*id, OpenMode::create);
     SEQLINK_RETURN_IF_ERROR(log);
-    SEQLINK_RETURN_IF_ERROR(copy_log(*live_.log, **log));
+    if (Result<void> copied = copy_log(*live_.log, **log); !copied) {
+      // The disk may be full. If the removal fails too, the next start repeats it.
+      log->reset();
+      std::ignore = disk_.remove_database(*id);
+      return copied;
+    }
     live_.log = std::move(*log);
     archive.set_log_database(superblock_.log_database());
     superblock_.set_log_database(id->value);
@@ -224,6 +242,14 @@ class DatabaseOpener {
 };
 
 }  // namespace
+
+proto::RecordedLists encode_recorded_lists(const consensus::RecordedLists& lists) {
+  proto::RecordedLists record;
+  record.set_log_id(lists.log_id.value);
+  record.set_committed(encode_membership(lists.committed));
+  record.set_latest(encode_membership(lists.latest));
+  return record;
+}
 
 Result<DatabaseId> choose_database_id(Disk& disk, const proto::Superblock& superblock) {
   return disk.list_databases().map([&](std::vector<DatabaseId> ids) {

@@ -4,6 +4,7 @@
 // the old one an archive, in one write of the superblock. So a crash repeats the repair.
 #pragma once
 
+#include "consensus/config.h"
 #include "monitor/monitor.pb.h"
 #include "monitor/storage/storage.h"
 
@@ -23,6 +24,8 @@ struct LiveDatabases {
   std::shared_ptr<Database> store;
   std::string damage;  // Empty if both are intact, and the log continues the store.
 };
+
+[[nodiscard]] proto::RecordedLists encode_recorded_lists(const consensus::RecordedLists& lists);
 
 // Above every database that exists or that `superblock` names, because an operator may copy a missing one
 // back.

@@ -63,7 +63,8 @@ Result<void> ChangeReader::scan_log(std::string_view prefix, const ChangePlan& p
 }
 
 Result<void> ChangeReader::load_entries(consensus::IndexRange range) {
-  const Result<std::vector<consensus::Entry>> entries = log_.read_entries(range, kMaxScannedBytes);
+  const Result<std::vector<consensus::Entry>> entries =
+      log_.read_entries(range, kMaxScannedBytes).map_error(mark_as_log_error);
   SEQLINK_RETURN_IF_ERROR(entries);
   for (const consensus::Entry& entry : *entries) {
     Result<DecodedEntry> decoded = decode_entry(entry);

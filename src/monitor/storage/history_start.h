@@ -4,8 +4,7 @@
 
 #include "common/result.h"
 #include "consensus/lost_writes.h"
-#include "monitor/storage/log_storage.h"
-#include "monitor/storage/store.h"
+#include "monitor/storage/volume.h"
 
 namespace seqlink::monitor {
 
@@ -18,17 +17,18 @@ namespace seqlink::monitor {
   return log.write_log({.metadata = *metadata});
 }
 
-// An operator has accepted the loss. If `monitor_name` is the only member, a new history starts, whose
-// versions, map epochs and incarnations exceed all earlier ones. Any other disk abstains. `log` may end below
-// `store`. Errors: corrupt_data, io_error.
-[[nodiscard]] inline Result<void> accept_lost_writes(std::string_view monitor_name, LogStorage& log,
-                                                     const Snapshot& store, consensus::WallTime now,
+// An operator has accepted the loss. If the volume's monitor is the only member, a new history starts, whose
+// versions, map epochs and incarnations exceed all earlier ones. Any other disk abstains. The log may end
+// below the store. Errors: corrupt_data, io_error.
+[[nodiscard]] inline Result<void> accept_lost_writes(Volume& volume, consensus::WallTime now,
                                                      std::uint64_t random) {
+  LogStorage& log = volume.get_log();
   const Result<consensus::LogMetadata> metadata = log.read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
-  const Result<consensus::AppliedState> applied = read_applied_state(store);
+  const Result<consensus::AppliedState> applied = read_applied_state(*volume.get_store()->create_snapshot());
   SEQLINK_RETURN_IF_ERROR(applied);
-  return plan_loss_acceptance(consensus::get_monitor_id(monitor_name), *metadata, *applied, log, now, random)
+  return plan_loss_acceptance(consensus::get_monitor_id(volume.get_superblock().monitor_name()), *metadata,
+                              *applied, log, now, random, volume.get_recorded_lists())
       .and_then([&log](const consensus::LogWrite& write) { return log.write_log(write); });
 }
 

@@ -21,6 +21,7 @@ struct Header {
   std::uint32_t entries_bytes = 0;
   std::uint32_t metadata_bytes = 0;
   std::uint64_t body_checksum = 0;
+  std::uint64_t salt = 0;
 };
 
 // The first bytes of every record of the segment.
@@ -41,10 +42,11 @@ std::string encode_header(const Header& header) {
   for (const std::uint32_t field : {header.entry_count, header.entries_bytes, header.metadata_bytes}) {
     append_integer(output, field);
   }
-  append_integer(output, compute_checksum(output));
+  append_integer(output, compute_checksum(output) ^ header.salt);
   return output;
 }
 
+// Verifies the magic and the location. A damaged field shows as a wrong salt, which the caller must compare.
 std::optional<Header> decode_header(std::string_view input, SegmentOffset start) {
   if (input.size() < kHeaderBytes) return std::nullopt;
   Header header{.start = start};
@@ -56,8 +58,9 @@ std::optional<Header> decode_header(std::string_view input, SegmentOffset start)
   for (std::uint32_t* field : {&header.entry_count, &header.entries_bytes, &header.metadata_bytes}) {
     *field = consume_integer<std::uint32_t>(fields).value_or(0);
   }
-  // This verifies the magic, the location and the checksum.
-  if (!input.starts_with(encode_header(header))) return std::nullopt;
+  const std::string_view checked = input.substr(0, kHeaderBytes - sizeof(header.salt));
+  if (!encode_header(header).starts_with(checked)) return std::nullopt;
+  header.salt = consume_integer<std::uint64_t>(fields).value_or(0) ^ compute_checksum(checked);
   return header;
 }
 
@@ -78,7 +81,8 @@ std::vector<LogRecord> encode_log_write(const consensus::LogWrite& write, std::u
     Header header{.start = {start.segment_number, start.offset + output.size()},
                   .write_offset = start.offset,
                   .write_number = write_number,
-                  .first_index = entries.empty() ? 0 : entries.front().index.value};
+                  .first_index = entries.empty() ? 0 : entries.front().index.value,
+                  .salt = directory_id};
     const std::size_t body_offset = output.append(kHeaderBytes, '\0').size();
     for (; !entries.empty() && output.size() - body_offset < kLogRecordBytes; entries = entries.subspan(1)) {
       append_integer(output, entries.front().term.value);
@@ -106,13 +110,15 @@ std::uint64_t decode_directory_id(const LogRecord& record) {
   return parse_proto<proto::LogMetadata>(record.metadata).value_or(proto::LogMetadata()).directory_id();
 }
 
-std::string encode_log_seal(SegmentOffset start) {
-  return encode_header({.start = start, .write_offset = start.offset, .body_checksum = compute_checksum("")});
+std::string encode_log_seal(SegmentOffset start, std::uint64_t salt) {
+  return encode_header(
+      {.start = start, .write_offset = start.offset, .body_checksum = compute_checksum(""), .salt = salt});
 }
 
-std::optional<LogRecord> consume_log_record(std::string_view& input, SegmentOffset& position) {
+std::optional<LogRecord> consume_log_record(std::string_view& input, SegmentOffset& position,
+                                            std::uint64_t salt) {
   const std::optional<Header> header = decode_header(input, position);
-  if (!header) return std::nullopt;
+  if (!header || (header->salt != salt && header->salt != 0)) return std::nullopt;
   const std::size_t body_bytes = std::size_t{header->entries_bytes} + header->metadata_bytes;
   const std::string_view body = input.substr(kHeaderBytes, body_bytes);
   if (body.size() != body_bytes || compute_checksum(body) != header->body_checksum) return std::nullopt;
@@ -123,7 +129,8 @@ std::optional<LogRecord> consume_log_record(std::string_view& input, SegmentOffs
                          .entry_count = header->entry_count,
                          .write_offset = header->write_offset,
                          .entries = body.substr(0, header->entries_bytes),
-                         .metadata = body.substr(header->entries_bytes)};
+                         .metadata = body.substr(header->entries_bytes),
+                         .salt = header->salt};
   input.remove_prefix(record.byte_count);
   position.offset += record.byte_count;
   return record;
@@ -131,12 +138,14 @@ std::optional<LogRecord> consume_log_record(std::string_view& input, SegmentOffs
 
 std::vector<LogRecord> decode_log_write(std::string_view segment, SegmentOffset start) {
   std::string_view input = segment.substr(start.offset);
+  const std::uint64_t salt = decode_header(input, start).value_or(Header{}).salt;
   std::vector<LogRecord> records;
   for (SegmentOffset position = start; records.empty() || records.back().metadata.empty();) {
-    const std::optional<LogRecord> record = consume_log_record(input, position);
-    if (!record || record->write_offset != start.offset) return {};
+    const std::optional<LogRecord> record = consume_log_record(input, position, salt);
+    if (!record || record->write_offset != start.offset || record->salt != salt) return {};
     records.push_back(*record);
   }
+  if (salt != 0 && salt != decode_directory_id(records.back())) return {};
   return records;
 }
 
@@ -148,9 +157,10 @@ std::optional<SegmentOffset> find_next_header(std::string_view segment, SegmentO
   return std::nullopt;
 }
 
-bool contains_later_write(std::string_view segment, SegmentOffset start) {
+bool contains_later_write(std::string_view segment, SegmentOffset start, std::uint64_t salt) {
   for (auto found = find_next_header(segment, start); found; found = find_next_header(segment, *found)) {
-    if (decode_header(segment.substr(found->offset), *found).value().write_offset > start.offset) return true;
+    const Header header = decode_header(segment.substr(found->offset), *found).value();
+    if (header.salt == salt && header.write_offset > start.offset) return true;
   }
   return false;
 }

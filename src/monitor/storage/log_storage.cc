@@ -7,6 +7,19 @@
 
 namespace seqlink::monitor {
 
+namespace {
+
+constexpr std::string_view kLogErrorPrefix = "read the log: ";
+
+}  // namespace
+
+Error mark_as_log_error(Error error) {
+  error.message.insert(0, kLogErrorPrefix);
+  return error;
+}
+
+bool is_log_error(const Error& error) { return error.message.starts_with(kLogErrorPrefix); }
+
 bool EntryCollector::is_complete() const {
   return !entries_.empty() && (get_next_index() > range_.last || charged_bytes_ >= max_bytes_);
 }

@@ -48,6 +48,10 @@ class LogStorage : public consensus::LogReader {
   [[nodiscard]] virtual Result<void> verify_files(const ReadPacer& /*pacer*/) const { return {}; }
 };
 
+// For a read that uses both the log and the store, whose caller must know which of them is damaged.
+[[nodiscard]] Error mark_as_log_error(Error error);
+[[nodiscard]] bool is_log_error(const Error& error);
+
 // Gathers the result of LogReader::read_entries.
 class EntryCollector {
  public:

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <charconv>
 #include <deque>
 #include <map>
@@ -164,7 +165,8 @@ class SegmentLog final : public LogStorage {
     }
     lock.unlock();
     while (const std::optional<fs::path> path = take_spare_above(kMaxSpareSegmentCount)) {
-      if (::unlink(path->c_str()) != 0) return make_system_error("remove " + path->string());
+      if (::unlink(path->c_str()) != 0 && errno != ENOENT)
+        return make_system_error("remove " + path->string());
     }
     return {};
   }
@@ -196,7 +198,7 @@ class SegmentLog final : public LogStorage {
       SEQLINK_RETURN_IF_ERROR(bytes);
       if (bytes->empty()) return make_checksum_error(position);
       std::string_view input = unparsed.append(*bytes);
-      while (consume_log_record(input, position)) {
+      while (consume_log_record(input, position, salt_)) {
       }
       unparsed.erase(0, unparsed.size() - input.size());
     }
@@ -278,15 +280,21 @@ class SegmentLog final : public LogStorage {
       write_start = *position;
       position = write_end = {number, records.back().start.offset + records.back().byte_count};
     }
-    const bool is_sealed = segment.substr(write_end.offset).starts_with(encode_log_seal(write_end));
-    if (!is_sealed && (file->unreadable_end > write_end.offset || contains_later_write(segment, write_end))) {
+    const std::string seal = encode_log_seal(write_end, last_loaded_salt_);
+    // The two salts differ only while the first write after an upgrade is missing.
+    const auto has_write_after = [&](SegmentOffset start) {
+      return contains_later_write(segment, start, last_loaded_salt_) ||
+             (salt_ != last_loaded_salt_ && contains_later_write(segment, start, salt_));
+    };
+    const bool is_sealed = segment.substr(write_end.offset).starts_with(seal);
+    if (!is_sealed && (file->unreadable_end > write_end.offset || has_write_after(write_end))) {
       damage_.is_end_lost = true;
       describe_damage(make_checksum_error(write_end).value().message);
     }
     if (write_end.offset == 0) {
       spare_numbers_.push_back(number);
-    } else if (!contains_later_write(segment, write_start)) {
-      unsealed[number] = file->contents.substr(0, write_end.offset) + encode_log_seal(write_end);
+    } else if (!has_write_after(write_start)) {
+      unsealed[number] = file->contents.substr(0, write_end.offset) + seal;
     }
     return {};
   }
@@ -311,6 +319,8 @@ class SegmentLog final : public LogStorage {
       SEQLINK_RETURN_IF_ERROR(adopt_directory_id(record));
       check_segment_continues_log(record, *metadata);
     }
+    last_loaded_salt_ = record.salt;
+    salt_ = record.salt != 0 ? record.salt : directory_id_;
     if (record.write_number != write_number_ + 1) SEQLINK_RETURN_IF_ERROR(record_lost_writes(metadata->term));
     damage_.is_end_lost = false;
     add_write(records, *metadata);
@@ -423,7 +433,7 @@ class SegmentLog final : public LogStorage {
     };
     std::string_view input = contents;
     for (SegmentOffset position = extent.start; !is_finished();) {
-      std::optional<LogRecord> record = consume_log_record(input, position);
+      std::optional<LogRecord> record = consume_log_record(input, position, salt_);
       if (!record) return make_checksum_error(position);
       for (LogIndex index = record->first_index; !is_finished(); index = index.get_next()) {
         const std::optional<LogEntryView> entry = consume_log_entry(record->entries);
@@ -455,7 +465,7 @@ class SegmentLog final : public LogStorage {
     last_write_time_ = Clock::now();  // Not its start: a slow disk must not look idle.
     add_write(records, write.metadata);
     // Without the seal, damage to the last write would look like a torn write. The next write replaces it.
-    std::ignore = write_at_end(encode_log_seal(end_));
+    std::ignore = write_at_end(encode_log_seal(end_, directory_id_));
     if (write.entries.empty()) return {};
     // After a failure, the file holds an earlier record or none, which only proves less.
     last_write_result_ = last_write_file_.write_record(
@@ -470,13 +480,15 @@ class SegmentLog final : public LogStorage {
     };
     if (!truncate_file() || end_.offset == 0) return;
     // The seal spares the next start a copy of the segment, but its write can fail in the same way.
-    if (!write_at_end(encode_log_seal(end_)).and_then([&] { return sync_file(); })) truncate_file();
+    if (!write_at_end(encode_log_seal(end_, directory_id_)).and_then([&] { return sync_file(); }))
+      truncate_file();
   }
 
   // Waits for the disk as a write does, but takes no space.
   Result<void> probe_disk() {
     evict_large_folio_if_idle();
-    SEQLINK_RETURN_IF_ERROR(write_at_end(encode_log_seal(end_)).and_then([&] { return sync_file(); }));
+    SEQLINK_RETURN_IF_ERROR(
+        write_at_end(encode_log_seal(end_, directory_id_)).and_then([&] { return sync_file(); }));
     last_write_time_ = Clock::now();
     return {};
   }
@@ -494,13 +506,16 @@ class SegmentLog final : public LogStorage {
 
   Result<void> start_segment() {
     if (directory_id_ == 0) directory_id_ = draw_directory_id();
+    salt_ = directory_id_;
     if (!file_) {
       truncate_last_segment();
       SEQLINK_RETURN_IF_ERROR(last_write_file_.open_file(directory_ / kLastWriteFileName));
     }
     end_ = {end_.segment_number + 1, 0};
     const std::optional<fs::path> spare_path = take_spare_above(0);
-    if (spare_path && ::rename(spare_path->c_str(), get_path(end_.segment_number).c_str()) != 0) {
+    // A missing file is the damage for which it was retired, or held only trimmed entries.
+    if (spare_path && ::rename(spare_path->c_str(), get_path(end_.segment_number).c_str()) != 0 &&
+        errno != ENOENT) {
       return make_system_error("rename " + spare_path->string());
     }
     SEQLINK_RETURN_IF_ERROR(open_file(end_.segment_number));
@@ -558,10 +573,12 @@ class SegmentLog final : public LogStorage {
 
   const fs::path directory_;
   const std::uint64_t segment_bytes_;
+  std::atomic<std::uint64_t> salt_ = 0;  // Of every record that has one.
 
   // Owned by the writer.
   Result<void> write_result_;
   std::uint64_t directory_id_ = 0;
+  std::uint64_t last_loaded_salt_ = 0;
   bool has_unrelated_segment_ = false;
   LogIndex unrelated_last_index_;  // Of the segments that their successors do not continue.
   bool has_read_directory_id_ = false;

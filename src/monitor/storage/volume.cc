@@ -12,7 +12,7 @@
 namespace seqlink::monitor {
 namespace {
 
-constexpr std::uint32_t kDiskFormatVersion = 6;
+constexpr std::uint32_t kDiskFormatVersion = 7;
 // The number is raised at the first start, so that an earlier release refuses what this one adds.
 constexpr std::uint32_t kOldestDiskFormatVersion = 2;
 // In earlier formats, the databases numbered below the log form the only archive.
@@ -219,10 +219,9 @@ Result<void> Volume::resolve_unnamed_databases(Disk& disk, proto::Superblock& su
   const auto volume = open_databases(disk, superblock, OpenMode::read_only);
   SEQLINK_RETURN_IF_ERROR(volume);
   for (const DatabaseId id : *ids) {
-    const Result<bool> is_redundant =
-        (*volume)->initial_damage_.empty()
-            ? true
-            : find_readable_databases(disk, {id}).map(&ReadableDatabases::is_empty);
+    const Result<bool> is_redundant = (*volume)->initial_damage_.empty()
+                                          ? true
+                                          : is_derived_from_log(disk, id, {superblock.log_database()});
     SEQLINK_RETURN_IF_ERROR(is_redundant);
     SEQLINK_RETURN_IF_ERROR(*is_redundant
                                 ? disk.remove_database(id)
@@ -316,6 +315,9 @@ Result<std::unique_ptr<Volume>> Volume::archive_and_create(Disk& disk, const Dis
   if (!is_unreadable(previous)) SEQLINK_RETURN_IF_ERROR(previous);
   proto::Superblock superblock = make_superblock(owner);
   if (previous) *superblock.mutable_archives() = previous->archives();
+  // restore_latest_archive can make the previous log live again.
+  if (previous && previous->has_recorded_lists())
+    *superblock.mutable_recorded_lists() = previous->recorded_lists();
   const auto ids = list_unnamed_databases(disk, superblock);
   SEQLINK_RETURN_IF_ERROR(ids);
   SEQLINK_RETURN_IF_ERROR(add_archive(disk, superblock, *ids, reason));
@@ -372,6 +374,14 @@ std::vector<DatabaseId> Volume::list_archive_names() const {
   return names;
 }
 
+consensus::RecordedLists Volume::get_recorded_lists() const {
+  const std::lock_guard lock(mutex_);
+  const proto::RecordedLists& record = superblock_.recorded_lists();
+  return {{record.log_id()},
+          consensus::decode_membership(record.committed()).value_or(consensus::Membership{}),
+          consensus::decode_membership(record.latest()).value_or(consensus::Membership{})};
+}
+
 Result<NumberedDatabase> Volume::create_staging_store() {
   std::unique_lock lock(mutex_);
   const DatabaseId id = std::exchange(next_database_id_, next_database_id_.get_next());
@@ -419,12 +429,23 @@ Result<void> Volume::rewrite_superblock() {
 }
 
 Result<void> Volume::store_loss(const std::string& reason) {
-  return update_superblock([&](proto::Superblock& superblock) { superblock.set_loss(reason); });
+  return update_superblock([&](proto::Superblock& superblock) {
+    superblock.set_loss(reason);
+    if (reason.empty()) superblock.clear_has_dropped_blocking_entry();
+  });
 }
 
 Result<void> Volume::store_rollback_report_time(std::int64_t time_us) {
   return update_superblock(
       [&](proto::Superblock& superblock) { superblock.set_rollback_report_time_us(time_us); });
+}
+
+Result<void> Volume::store_recorded_lists(const consensus::RecordedLists& lists,
+                                          const consensus::Membership& initial_list) {
+  return update_superblock([&](proto::Superblock& superblock) {
+    *superblock.mutable_recorded_lists() = encode_recorded_lists(lists);
+    superblock.set_initial_membership(encode_membership(initial_list));
+  });
 }
 
 Result<void> Volume::mark_diverged(const std::string& reason) {

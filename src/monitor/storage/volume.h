@@ -77,6 +77,8 @@ class Volume {
   [[nodiscard]] std::shared_ptr<Database> get_store() const;
   [[nodiscard]] proto::Superblock get_superblock() const;
   [[nodiscard]] std::vector<DatabaseId> list_archive_names() const;
+  // The default value if the log has never committed an entry.
+  [[nodiscard]] consensus::RecordedLists get_recorded_lists() const;
 
   [[nodiscard]] Result<NumberedDatabase> create_staging_store();
   [[nodiscard]] Result<void> remove_staging_store(DatabaseId id) { return disk_.remove_database(id); }
@@ -93,6 +95,8 @@ class Volume {
   // An empty `reason` clears the mark.
   [[nodiscard]] Result<void> mark_diverged(const std::string& reason);
   [[nodiscard]] Result<void> store_rollback_report_time(std::int64_t time_us);
+  [[nodiscard]] Result<void> store_recorded_lists(const consensus::RecordedLists& lists,
+                                                  const consensus::Membership& initial_list);
 
  private:
   Volume(Disk& disk, proto::Superblock superblock, LiveDatabases databases, DatabaseId next_database_id);

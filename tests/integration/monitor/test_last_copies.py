@@ -29,7 +29,7 @@ def test_archive_outlasts_an_undetected_rollback_of_another_disk(process_group, 
     contents = segment.read_bytes()
     segment.write_bytes(contents[: contents.index(cut_marker, contents.index(b"archived-key"))])
     # This creates a second archive, which is judged with the first and holds no lost write.
-    shutil.copytree(cluster.get_volume(2) / "db-2", cluster.get_volume(0) / "db-9")
+    shutil.copytree(cluster.get_volume(2) / "db-1", cluster.get_volume(0) / "db-9")
     cluster.start_monitors()
     wait_until(lambda: "deleted archive 9" in cluster.monitors[0].read_errors())
     cluster.stop_monitors()

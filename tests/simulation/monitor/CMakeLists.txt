@@ -1,10 +1,15 @@
+find_package(absl REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+set(cli_directory "${PROJECT_SOURCE_DIR}/tools/cli")
 seqlink_add_library(monitor_simulation
-  SOURCES checker.cc cluster.cc core_workload.cc damage_run.cc disk_damage.cc
+  SOURCES advice_run.cc checker.cc cluster.cc core_workload.cc damage_run.cc disk_damage.cc
           fault_injector.cc history.cc network.cc node_process.cc
           node_workload.cc operator_faults.cc random_run.cc recovery_faults.cc second_init_faults.cc slow_disk_faults.cc
           fence_workload.cc lease_workload.cc stream_workload.cc version_model.cc
           rolling_upgrade.cc
-  PUBLIC seqlink::memory_disk)
+          ${cli_directory}/cluster_status.cc ${cli_directory}/daemon_report.cc ${cli_directory}/output.cc
+  PUBLIC seqlink::memory_disk seqlink::deploy absl::strings nlohmann_json::nlohmann_json)
 target_include_directories(seqlink_monitor_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 seqlink_add_executable(monitor_simulator SOURCES main.cc LIBRARIES seqlink::monitor_simulation seqlink::seed_sweep)

@@ -247,6 +247,7 @@ void Checker::check_commit(MonitorId id, const ReplicaStatus& status, MonitorSet
       digests_.erase(committed_.index);
       committed_ = find_ancestor(committed_, {committed_.index.value - 1});
     }
+    members_.index = std::min(members_.index, committed_.index);
     std::erase_if(forks_, [this](const consensus::Fork& fork) { return fork.term > committed_.term; });
     for (auto& [term, record] : terms_) record.committed = {};
     for (MonitorView& monitor : monitors_) {

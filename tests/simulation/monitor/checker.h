@@ -38,6 +38,7 @@ struct Coverage {
   std::uint64_t refused_recovery_count = 0;
   std::uint64_t repeated_recovery_count = 0;
   std::uint64_t reverted_only_voter_count = 0;
+  std::uint64_t reinstate_count = 0;
 
   Coverage& operator+=(const Coverage& other) {
     blocklisted_write_count += other.blocklisted_write_count;
@@ -62,6 +63,7 @@ struct Coverage {
     refused_recovery_count += other.refused_recovery_count;
     repeated_recovery_count += other.repeated_recovery_count;
     reverted_only_voter_count += other.reverted_only_voter_count;
+    reinstate_count += other.reinstate_count;
     return *this;
   }
 };

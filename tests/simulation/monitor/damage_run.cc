@@ -16,26 +16,6 @@ using consensus::LogIndex;
 constexpr int kRoundCount = 3;
 constexpr std::size_t kWholeLogBytes = std::size_t{1} << 30;
 
-ClusterSettings draw_settings(Scheduler& random) {
-  constexpr std::size_t kEntry = consensus::kEntryOverheadBytes;
-  ClusterSettings settings{.monitor_count = random.draw_choice<MonitorId>({1, 2, 3, 3, 3, 3, 5, 5}),
-                           .tick_interval = 40ms,
-                           .max_disk_latency = random.draw_choice({1ms, 15ms}),
-                           .sync_chunk_bytes = random.draw_choice<std::size_t>({200, 4096}),
-                           .extends_log_limit = true,
-                           .disk_verification_interval = 2s};
-  consensus::Config& config = settings.consensus;
-  config.election_timeout = 300ms;
-  config.copy_timeout = 600ms;
-  config.max_message_bytes = random.draw_choice<std::size_t>({3, 100}) * kEntry;
-  config.max_apply_bytes = random.draw_choice<std::size_t>({2, 100}) * kEntry;
-  config.cache_bytes = random.draw_choice<std::size_t>({0, 100}) * kEntry;
-  config.retained_log_bytes =
-      random.draw_choice<std::size_t>({8 * kEntry, 60 * kEntry, 200 * kEntry, kWholeLogBytes});
-  config.window_entries = random.draw_choice<std::uint64_t>({2, 16});
-  return settings;
-}
-
 class DamageRun {
  public:
   DamageRun(Cluster& cluster, NodeWorkload& workload) : cluster_(cluster), workload_(workload) {
@@ -238,24 +218,7 @@ class DamageRun {
   }
 
   void require_values(const std::vector<std::string>& values) {
-    require_progress(cluster_, workload_);
-    for (const MonitorId id : ids_) {
-      if (has_violation()) return;
-      std::string contents;
-      get_node(id)
-          .get_store()
-          ->create_snapshot()
-          ->scan_records("",
-                         [&](std::string_view, std::string_view value) {
-                           contents += value;
-                           return true;
-                         })
-          .value();
-      for (const std::string& value : values) {
-        if (contents.find(value) == std::string::npos)
-          return random_.report_violation(fmt::format("lost_write: monitor {} lacks {}", id, value));
-      }
-    }
+    require_stored_values(cluster_, workload_, ids_, values);
   }
 
   // The operator does what `seqlink status` advises.
@@ -305,10 +268,48 @@ class DamageRun {
 
 }  // namespace
 
+ClusterSettings draw_damage_settings(Scheduler& random) {
+  constexpr std::size_t kEntry = consensus::kEntryOverheadBytes;
+  ClusterSettings settings{.monitor_count = random.draw_choice<MonitorId>({1, 2, 3, 3, 3, 3, 5, 5}),
+                           .tick_interval = 40ms,
+                           .max_disk_latency = random.draw_choice({1ms, 15ms}),
+                           .sync_chunk_bytes = random.draw_choice<std::size_t>({200, 4096}),
+                           .extends_log_limit = true,
+                           .disk_verification_interval = 2s};
+  consensus::Config& config = settings.consensus;
+  config.election_timeout = 300ms;
+  config.copy_timeout = 600ms;
+  config.max_message_bytes = random.draw_choice<std::size_t>({3, 100}) * kEntry;
+  config.max_apply_bytes = random.draw_choice<std::size_t>({2, 100}) * kEntry;
+  config.cache_bytes = random.draw_choice<std::size_t>({0, 100}) * kEntry;
+  config.retained_log_bytes =
+      random.draw_choice<std::size_t>({8 * kEntry, 60 * kEntry, 200 * kEntry, kWholeLogBytes});
+  config.window_entries = random.draw_choice<std::uint64_t>({2, 16});
+  return settings;
+}
+
+void require_stored_values(Cluster& cluster, NodeWorkload& workload, const std::vector<MonitorId>& ids,
+                           const std::vector<std::string>& values) {
+  require_progress(cluster, workload);
+  for (const MonitorId id : ids) {
+    if (!cluster.scheduler.get_violation().empty()) return;
+    std::string contents;
+    const auto add_value = [&](std::string_view, std::string_view value) {
+      contents += value;
+      return true;
+    };
+    workload.get_process(id).get_node().get_store()->create_snapshot()->scan_records("", add_value).value();
+    for (const std::string& value : values) {
+      if (contents.find(value) == std::string::npos)
+        return cluster.scheduler.report_violation(fmt::format("lost_write: monitor {} lacks {}", id, value));
+    }
+  }
+}
+
 RunResult run_damage_schedule(std::uint64_t seed, bool is_traced) {
   Scheduler settings_random(~seed);
   NodeWorkload workload;
-  Cluster cluster(seed, draw_settings(settings_random), workload);
+  Cluster cluster(seed, draw_damage_settings(settings_random), workload);
   if (is_traced) enable_trace(cluster.scheduler);
   DamageRun run(cluster, workload);
   for (int round = 0; round < kRoundCount && run.run_round();) ++round;

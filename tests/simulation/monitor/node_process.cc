@@ -105,10 +105,7 @@ void NodeProcess::edit_log(const std::function<void(consensus::LogWrite&)>& edit
 
 void NodeProcess::accept_lost_writes() {
   const auto volume = monitor::Volume::open(disk_, std::nullopt, monitor::OpenMode::read_write).value();
-  SEQLINK_ASSERT(monitor::accept_lost_writes(names_[id_], volume->get_log(),
-                                             *volume->get_store()->create_snapshot(),
-                                             cluster_.get_wall_time(), draw_random())
-                     .has_value());
+  SEQLINK_ASSERT(monitor::accept_lost_writes(*volume, cluster_.get_wall_time(), draw_random()).has_value());
 }
 
 monitor::DiskOwner NodeProcess::get_disk_owner() const { return {kClusterId, names_[id_]}; }
@@ -287,6 +284,10 @@ void NodeProcess::flush_output() {
   node_->flush();
   rollback_model_.observe_step(get_replica());
   check_promotions();
+  if (!node_->is_stopped() &&
+      node_->get_store_state().applied.index > get_replica().get_status().last_position.index)
+    cluster_.scheduler.report_violation(
+        fmt::format("store_beyond_log: monitor {} has a store that its log does not reach", id_));
   upgrade_.check_step(cluster_.scheduler, id_, names_[id_], *node_);
   const std::uint64_t sync_count = node_->get_counters().sync_count;
   if (std::exchange(sampled_sync_count_, sync_count) != sync_count) sample_store();

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "seqlink/log.h"
+#include "simulation/monitor/advice_run.h"
 #include "simulation/monitor/damage_run.h"
 
 namespace seqlink::monitor_simulation {
@@ -63,6 +64,21 @@ TEST_P(MonitorSeedTest, DamageCostsOnlyWhatIsDamaged) {
   EXPECT_GT(total.damaged_recovery_count, 0);
   EXPECT_GT(total.fork_count, 0);
 }
+TEST_P(MonitorSeedTest, AdviceOfStatusIsSafeAndEndsTheOutage) {
+  constexpr std::uint64_t kSeedCount = 25;
+  set_log_level(LogLevel::error);
+  Coverage total;
+  for (std::uint64_t seed = GetParam() * kSeedCount + 1; seed <= (GetParam() + 1) * kSeedCount; ++seed) {
+    const RunResult result = run_advice_schedule(seed);
+    ASSERT_EQ(result.violation, "") << "replay: monitor_simulator --subject advice --first-seed " << seed
+                                    << " --seed-count 1 --trace";
+    total += result.coverage;
+  }
+  EXPECT_GT(total.membership_change_count, 0);
+  EXPECT_GT(total.reinstate_count, 0);
+  EXPECT_GT(total.fork_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Shards, MonitorSeedTest, testing::Range<std::uint64_t>(0, 8));
 
 TEST(MonitorFenceTest, NoWriteFollowsTheFenceOfItsClient) {

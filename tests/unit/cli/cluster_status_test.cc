@@ -38,6 +38,19 @@ TEST(ClusterStatusTest, AdvisesARecoveryFromAnAbstainingDisk) {
               HasSubstr("monitor recover --yes\nThe most recent log is that of monitor.0"));
 }
 
+TEST(ClusterStatusTest, AdvisesNoRecoveryFromALogThatNoStoreCanApply) {
+  MonitorStatus reinstated{.name = "monitor.0", .state = "recovering", .waiting_for = {"monitor.1"}};
+  reinstated.is_disk_initialized = reinstated.has_unreadable_record = true;
+  reinstated.max_feature_version = 2;
+  MonitorStatus blocked = reinstated;
+  blocked.name = "monitor.1";
+  blocked.commit_index = blocked.last_log_index = 1;
+  reinstated.is_disk_abstaining = true;
+  EXPECT_THAT(format_status({reinstated, blocked}), HasSubstr("before a recovery, stop monitor.1"));
+  reinstated.has_unreadable_record = false;
+  EXPECT_THAT(format_status({reinstated, blocked}), HasSubstr("monitor recover --yes"));
+}
+
 TEST(ClusterStatusTest, AdvisesReinstateOnlyIfNoMonitorCanProvideAStore) {
   MonitorStatus intact{.name = "monitor.0", .state = "leader"};
   intact.leader_name = intact.name;
@@ -48,7 +61,7 @@ TEST(ClusterStatusTest, AdvisesReinstateOnlyIfNoMonitorCanProvideAStore) {
   behind.is_store_behind_log = true;
   EXPECT_THAT(format_status({intact, behind}), testing::Not(HasSubstr("reinstate")));
   intact.state = "unreachable";
-  EXPECT_THAT(format_status({intact, behind}), HasSubstr("reaches the log of monitor.1"));
+  EXPECT_THAT(format_status({intact, behind}), HasSubstr("can apply the log of monitor.1"));
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 
 #include "monitor/offline/archive_commands.h"
 #include "monitor/storage/encoding.h"
-#include "unit/monitor/node_cluster.h"
+#include "unit/monitor/admin_commands.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -242,6 +242,124 @@ TEST_F(DamagedRecordTest, MonitorThatCouldNotApplyAWriteCatchesUpBehindATrimmedL
   verify_repairs({follower, other_follower});
 }
 
+TEST_F(DamagedRecordTest, StoreFromAheadOfTheLogBecomesTheSourceOfARecovery) {
+  cluster.filter_packet = [&](const auto& packet) {
+    return std::minmax(packet.sender, packet.recipient) != std::minmax(leader, follower);
+  };
+  cluster.write_keys(3);
+  cluster.get_disk(follower).set_latent_damage(kStoreId, true);
+  cluster.start_monitor(follower);
+  cluster.run_until([&] { return cluster.get_node(follower).get_counters().sync_count > 0; });
+  const Node& node = cluster.get_node(follower);
+  ASSERT_EQ(node.get_replica().get_status().last_position, node.get_store_state().applied);
+
+  cluster.filter_packet = nullptr;
+  for (const std::size_t id : {leader, other_follower}) cluster.start_monitor(id, MemoryDiskImage{});
+  cluster.run_for(3s);
+  force_recovery(cluster, {0, 1, 2});
+  cluster.wait_for_convergence();
+  EXPECT_EQ(execute_with_retries(make_get(1, "key303")).entries_size(), 1);
+}
+
+TEST_F(DamagedRecordTest, StoreOfAnEndedHistoryIsNotInstalled) {
+  cluster.filter_packet = [&](const auto& packet) {
+    return packet.recipient != follower || !packet.has_kind(PeerMessageKind::consensus);
+  };
+  cluster.write_keys(3);
+  cluster.get_disk(follower).set_latent_damage(kStoreId, true);
+  cluster.start_monitor(follower);
+  // The rest of the copy waits in Lane::apply, until the recovery has given up the three writes.
+  cluster.stalled_lanes = {{follower, Lane::apply}};
+  cluster.run_until([&] { return cluster.get_log(follower).find("switching stores") != std::string::npos; });
+  cluster.filter_packet = nullptr;
+  for (const std::size_t id : {leader, other_follower}) cluster.start_monitor(id, MemoryDiskImage{});
+  cluster.run_for(3s);
+  force_recovery(cluster, {0, 1, 2});
+  cluster.run_for(3s);
+  cluster.stalled_lanes.clear();
+  cluster.run_for(3s);
+  EXPECT_THAT(cluster.get_log(follower), HasSubstr("the log cannot continue from it"));
+  EXPECT_EQ(cluster.get_node(follower).get_counters().sync_count, 0);
+}
+
+TEST_F(DamagedRecordTest, ReinstateWorksOnOneMonitorAtATime) {
+  for (const std::size_t id : {0, 1, 2}) damage_key(id);
+  cluster.submit_request(leader, make_write(1, "key1", "new"));
+  cluster.wait_for_response();
+  for (const std::size_t id : {0, 1, 2}) {
+    cluster.stop_monitor(id);
+    require_value(reinstate_disk(cluster.get_disk(id)));
+    cluster.start_monitor(id);
+    cluster.run_for(5s);
+    ASSERT_TRUE(cluster.get_node(id).get_status().is_disk_abstaining());
+  }
+  force_recovery(cluster, {0, 1, 2});
+  EXPECT_EQ(execute_with_retries(make_get(1, "key2")).entries_size(), 1);
+}
+
+TEST_F(DamagedRecordTest, ReinstatedMonitorRejoinsIfAPeerHasAppliedTheDroppedEntry) {
+  damage_key(follower);
+  cluster.stalled_lanes = {{follower, Lane::stage}};
+  ASSERT_TRUE(execute_at_leader(make_write(1, "key1", "new")).is_applied());
+  cluster.run_for(1s);
+  cluster.stop_monitor(follower);
+  cluster.stalled_lanes.clear();
+  require_value(reinstate_disk(cluster.get_disk(follower)));
+  cluster.start_monitor(follower);
+  cluster.wait_for_convergence();
+}
+
+TEST_F(DamagedRecordTest, ReinstateKeepsAStoreWithADamagedMap) {
+  const MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
+  cluster.stop_monitor(0);
+  const std::string key = make_store_key(Family::map, "damaged");
+  MemoryDiskImage damaged = image;
+  damaged.databases.at(kStoreId).records[key] = "";
+  damaged.databases.at(kStoreId).damaged_keys.insert(key);
+  MemoryDisk disk(damaged);
+  EXPECT_EQ(get_error_code(reinstate_disk(disk)), ErrorCode::corrupt_data);
+  EXPECT_EQ(disk.get_durable_image().superblock, image.superblock);
+}
+
+TEST(StoreRepairTest, RepairedLeaderEndsItsPendingRequestsAndConfirmsLaterWrites) {
+  NodeCluster cluster(1, [](NodeConfig& config) { config.consensus.retained_log_bytes = 1 << 20; });
+  cluster.write_keys(3);
+  require_value(cluster.get_node(0).finish_writes());
+  cluster.start_monitor(0);
+  cluster.wait_for_convergence();
+  cluster.run_for(1s);
+  client::proto::Request watch;
+  watch.set_request_number(7);
+  watch.mutable_watch()->set_after_version(cluster.get_node(0).get_store_state().get_version());
+  watch.mutable_watch()->set_max_wait_ms(5000);
+  cluster.submit_request(0, watch, "admin.0#2");
+  cluster.run_for(10ms);
+  cluster.get_disk(0).damage_record(kStoreId, make_store_key(Family::key_value, "key1"));
+  cluster.submit_request(0, make_write(1, "key1", "new"));
+  // An answer to the watch with code OK and no entry would skip the change.
+  for (int count = 0; count < 2; ++count) ASSERT_NE(cluster.wait_for_response().code(), client::proto::OK);
+  wait_for_repair(cluster, 0);
+  cluster.write_keys(3);
+  EXPECT_EQ(cluster.execute_request(0, watch).entries().at(0).key(), "key1");
+}
+
+TEST(StoreRepairTest, InterruptedRepairsLeaveNoCopiesBehind) {
+  NodeCluster cluster(3, [](NodeConfig& config) { config.consensus.retained_log_bytes = 1 << 20; });
+  cluster.write_keys(5);
+  require_value(cluster.get_node(0).finish_writes());
+  cluster.write_keys(5);
+  cluster.stop_monitor(0);
+  MemoryDisk& disk = cluster.get_disk(0);
+  disk.damage_record(kLogId, encode_integer(std::uint64_t{2}));
+  std::size_t write_count = 0;
+  for (bool is_repaired = false; !is_repaired; disk.crash()) {
+    disk.limit_write_count(++write_count);
+    is_repaired = Volume::open(disk, std::nullopt, OpenMode::read_write).has_value();
+    ASSERT_LE(require_value(disk.list_databases()).size(), 3);
+  }
+  EXPECT_GT(write_count, 2);
+}
+
 TEST(StoreRepairTest, DamageEndsWhenASyncReplacesTheStore) {
   NodeCluster cluster;
   write_past_retained_log(cluster);
@@ -309,6 +427,23 @@ TEST(DamagedLogTest, RunningMonitorsTrimTheirDamagedLogs) {
     for (std::size_t id = 0; id < monitor_count; ++id) cluster.start_monitor(id);
     EXPECT_EQ(cluster.execute_request(cluster.wait_for_leader(), make_get(1, "key5")).entries_size(), 1);
   }
+}
+
+TEST(DamagedLogTest, WatchThatMeetsADamagedEntryDoesNotMarkTheStore) {
+  NodeCluster cluster(1, [](NodeConfig& config) {
+    config.consensus.retained_log_bytes = 1 << 20;
+    config.watches.recent_key_bytes = 0;
+  });
+  cluster.write_keys(1);
+  client::proto::Request watch;
+  watch.mutable_watch()->set_after_version(cluster.get_node(0).get_store_state().get_version());
+  cluster.write_keys(3);
+  cluster.get_disk(0).damage_record(kLogId, encode_integer(watch.watch().after_version() + 1));
+  cluster.stalled_lanes = {{0, Lane::address_check}};
+  ASSERT_EQ(cluster.execute_request(0, watch).code(), client::proto::STORE_ERROR);
+  EXPECT_FALSE(cluster.get_node(0).get_disk_repair().is_store_damaged());
+  cluster.stalled_lanes.clear();
+  wait_for_repair(cluster, 0);
 }
 
 TEST(DamagedLogTest, MonitorThatCannotReadItsLogSavesItsStoreBeforeItStops) {

@@ -162,6 +162,32 @@ TEST_F(EmbeddedRecordTest, RecordInAReusedSegmentIsNoDamage) {
   EXPECT_FALSE(log->get_damage());
 }
 
+TEST_F(EmbeddedRecordTest, RecordInATornWriteIsNoDamage) {
+  create_log(3, 1);
+  const consensus::LogMetadata durable_metadata = metadata;
+  write_value_with_record(2);
+  const fs::path path = directory / "log/000000000002.log";
+  fs::resize_file(path, require_value(read_file(path)).rfind("embedded"));
+  fs::remove(directory / "log/LAST_WRITE");
+  EXPECT_EQ(plan_repair({}).metadata, durable_metadata);
+  EXPECT_FALSE(log->get_damage());
+}
+
+TEST_F(LogRepairTest, MissingSegmentsOfARunningLogAreRetired) {
+  create_log(3, 1);
+  for (const std::uint64_t index : {1, 2, 3}) write_entries(1, index, 1, index - 1);
+  metadata.base = {{1}, {1}};
+  write_entries(1, 4, 0, 3);
+  require_value(log->discard_trimmed_entries({1}));
+  for (const char* name : {"000000000001.log", "000000000003.log"})
+    ASSERT_TRUE(fs::remove(directory / "log" / name));
+  EXPECT_EQ(require_value(log->retire_files()).value, 3);
+  metadata.base = {{1}, {3}};
+  write_entries(1, 4, 0, 3);
+  require_value(log->discard_trimmed_entries({3}));
+  require_value(log->verify_files([] { return Result<void>{}; }));
+}
+
 TEST_F(EmbeddedRecordTest, RecordInADamagedWriteIsNotLoaded) {
   create_log(3, 1);
   write_value_with_record(2);

@@ -1,7 +1,7 @@
 // The only monitor of a cluster, whose disk no peer can repair.
 #include "client/membership.pb.h"
 #include "monitor/offline/offline.h"
-#include "unit/monitor/node_cluster.h"
+#include "unit/monitor/admin_commands.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -20,18 +20,6 @@ TEST(OnlyMonitorTest, MarkerOfARunInvalidatesACopyOfADiskWithoutAWriteId) {
   cluster.write_keys(1);
   const std::uint64_t marker = cluster.get_node(0).get_replica().get_metadata().write_id;
   EXPECT_TRUE(lacks_write(require_value(copy->read_log_metadata()), marker));
-}
-
-void change_member(NodeCluster& cluster, std::size_t leader_id,
-                   client::proto::MembershipRequest::Operation operation, std::size_t id) {
-  client::proto::MembershipRequest change;
-  change.set_operation(operation);
-  change.set_name(NodeCluster::get_name(id));
-  change.set_address("192.0.2.1:710" + std::to_string(id));
-  client::proto::Request request;
-  request.set_membership(change.SerializeAsString());
-  EXPECT_EQ(cluster.execute_request(leader_id, request).error_message(), "");
-  cluster.run_for(std::chrono::seconds(2));
 }
 
 // The cluster has shrunk to one monitor and grown to three again. That monitor then starts alone, on a copy

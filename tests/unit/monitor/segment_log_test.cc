@@ -122,7 +122,9 @@ class SegmentLogTest : public TemporaryDirectoryTest {
   static std::size_t find_seal(const fs::path& path, std::string_view contents) {
     SegmentOffset position{std::stoull(path.stem()), 0};
     std::size_t offset = 0;
-    while (const auto record = consume_log_record(contents, position)) offset = record->start.offset;
+    const std::vector<LogRecord> first_write = decode_log_write(contents, position);
+    const std::uint64_t salt = first_write.empty() ? 0 : first_write.front().salt;
+    while (const auto record = consume_log_record(contents, position, salt)) offset = record->start.offset;
     return offset;
   }
 
