@@ -3,6 +3,7 @@
 
 #include "cli/blocklist_report.h"
 #include "cli/client_command.h"
+#include "common/client_id.h"
 
 namespace seqlink::cli {
 namespace {
@@ -11,10 +12,11 @@ struct BlocklistArguments {
   ClientId client_id;
   double duration_s = to_seconds(kDefaultBlocklistDuration);
 
-  // `seqlink sessions` and the logs show peer names.
+  // `seqlink sessions` and the logs show peer names. An incomplete one names no process, so it stays as it
+  // is, and is refused.
   [[nodiscard]] ClientId get_id() const {
     const ClientId id = get_client_id(client_id);
-    return id.empty() ? client_id : id;
+    return id.empty() || is_shared_client_id(id) ? client_id : id;
   }
 };
 

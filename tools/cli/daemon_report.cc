@@ -9,7 +9,6 @@
 #include "map/daemon_requests.h"
 
 namespace seqlink::cli {
-namespace {
 
 using map::is_in_maintenance;
 
@@ -26,8 +25,6 @@ std::string describe_details(const DaemonInfo& daemon, const ClusterSettings& se
   for (const auto& [key, value] : daemon.labels) parts.push_back(fmt::format("{}={}", key, value));
   return fmt::format("{}", fmt::join(parts, ", "));
 }
-
-}  // namespace
 
 bool is_daemon_healthy(const DaemonInfo& daemon) {
   return ((is_available(daemon) || map::is_connecting(daemon)) && !daemon.is_stalled) ||

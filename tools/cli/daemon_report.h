@@ -9,6 +9,8 @@ namespace seqlink::cli {
 // It is up, not stalled, and answers probes, or an administrator has retired it.
 [[nodiscard]] bool is_daemon_healthy(const DaemonInfo& daemon);
 
+// Its flags, hold, maintenance and labels, on one line. Empty if it has none.
+[[nodiscard]] std::string describe_details(const DaemonInfo& daemon, const ClusterSettings& settings);
 // One line.
 [[nodiscard]] std::string describe_maintenance(const ClusterSettings& settings);
 // Adds the count of each state, and the entries of the unhealthy daemons.

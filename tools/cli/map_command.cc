@@ -71,9 +71,11 @@ Report make_history_report(const std::vector<MapChange>& changes) {
   for (const MapChange& change : changes) {
     const std::string epoch = std::to_string(change.epoch.value);
     for (const DaemonInfo& daemon : change.daemons) {
-      rows.push_back({epoch, "daemon", daemon.name,
-                      fmt::format("{}, cause {}, at {}", get_display_state(daemon), get_display_cause(daemon),
-                                  to_string(daemon.address))});
+      const std::string details = describe_details(daemon, {});
+      rows.push_back(
+          {epoch, "daemon", daemon.name,
+           fmt::format("{}, cause {}, at {}{}{}", get_display_state(daemon), get_display_cause(daemon),
+                       to_string(daemon.address), details.empty() ? "" : ", ", details)});
     }
     for (const std::string& name : change.removed_daemons) rows.push_back({epoch, "daemon", name, "removed"});
     for (const MapValue& value : change.values)

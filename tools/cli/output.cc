@@ -11,8 +11,8 @@ namespace seqlink::cli {
 namespace {
 
 // The subcommands that change nothing, so that their output is their only result.
-constexpr std::array<std::string_view, 6> kQueryCommandNames{"get",      "history", "list",
-                                                             "sessions", "status",  "watch"};
+constexpr std::array<std::string_view, 9> kQueryCommandNames{
+    "events", "get", "history", "leader", "list", "sessions", "slow-calls", "status", "watch"};
 
 int get_exit_status(ErrorCode code) {
   switch (code) {

@@ -29,6 +29,8 @@ def test_status_tells_whether_a_change_was_applied(
         assert get_exit_status("kv", "get", "missing", "--timeout=120") == 1
         if not is_pipe:
             assert get_exit_status("kv", "get", "lock", "--timeout=120") == 1
+            assert get_exit_status("events", "--timeout=120") == 1
+            assert get_exit_status("election", "leader", "lock", "--timeout=120") == 1
         for monitor in monitors:
             monitor.kill_process()
         assert get_exit_status("kv", "put", "key", "value", "--timeout=0.2", "--json") == 3

@@ -37,7 +37,12 @@ def start_monitor(process_group, *init_options):
 
 def start_daemons(process_group):
     daemons = [start_store_program(process_group, "serve", name) for name in DAEMON_NAMES]
-    wait_until(lambda: run_command("daemon", "list").count(" up ") == len(DAEMON_NAMES))
+
+    def are_all_available():
+        table = run_command("daemon", "list")
+        return table.count(" up ") == len(DAEMON_NAMES) and "unresponsive" not in table
+
+    wait_until(are_all_available)
     return daemons
 
 
@@ -84,11 +89,10 @@ def repair_writes_that_a_replica_has_rejected(process_group):
     """A replica rejects the forwarded writes after their primaries have cancelled them."""
     start_monitor(process_group)
     start_daemons(process_group)
-    run_command("daemon", "hold", "daemon.2")  # So that no table names it, and its return changes none.
     cut_last_daemon_from_monitor()
     client = start_store_program(process_group, "verify", "client.a")
-    wait_for_every_volume(client)
-    time.sleep(5)  # Longer than a message waits for its epoch.
+    wait_until(lambda: read_counts(client))
+    time.sleep(10)  # Longer than a message waits for its epoch.
     client.kill_process()
     run_program("nft", "flush", "ruleset")
 

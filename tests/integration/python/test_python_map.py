@@ -53,6 +53,8 @@ def test_cluster_client_follows_the_map_and_reaches_a_daemon_by_name(
         client.open_session("daemon.0").flush(TIMEOUT_SECONDS)
         wait_until(lambda: client.get_map().daemons[0].is_available)
         assert client.get_map().daemons[0].unresponsive_cause is None
+        history = run_program(SEQLINK, "map", "history", f"--timeout={TIMEOUT_SECONDS}", "-d", directory)
+        assert "unresponsive (connecting)" in history
 
         retirement_epoch = monitors.retire_daemons(["daemon.0"])
         assert not monitors.set_map_value("placement", "old", expected_map_epoch=retirement_epoch - 1)
@@ -134,6 +136,8 @@ def test_python_client_is_fenced_by_the_command_and_the_entry_survives_a_restore
         with pytest.raises(seqlink.Error, match="blocklist:client.0@"):
             monitors.blocklist_client(successor.client_id)
         assert run_json(directory, "blocklist", "add", "client.0", expected_status=2)["error"]
+        incomplete_peer_name = client_id.replace("@", "#")
+        assert run_json(directory, "blocklist", "add", incomplete_peer_name, expected_status=2)["error"]
 
         epoch = run_json(directory, "blocklist", "add", client_id, "--duration=600")["epoch"]
         session = successor.open_session("daemon.0")

@@ -274,7 +274,7 @@ def test_clients_of_the_previous_release_are_fenced_by_their_shared_id(process_g
         command = [PREVIOUS_DIRECTORY / "seqlink", *arguments, "-d", cluster.directory]
         return subprocess.run(command, capture_output=True, text=True)
 
-    fence = cluster.run_json(BINARY_DIRECTORY, "blocklist", "add", "admin.0#0123456789abcdef")
+    fence = cluster.run_json(BINARY_DIRECTORY, "blocklist", "add", "admin.0@0000000000000000")
     assert fence["client_id"] == "admin.0@0000000000000000"
     assert "is on the blocklist" in run_old_client("kv", "put", "counter", "stale").stderr
     wait_until(lambda: run_old_client("sessions", "daemon.0", "--timeout=1").returncode != 0)
