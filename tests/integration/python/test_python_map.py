@@ -9,7 +9,7 @@ import pytest
 import seqlink
 from processes import BINARY_DIRECTORY, SEQLINK, TIMEOUT_SECONDS, ProcessGroup, run_program, wait_until
 
-READ_HEADER = (1).to_bytes(24, "little")  # Of examples/object_store.
+READ_HEADER = (1).to_bytes(32, "little")  # Of examples/object_store.
 
 
 def create_monitor_client(directory: Path) -> seqlink.MonitorClient:
