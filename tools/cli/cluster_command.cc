@@ -207,7 +207,7 @@ Result<Report> run_up(const CLI::App& command, const ProcessArguments& arguments
   SEQLINK_RETURN_IF_ERROR(stop);
   const auto layout = prepare_layout(command, arguments, *stop);
   SEQLINK_RETURN_IF_ERROR(layout);
-  const auto config = load_process_config(layout->get_config_path(deploy::kAdminName));
+  const auto config = load_process_config(layout->find_reference_config_path());
   SEQLINK_RETURN_IF_ERROR(config);
   const auto client = create_quiet_client(*config, std::chrono::seconds(2));
   SEQLINK_RETURN_IF_ERROR(client);

@@ -128,7 +128,7 @@ Result<deploy::ProcessSpec> make_process_spec(const ClusterLayout& layout, const
     process.address = *address;
     return process;
   }
-  const auto config = config::read_config_file(layout.get_config_path(deploy::kAdminName));
+  const auto config = config::read_config_file(layout.find_reference_config_path());
   SEQLINK_RETURN_IF_ERROR(config);
   const std::map<std::string, Address>& monitors = config->messenger.peer_addresses;
   if (std::ranges::all_of(monitors,

@@ -181,7 +181,7 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
 }
 
 Result<SharedSettings> load_shared_settings(const ClusterLayout& layout) {
-  const auto config = config::read_process_config(layout.get_config_path(kAdminName));
+  const auto config = config::read_process_config(layout.find_reference_config_path());
   SEQLINK_RETURN_IF_ERROR(config);
   const auto issuer = load_certificate_authority(layout.get_authority_directory())
                           .and_then(transport::create_credentials_issuer);
@@ -203,6 +203,16 @@ std::vector<std::string> ClusterLayout::list_names(std::string_view role) const 
   }
   std::ranges::sort(names, is_name_less);
   return names;
+}
+
+fs::path ClusterLayout::find_reference_config_path() const {
+  if (std::error_code error; fs::exists(get_config_path(kAdminName), error))
+    return get_config_path(kAdminName);
+  for (const std::string_view role : {"admin", ""}) {
+    if (const std::vector<std::string> names = list_names(role); !names.empty())
+      return get_config_path(names.front());
+  }
+  return get_config_path(kAdminName);
 }
 
 std::string ClusterLayout::read_last_log_line(std::string_view name) const {

@@ -40,6 +40,9 @@ struct ClusterLayout {
   [[nodiscard]] std::filesystem::path get_config_path(std::string_view name) const {
     return directory / name / "seqlink.toml";
   }
+  // The file from which commands take the cluster's ID and monitors: that of kAdminName, of another
+  // administrator, or else of any process. Without any, it is the missing file of kAdminName.
+  [[nodiscard]] std::filesystem::path find_reference_config_path() const;
   [[nodiscard]] std::filesystem::path get_credentials_directory(std::string_view name) const {
     return directory / name / "credentials";
   }
@@ -81,7 +84,7 @@ struct ClusterLayout {
 
 // Adds or changes the monitor's address in every configuration file of the layout. In the monitor's own file,
 // listen_address and metrics_address follow if they have its old IP address. Each file also gets the tables
-// of `members` that it lacks. Without `members`, the monitor's own file gets those of kAdminName.
+// of `members` that it lacks. Without `members`, the monitor's own file gets those of the reference file.
 [[nodiscard]] Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name,
                                                const Address& address,
                                                const std::map<std::string, Address>& members = {});

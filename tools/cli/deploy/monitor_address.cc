@@ -141,7 +141,7 @@ Result<void> edit_config_files(
 
 Result<void> set_monitor_address(const ClusterLayout& layout, std::string_view name, const Address& address,
                                  const std::map<std::string, Address>& members) {
-  auto config = config::read_process_config(layout.get_config_path(kAdminName));
+  auto config = config::read_process_config(layout.find_reference_config_path());
   SEQLINK_RETURN_IF_ERROR(config);
   if (!validate_name(name) || config::get_role(name) != "monitor") {
     return make_error(ErrorCode::invalid_argument, fmt::format("{} is not a monitor", name));
