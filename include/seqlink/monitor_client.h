@@ -9,7 +9,8 @@
 //   would_block        The monitors are overloaded, or pending_limit_bytes is reached. No effect.
 //   corrupt_data       The cluster has lost a write or a map change that this client has seen. No effect.
 //   unavailable        No leader answered within the timeout. The request had no effect.
-//   outcome_unknown    A write reached a leader, and no result arrived within the timeout.
+//   outcome_unknown    A write reached a leader, and no result arrived within the timeout. It applies before
+//                      this client's next request, or never.
 //   fenced             This client is on the blocklist, so it may only read. The request had no effect.
 //   shutting_down      The client was destroyed. The request had no effect.
 //   called_in_handler  A blocking call was made in a callback.

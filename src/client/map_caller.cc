@@ -63,6 +63,7 @@ Result<AdminReply> MapCaller::change_map(proto::Request request, TimePoint deadl
     if (std::ssize(abandoned_request_ids_) == map::kMaxAbandonedRequestCount)
       abandoned_request_ids_.erase(abandoned_request_ids_.begin());
     abandoned_request_ids_.push_back(change.request_id());
+    router_.abandon_map_change(change);
   }
   return reply;
 }

@@ -25,7 +25,8 @@ class MapCaller {
 
   RequestRouter& router_;
   std::mutex mutex_;
-  // The changes that may still apply although their calls have ended, oldest first. Guarded by mutex_.
+  // The changes that may still apply although their calls have ended, oldest first. A leader of release 0.5.0
+  // cancels them only with the next change. Guarded by mutex_.
   std::vector<std::uint64_t> abandoned_request_ids_;
 };
 

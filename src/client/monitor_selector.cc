@@ -28,6 +28,12 @@ void MonitorSelector::set_monitors(const std::vector<std::string>& names) {
   if (get_target() != target) change_time_ = TimePoint{};
 }
 
+void MonitorSelector::set_retry_delay(Duration delay, TimePoint now) {
+  timeouts_.retry_delay = delay;
+  if (change_time_) change_time_ = std::min(*change_time_, now + delay);
+  next_immediate_redirect_time_ = std::min(next_immediate_redirect_time_, now + delay);
+}
+
 void MonitorSelector::select_target(std::string_view name) {
   target_index_ = find_monitor(name).value_or(target_index_);
   silence_deadline_.reset();

@@ -33,6 +33,9 @@ class MonitorSelector {
 
   void set_silence_timeout(Duration timeout) { timeouts_.silence = timeout; }
 
+  // A lower delay also applies to a change that is scheduled.
+  void set_retry_delay(Duration delay, TimePoint now);
+
   // Makes `name` the target, for example because it has said that it leads.
   void select_target(std::string_view name);
 

@@ -28,6 +28,12 @@ constexpr auto kWatchRetryDelay = milliseconds(250);
 constexpr MonitorSelector::Timeouts kSelectorTimeouts{.silence = milliseconds(300),
                                                       .retry_delay = milliseconds(10)};
 
+// Only watches and their reports wait this long, and only after ten seconds without a leader.
+constexpr auto kMaxSearchDelay = milliseconds(500);
+constexpr int kSearchTimePerDelay = 20;
+// A busy client probes this often, so that the drift of two clocks adds about a millisecond to a deadline.
+constexpr auto kMaxLeaderTimeAge = std::chrono::seconds(10);
+
 // A forwarded request also waits while the monitors replace a paused leader.
 constexpr auto kForwardingSilenceTimeout = milliseconds(600);
 
@@ -249,7 +255,7 @@ std::size_t RequestRouter::get_max_store_bytes(Channel channel) const {
 void RequestRouter::add_request(PendingRequest&& pending) {
   const std::uint64_t number = next_request_number_++;
   pending.request.set_request_number(number);
-  if (is_store_write(pending.request) || pending.request.has_watch())
+  if (is_store_write(pending.request) || pending.request.has_watch() || pending.request.has_find_leader())
     pending.request.set_client_id(client_id_);
   if (!has_side_effect(pending.request) || pending.request.has_transaction())
     pending.request.set_max_response_bytes(get_max_store_bytes(kReadChannel));
@@ -270,7 +276,8 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   }
   if (admission && is_closed_) admission = make_error(ErrorCode::shutting_down, "the client was destroyed");
   // A watch or a lease has few small requests at a time, and no caller that could retry them.
-  const bool is_refusable = admission && !pending.request.has_watch() && !pending.request.has_renew_lease();
+  const bool is_refusable = admission && !pending.request.has_watch() && !pending.request.has_renew_lease() &&
+                            !pending.is_cancellation;
   if (is_refusable && pending_bytes_ > 0 &&
       pending_bytes_ + pending.size_bytes > options_.pending_limit_bytes) {
     admission = make_error(ErrorCode::would_block,
@@ -310,6 +317,9 @@ void RequestRouter::add_request(PendingRequest&& pending) {
       selector_.select_target(selector_.get_target());
   }
   if (is_store_write(pending.request)) write_numbers_.insert(write_numbers_.end(), number);
+  if (!pending.is_cancellation)
+    pending.awaited_count = abandoned_writes_.get_awaited_count(pending.request, get_first_pending_number());
+  if (pending.request.has_find_leader()) ++watch_count_report_count_;
   if (pending.request.has_watch()) {
     ++watch_count_;
   } else {
@@ -449,6 +459,8 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
   quorum_time_ = now;
   selector_.handle_reply(name, /*is_still_waiting=*/false, now);
   if (is_target_leader_ && name != selector_.get_target()) return;
+  record_leader_time(response, now);
+  search_start_time_.reset();
   next_probe_time_ = now + get_probe_interval();
   selector_.select_target(name);
   last_leader_name_ = link.is_probe_forwarded ? link.leader_name : name;
@@ -509,9 +521,11 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
   if (!direct_requests_.contains(number)) {
     selector_.handle_reply(name, monitors_.at(name).is_probe_outstanding, now);
     if (!is_leader_request) return;
-    if (is_target_leader_ && name == selector_.get_target()) next_probe_time_ = now + get_probe_interval();
+    if (is_target_leader_ && name == selector_.get_target() && now - leader_time_receipt_ < kMaxLeaderTimeAge)
+      next_probe_time_ = now + get_probe_interval();
   }
   const auto fail_with = [&](ErrorCode code) {
+    if (is_leader_request) entry->second.is_refused = true;
     // This attempt had no effect, but an earlier one may have preceded the removal of a grant.
     if (is_leader_request && entry->second.unrefused_attempt_count > 0)
       --entry->second.unrefused_attempt_count;
@@ -627,6 +641,13 @@ Duration RequestRouter::get_probe_interval() const {
   return std::clamp<Duration>(options_.request_timeout / 3, kProbeInterval, kWatchProbeInterval);
 }
 
+Duration RequestRouter::get_search_delay(TimePoint now) const {
+  if (!search_start_time_ || watch_count_ + watch_count_report_count_ < leader_requests_.size())
+    return kSelectorTimeouts.retry_delay;
+  return std::clamp<Duration>((now - *search_start_time_) / kSearchTimePerDelay, kSelectorTimeouts.retry_delay,
+                              kMaxSearchDelay);
+}
+
 void RequestRouter::advance_requests() {
   if (leader_requests_.empty() && direct_requests_.empty()) return;
   const TimePoint now = Clock::now();
@@ -641,18 +662,21 @@ void RequestRouter::advance_requests() {
   if (!leader_requests_.empty()) {
     selector_.set_silence_timeout(prefers_forwarding(now) ? kForwardingSilenceTimeout
                                                           : kSelectorTimeouts.silence);
+    if (!is_target_leader_ && !search_start_time_) search_start_time_ = now;
+    selector_.set_retry_delay(get_search_delay(now), now);
     if (selector_.poll_target_change(now)) {
       is_target_leader_ = false;
       next_probe_time_ = now;
     }
     if (now >= next_probe_time_) {
-      next_probe_time_ = now + kProbeInterval;
+      next_probe_time_ = now + std::max<Duration>(kProbeInterval, get_search_delay(now));
       // The leader has already left a request unanswered for kProbeInterval.
       const bool is_leader_late = is_target_leader_ && !has_only_sent_watches();
       selector_.handle_request_sent(is_leader_late ? now - kProbeInterval / 2 : now);
       send_probe(selector_.get_target(), now);
     }
     send_unsent_requests(now);
+    if (start_cancellations(now)) send_unsent_requests(now);
   }
   const TimePoint tick_time = now + (has_only_sent_watches() ? kProbeInterval : kTickInterval);
   if (tick_time >= next_tick_time_) return;
@@ -670,6 +694,10 @@ void RequestRouter::send_unsent_requests(TimePoint now) {
   while (is_target_leader_ && !unsent_numbers_.empty() && window_.can_send_request(now)) {
     const std::uint64_t number = *unsent_numbers_.begin();
     PendingRequest& pending = leader_requests_.at(number);
+    if (!abandoned_writes_.is_settled(pending.awaited_count)) {
+      unsettled_numbers_.insert(unsent_numbers_.extract(unsent_numbers_.begin()));
+      continue;
+    }
     if (pending.is_timed_read() && !link.expired_read_numbers.empty()) {
       held_numbers_.insert(unsent_numbers_.extract(unsent_numbers_.begin()));
       continue;
@@ -699,15 +727,17 @@ bool RequestRouter::send_to_target(PendingRequest& pending, TimePoint now) {
   // Release 0.4.0 refuses a transaction above 16 KiB before it parses the request_number, so that attempt
   // would stay unanswered.
   if (needs_transactions(pending.request) && (link.lacks_transactions || link.leader_lacks_transactions)) {
+    pending.is_refused = true;
     const bool is_target_old = link.lacks_transactions || unreachable_leader.empty();
     deferred_failures_[pending.request.request_number()] = describe_disabled_transactions(
         {is_target_old ? selector_.get_target() : std::string(unreachable_leader)});
     return true;
   }
   if (is_store_write(pending.request)) {
-    pending.request.set_first_pending_number(*write_numbers_.begin());
+    pending.request.set_first_pending_number(get_first_pending_number());
     if (pending.unrefused_attempt_count == 0) pending.request.set_first_seen_index(seen_index_);
   }
+  if (has_side_effect(pending.request)) set_write_deadline(pending);
   if (pending.is_timed_read()) {
     pending.request.set_timeout_ms(
         std::chrono::ceil<milliseconds>(std::max(pending.deadline, now) - now).count());
@@ -785,9 +815,12 @@ void RequestRouter::complete_request(std::uint64_t number, Result<proto::Respons
   unsent_renewal_numbers_.erase(number);
   held_numbers_.erase(number);
   refused_watch_numbers_.erase(number);
+  unsettled_numbers_.erase(number);
   write_numbers_.erase(number);
+  record_write_result(pending, result);
   deadlines_.erase({pending.deadline, number});
-  if (pending.request.has_watch()) --watch_count_;
+  if (pending.request.has_watch() && pending.monitor_name.empty()) --watch_count_;
+  if (pending.request.has_find_leader() && pending.monitor_name.empty()) --watch_count_report_count_;
   release_window_slot(pending);
   pending_bytes_ -= pending.size_bytes;
   finished_requests_.emplace_back(std::move(pending.completion), std::move(result));

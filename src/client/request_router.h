@@ -7,6 +7,8 @@
 // would only queue another copy of the response behind the one that is arriving. Any other read ends at its
 // deadline, and further ones wait until its response has arrived, so that retries cannot build a backlog.
 //
+// No leader starts a write after its deadline, and later requests wait for AbandonedWrites.
+//
 // Administrators and monitors have a session with every monitor, so that each gets their revocations and
 // shows its member list. The others follow a SessionPolicy.
 //
@@ -23,6 +25,7 @@
 #include <string>
 #include <vector>
 
+#include "client/abandoned_writes.h"
 #include "client/callback_scope.h"
 #include "client/cluster_directory.h"
 #include "client/follower_selector.h"
@@ -89,6 +92,9 @@ class RequestRouter {
   // Waits for those, unless no quorum has answered for `silence_timeout` since the last one began.
   void wait_for_revocations(Duration silence_timeout);
 
+  // Call before a change of the map returns outcome_unknown.
+  void abandon_map_change(const map::proto::AdminRequest& change);
+
   void set_stream_listener(std::weak_ptr<StreamListener> listener);
   // These two run no completion.
   [[nodiscard]] std::optional<Session> choose_stream_monitor() const;
@@ -136,6 +142,9 @@ class RequestRouter {
     std::uint64_t unrefused_attempt_count = 0;
     std::string last_refusal;  // "MONITOR: CAUSE", of the latest refused attempt that had a cause.
     std::uint64_t last_limited_attempt = 0;  // It was forwarded with a lowered max_response_bytes.
+    std::uint64_t awaited_count = 0;         // See AbandonedWrites.
+    bool is_cancellation = false;            // Of those.
+    bool is_refused = false;                 // No retry can succeed.
     bool is_in_window = false;
     bool is_accepted =
         false;  // Its last attempt was sent, and was refused at most for a change of the leader.
@@ -192,6 +201,14 @@ class RequestRouter {
   // Returns true if monitor `name`, which has refused a request, is to be probed again.
   [[nodiscard]] bool keep_refusing_target(const std::string& name, bool has_new_leader, TimePoint now);
 
+  // Writes that outlast their calls (request_router_writes.cc).
+  [[nodiscard]] std::uint64_t get_first_pending_number() const;
+  void record_leader_time(const proto::Response& probe_response, TimePoint now);
+  void set_write_deadline(PendingRequest& pending) const;
+  // Returns whether it has added a request.
+  bool start_cancellations(TimePoint now);
+  void record_write_result(const PendingRequest& pending, const Result<proto::Response>& result);
+
   // Leases (request_router_leases.cc).
   void schedule_hedged_renewal(const std::shared_ptr<Renewal>& renewal);
   void send_hedged_renewal(const std::shared_ptr<Renewal>& renewal);
@@ -199,6 +216,8 @@ class RequestRouter {
   [[nodiscard]] std::size_t get_max_store_bytes(Channel channel) const;
   [[nodiscard]] bool has_only_sent_watches() const;
   [[nodiscard]] Duration get_probe_interval() const;
+  // Between two attempts to find a leader.
+  [[nodiscard]] Duration get_search_delay(TimePoint now) const;
   void add_request(PendingRequest&& pending);
   void advance_requests();
   void send_probe(const std::string& name, TimePoint now);
@@ -247,6 +266,9 @@ class RequestRouter {
   bool has_directory_ = false;              // A monitor of the cluster has sent its member list.
   bool has_requested_lists_ = false;        // See request_unconfirmed_lists.
   TimePoint quorum_time_;                   // Of the last OK from a leader.
+  std::optional<TimePoint> search_start_time_;  // Empty after the OK of a probe.
+  std::optional<proto::LeaderTime> leader_time_;  // From the target's last OK of a probe.
+  TimePoint leader_time_receipt_;
   TimePoint next_tick_time_ = TimePoint::max();
   TimePoint next_probe_time_;
   SendWindow window_;
@@ -265,6 +287,8 @@ class RequestRouter {
   // Renewals bypass window_ and the request channel, so that a client's own backlog cannot end its leases.
   std::set<std::uint64_t> unsent_renewal_numbers_;
   std::set<std::uint64_t> write_numbers_;  // The leader requests that have retry records.
+  AbandonedWrites abandoned_writes_;
+  std::set<std::uint64_t> unsettled_numbers_;  // The unsent requests that wait for it.
   // Watches have their own limit at the leader, so they back off here, and leave window_ to the other
   // requests.
   std::set<std::uint64_t> refused_watch_numbers_;
@@ -273,6 +297,7 @@ class RequestRouter {
   // The causes of the requests that the next tick fails with `unavailable`, by request number.
   std::map<std::uint64_t, std::string> deferred_failures_;
   std::size_t watch_count_ = 0;
+  std::size_t watch_count_report_count_ = 0;
   std::size_t pending_bytes_ = 0;
   std::vector<std::pair<Completion, Result<proto::Response>>> finished_requests_;
   std::unique_ptr<Messenger> messenger_;

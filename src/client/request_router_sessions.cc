@@ -10,7 +10,6 @@ constexpr Duration kSessionUpdateInterval = std::chrono::milliseconds(500);
 // sooner, and a search would cost each client a handshake with every monitor.
 constexpr Duration kMaxRefusalDuration = std::chrono::milliseconds(500);
 constexpr Duration kListRequestTimeout = std::chrono::seconds(3);
-constexpr Duration kRefusedProbeDelay = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -113,7 +112,7 @@ bool RequestRouter::keep_refusing_target(const std::string& name, bool has_new_l
   // A monitor whose handshake has ended after the search went on is as good as the target.
   if (name != selector_.get_target() && (is_target_leader_ || !has_new_leader)) return false;
   selector_.select_target(name);
-  next_probe_time_ = has_new_leader ? now : now + kRefusedProbeDelay;
+  next_probe_time_ = has_new_leader ? now : now + get_search_delay(now);
   return true;
 }
 

@@ -47,12 +47,14 @@ Request make_first_request(std::string prefix, std::optional<std::uint64_t> afte
   return request;
 }
 
-// A new leader's log can start later than its followers' logs, for example after a sync.
+// A new leader's log can start later than its followers' logs, for example after a sync. The search among them
+// can take seconds, so `on_search` first tells that the quorum has answered.
 void send_poll(RequestRouter& router, Request request, RequestRouter::Completion completion,
-               const RequestRouter::WatchProgress& progress = {}) {
-  auto handle_response = [&router, request, progress,
+               const RequestRouter::WatchProgress& progress = {}, std::function<void()> on_search = {}) {
+  auto handle_response = [&router, request, progress, on_search = std::move(on_search),
                           completion = std::move(completion)](Result<Response>&& response) mutable {
     if (response || response.error().code != ErrorCode::not_found) return completion(std::move(response));
+    if (on_search) on_search();
     request.mutable_watch()->clear_max_wait_ms();
     if (progress) request.mutable_watch()->set_after_version(*progress);
     router.send_to_followers(std::move(request), response.error(), std::move(completion));
@@ -151,6 +153,11 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
   // With a full buffer, the watch still advances to its next change, so that other writes do not cancel it.
   [[nodiscard]] bool needs_changes() const { return !error_ && !(is_full() && is_change_waiting()); }
 
+  void end_outage() {
+    const std::unique_lock lock = stream_->acquire_mutex();
+    outage_.reset();
+  }
+
   void notify_reader() {
     has_result_.notify_all();
     if (on_ready_) stream_->defer_action(on_ready_);
@@ -230,8 +237,10 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
       request.mutable_watch()->set_max_wait_ms(draw_max_wait_ms(router_.get_options().request_timeout));
     // A closed router runs the completion in the call.
     stream_->defer_action([&router = router_, request = std::move(request), handle_result = make_completion(),
-                           progress = received_version_] {
-      send_poll(router, request, handle_result, progress);
+                           progress = received_version_, weak_state = weak_from_this()] {
+      send_poll(router, request, handle_result, progress, [weak_state] {
+        if (const auto state = weak_state.lock()) state->end_outage();
+      });
       // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the router owns the completion.
     });
   }

@@ -301,6 +301,8 @@ void ClientService::answer_probe(const std::string& client_name, const ClientKey
                                  Request request) {
   // The others may be electing a successor, which the client finds only if it leaves this monitor.
   if (replica_.get_status().is_isolated) {
+    // Unless it first learns that those had no effect, the successor's refusal becomes outcome_unknown.
+    reads_.fail_unconfirmed_writes();
     return send_response(client_name, client::make_error_response(
                                           request, {ErrorCode::unavailable,
                                                     "it leads, but no majority of the monitors answers it"}));

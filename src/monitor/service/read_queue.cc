@@ -56,6 +56,8 @@ bool needs_only_memory(const PendingRead& read) {
   return read.request.has_renew_lease() || read.refusal_check;
 }
 
+bool is_held_write(const PendingRead& read) { return read.refusal_check || !read.trial_command.empty(); }
+
 std::size_t get_read_cost(const PendingRead& read) {
   const Request& request = read.request;
   const bool is_scan = request.has_list() || request.has_list_events() || request.has_list_quotas() ||
@@ -217,6 +219,7 @@ void ReadQueue::request_read_index(PendingRead read) {
   const Result<consensus::ReadId> id = read_indexes_.request_read();
   if (!id) return fail_read(read);
   read.id = *id;
+  may_have_unconfirmed_write_ |= is_held_write(read);
   unconfirmed_reads_.push_back(std::move(read));
 }
 
@@ -548,6 +551,14 @@ void ReadQueue::send_error(const PendingRead& read, const Error& error) {
 void ReadQueue::fail_read(const PendingRead& read, const Error& error) {
   send_error(read, error);
   release_read(read);
+}
+
+void ReadQueue::fail_unconfirmed_writes() {
+  if (!std::exchange(may_have_unconfirmed_write_, false)) return;
+  std::erase_if(unconfirmed_reads_, [this](const PendingRead& read) {
+    if (is_held_write(read)) fail_read(read);
+    return is_held_write(read);
+  });
 }
 
 void ReadQueue::fail_pending_reads() {

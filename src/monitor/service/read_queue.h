@@ -90,6 +90,8 @@ class ReadQueue {
   // Answers or starts the confirmed reads that the store has reached.
   void start_reads();
   void fail_pending_reads();
+  // Fails the writes that wait for a read index, as refusals or for a trial.
+  void fail_unconfirmed_writes();
   // Sends WatchProgress now. Returns the names of its recipients.
   [[nodiscard]] std::vector<std::string> advance_watches();
 
@@ -150,6 +152,7 @@ class ReadQueue {
   RequestQuota renewal_quota_{kMaxPendingCount, kMaxPendingBytes};  // Likewise, so that no read ends a lease.
   WatchQuota watch_quota_;
   std::deque<PendingRead> unconfirmed_reads_;
+  bool may_have_unconfirmed_write_ = false;  // Saves fail_unconfirmed_writes a scan.
   std::deque<PendingRead> confirmed_reads_;
   FairQueue<PendingRead> ready_reads_;     // The store has reached them, and no lane was free.
   std::deque<PendingRead> resumed_reads_;  // Their batch has reached its byte limit.

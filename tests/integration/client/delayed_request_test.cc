@@ -1,5 +1,6 @@
 // Every request with an effect applies once, although a copy of it can arrive at any later time.
 #include <condition_variable>
+#include <future>
 
 #include "client/monitor_admin.h"
 #include "client/protocol.h"
@@ -38,7 +39,7 @@ class RecordingProxy {
 
   [[nodiscard]] Address get_address() const { return listener_->get_listen_address(); }
 
-  // While this is set, requests with a prepared_epoch are only recorded.
+  // While this is set, writes of keys and requests with a prepared_epoch are only recorded.
   void set_delays_prepared_requests(bool is_delaying) { is_delaying_ = is_delaying; }
 
   [[nodiscard]] std::vector<Message> take_requests() {
@@ -65,7 +66,7 @@ class RecordingProxy {
     const std::lock_guard lock(mutex_);
     client_ = delivery.session;
     if (client::has_side_effect(request)) requests_.push_back(delivery.message);
-    if (is_delaying_ && request.admin().has_prepared_epoch()) return;
+    if (is_delaying_ && (request.has_write() || request.admin().has_prepared_epoch())) return;
     EXPECT_TRUE(monitor_.send(delivery.message));
   }
 
@@ -109,6 +110,23 @@ class DelayedRequestTest : public CommandTest {
     const MapEpoch epoch = list_daemons().epoch;
     proxy->replay_requests(requests);
     EXPECT_EQ(list_daemons().epoch, epoch);
+  }
+
+  // Returns the copies of a put and of a change of a map value that have timed out.
+  std::vector<Message> abandon_writes() {
+    start_proxy(0, 5s);
+    wait_until("transactions are enabled", [this] { return get_monitor_status("monitor.0").feature_version > 1; });
+    proxy->set_delays_prepared_requests(true);
+    auto put = std::async(std::launch::async, [this] { return client->put_value("key", "late"); });
+    EXPECT_EQ(client->set_map_value("key", "late").error().code, ErrorCode::outcome_unknown);
+    EXPECT_EQ(put.get().error().code, ErrorCode::outcome_unknown);
+    proxy->set_delays_prepared_requests(false);
+    return proxy->take_requests();
+  }
+
+  static void expect_no_value(MonitorClient& reader) {
+    EXPECT_FALSE(unwrap_result(reader.get_value("key")).entry);
+    EXPECT_FALSE(unwrap_result(reader.get_map_value("key")));
   }
 
   std::unique_ptr<RecordingProxy> proxy;
@@ -157,6 +175,26 @@ TEST_F(DelayedRequestTest, RequestThatTimedOutDoesNotApplyAfterALaterOneOfItsCli
   unwrap_result(admin.end_maintenance());
   expect_no_effect_of_copies();
   EXPECT_FALSE(list_daemons().settings.is_in_maintenance);
+}
+
+TEST_F(DelayedRequestTest, WriteThatArrivesAfterItsTimeoutHasNoEffect) {
+  const std::vector<Message> copies = abandon_writes();
+  proxy->replay_requests(copies);
+  expect_no_value(get_client());
+}
+
+// Without their deadlines, the copies stand for writes that the leader has accepted in time.
+TEST_F(DelayedRequestTest, WriteThatTimedOutDoesNotApplyAfterAReadOfItsClient) {
+  std::vector<Message> copies = abandon_writes();
+  for (Message& copy : copies) {
+    client::proto::Request request;
+    ASSERT_TRUE(client::decode_message(copy, MessageType::request, request));
+    request.clear_deadline();
+    copy = client::encode_message(MessageType::request, request, copy.channel);
+  }
+  expect_no_value(*client);
+  proxy->replay_requests(copies);
+  expect_no_value(get_client());
 }
 
 TEST_F(DelayedRequestTest, CopyDoesNotRevertALaterChangeOfTheMembers) {

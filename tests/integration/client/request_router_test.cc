@@ -25,8 +25,10 @@ class RequestRouterTest : public CommandTest {
   }
 
   // Unless it is silent, the mock answers each probe, and passes the other requests to `handle_request`.
-  std::unique_ptr<Messenger> start_mock(const std::string& name, const RequestHandler& handle_request) {
-    const auto handle_message = [this, name, handle_request](Delivery& delivery) {
+  // `inspect_probe` can change the response to a probe.
+  std::unique_ptr<Messenger> start_mock(const std::string& name, const RequestHandler& handle_request,
+                                        const std::function<void(const Request&, Response&)>& inspect_probe = {}) {
+    const auto handle_message = [this, name, handle_request, inspect_probe](Delivery& delivery) {
       if (name == "monitor.0" && is_first_monitor_silent) return;
       Request request;
       ASSERT_TRUE(client::decode_message(delivery.message, MessageType::request, request));
@@ -36,6 +38,7 @@ class RequestRouterTest : public CommandTest {
         response.set_code(client::proto::NOT_LEADER);
         response.set_leader_name("monitor.0");
       }
+      if (inspect_probe) inspect_probe(request, response);
       send_response(delivery.session, response);
     };
     return unwrap_result(Messenger::create({.name = name,
@@ -183,6 +186,73 @@ TEST_F(RequestRouterTest, WatchReportsAnOutageOfALeaderWhoseConnectionStaysOpen)
   const Result<std::optional<KeyChange>> change = watch.wait_for_change(kTimeout);
   ASSERT_FALSE(change);
   EXPECT_EQ(change.error().code, ErrorCode::unavailable);
+}
+
+// The mock never answers the search for the changes that its log lacks.
+TEST_F(RequestRouterTest, WatchReportsNoOutageWhileItSearchesTheFollowers) {
+  create_cluster({.monitor_count = 1});
+  std::atomic<bool> is_outage_over = false;
+  std::atomic<bool> is_searching = false;
+  const auto mock = start_mock("monitor.0", [&](const Session& session, const Request& request) {
+    if (request.has_local_read()) {
+      is_searching = true;
+    } else if (!request.watch().has_after_version()) {
+      send_response(session, client::make_response(request));
+    } else {
+      const ErrorCode code = is_outage_over ? ErrorCode::not_found : ErrorCode::would_block;
+      send_response(session, client::make_error_response(request, {code, "mock"}));
+    }
+  });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, 3s);
+  const Watch watch = unwrap_result(client->watch_prefix(""));
+  ASSERT_EQ(watch.wait_for_change(kTimeout).error().code, ErrorCode::unavailable);
+  is_outage_over = true;
+  wait_until("the watch searches the followers", [&] { return is_searching.load(); });
+  const Result<std::optional<KeyChange>> change = watch.wait_for_change(0s);
+  EXPECT_TRUE(change || change.error().code == ErrorCode::not_found) << change.error().message;
+}
+
+TEST_F(RequestRouterTest, WatcherProbesLessOftenAsAnOutageLasts) {
+  create_cluster({.monitor_count = 1});
+  std::atomic<TimePoint> outage_time = TimePoint::max();
+  std::atomic<int> late_probe_count = 0;
+  std::atomic<bool> is_measured = false;
+  const auto mock = start_mock(
+      "monitor.0",
+      [&](const Session& session, const Request& request) {
+        if (!request.watch().has_after_version()) return send_response(session, client::make_response(request));
+        outage_time = std::min(outage_time.load(), Clock::now());
+        send_response(session, client::make_error_response(request, {ErrorCode::unavailable, ""}));
+      },
+      [&](const Request&, Response& response) {
+        if (outage_time.load() == TimePoint::max()) return;
+        response.set_code(client::proto::NOT_LEADER);
+        const Duration age = Clock::now() - outage_time.load();
+        is_measured = age > 4s;
+        if (age > 3s && !is_measured) ++late_probe_count;
+      });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, kTimeout);
+  const Watch watch = unwrap_result(client->watch_prefix(""));
+  wait_until("the outage has lasted 4 s", [&] { return is_measured.load(); });
+  EXPECT_LE(late_probe_count, 25);
+}
+
+// The leader would count the watches again under the session's name.
+TEST_F(RequestRouterTest, ReportOfTheWatchCountNamesItsClient) {
+  create_cluster({.monitor_count = 1});
+  std::atomic<std::size_t> client_id_bytes = SIZE_MAX;
+  const auto mock = start_mock(
+      "monitor.0",
+      [](const Session& session, const Request& request) {
+        if (!request.watch().has_after_version()) send_response(session, client::make_response(request));
+      },
+      [&](const Request& probe, Response&) {
+        if (probe.request_number() != 0) client_id_bytes = probe.client_id().size();
+      });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, kTimeout);
+  unwrap_result(client->watch_prefix(""));
+  wait_until("the client reports the closed watch", [&] { return client_id_bytes != SIZE_MAX; });
+  EXPECT_EQ(client_id_bytes, client::kClientIdBytes);
 }
 
 TEST_F(RequestRouterTest, WatchStartsAlthoughItsFirstChangeTakesLongerThanTheTimeout) {

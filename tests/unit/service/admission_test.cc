@@ -195,6 +195,18 @@ TEST_F(AdmissionTest, DeposedLeaderDoesNotAnswerFenced) {
     EXPECT_EQ(cluster.wait_for_response().code(), client::proto::NOT_LEADER);
 }
 
+TEST_F(AdmissionTest, IsolatedLeaderAnswersAFencedWriteBeforeItSendsTheClientAway) {
+  ASSERT_EQ(call_leader(make_fence(1h)).code(), client::proto::OK);
+  cluster.filter_packet = [](const NodeCluster::Packet&) { return false; };
+  cluster.submit_request(leader, make_put("client.a/key"), kTenant);
+  cluster.run_until([&] { return cluster.get_node(leader).get_replica().get_status().is_isolated; });
+  Request probe;
+  probe.mutable_find_leader();
+  const Response response = call_leader(probe, kTenant);
+  EXPECT_EQ(response.request_number(), request_count);
+  EXPECT_EQ(response.code(), client::proto::NOT_LEADER);
+}
+
 TEST_F(AdmissionTest, FencedClientCanCancelItsWrites) {
   ASSERT_EQ(call_leader(make_fence(1h)).code(), client::proto::OK);
   Request cancellation = make_put("key");

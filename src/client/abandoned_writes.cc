@@ -1,0 +1,48 @@
+#include "client/abandoned_writes.h"
+
+#include "client/protocol.h"
+#include "map/admin_operations.h"
+
+namespace seqlink::client {
+
+void AbandonedWrites::add_store_write(std::uint64_t request_number) {
+  last_store_write_count_ = ++count_;
+  highest_request_number_ = std::max(highest_request_number_, request_number);
+}
+
+void AbandonedWrites::add_map_change(const map::proto::AdminRequest& change) {
+  map::proto::AdminRequest& cancellation = *map_cancellations_[++count_].mutable_admin();
+  cancellation.set_operation(map::proto::AdminRequest::CANCEL);
+  cancellation.set_key(map::is_grantable_change(change) ? map::get_grant_key(change)
+                                                        : std::string(map::kValueGrantPrefix));
+  cancellation.add_abandoned_request_ids(change.request_id());
+}
+
+std::uint64_t AbandonedWrites::get_awaited_count(const proto::Request& request,
+                                                 std::uint64_t first_pending_number) const {
+  // These show no state, except that a watch follows the log from its version.
+  if (request.has_find_leader() || request.has_renew_lease() || request.watch().accepts_progress()) return 0;
+  const bool is_own_cancellation =
+      is_store_write(request) && map_cancellations_.empty() && first_pending_number > highest_request_number_;
+  return is_own_cancellation ? 0 : count_;
+}
+
+std::vector<proto::Request> AbandonedWrites::start_cancellations(std::uint64_t first_pending_number) {
+  std::vector<proto::Request> requests;
+  if (pending_cancellation_count_ > 0 || first_pending_number <= highest_request_number_) return requests;
+  if (!is_settled(last_store_write_count_)) requests.emplace_back().mutable_transaction();
+  for (const auto& [count, request] : map_cancellations_) requests.push_back(request);
+  pending_cancellation_count_ = requests.size();
+  cancelled_count_ = count_;
+  return requests;
+}
+
+bool AbandonedWrites::finish_cancellation(bool is_answered) {
+  if (!is_answered) cancelled_count_ = settled_count_;
+  if (--pending_cancellation_count_ > 0 || is_settled(cancelled_count_)) return false;
+  settled_count_ = cancelled_count_;
+  map_cancellations_.erase(map_cancellations_.begin(), map_cancellations_.upper_bound(settled_count_));
+  return true;
+}
+
+}  // namespace seqlink::client
