@@ -24,11 +24,11 @@ class AbandonedWrites {
   [[nodiscard]] bool is_settled(std::uint64_t awaited_count) const { return awaited_count <= settled_count_; }
   [[nodiscard]] bool is_empty() const { return is_settled(count_); }
 
-  // Returns the requests that settle all. It returns none while earlier ones are pending, or while a write that
-  // precedes an abandoned one is. Precondition: !is_empty().
+  // Returns the requests that settle all. It returns none while earlier ones are pending, or while a write
+  // that precedes an abandoned one is. Precondition: !is_empty().
   [[nodiscard]] std::vector<proto::Request> start_cancellations(std::uint64_t first_pending_number);
-  // Call once for each. A refusal is an answer too: it applies to the abandoned write as well, or comes from a
-  // leader that cannot cancel. Returns whether more writes are settled now.
+  // Call once for each. A refusal is an answer too: it applies to the abandoned write as well, or comes from
+  // a leader that cannot cancel. Returns whether more writes are settled now.
   [[nodiscard]] bool finish_cancellation(bool is_answered);
 
  private:

@@ -644,8 +644,8 @@ Duration RequestRouter::get_probe_interval() const {
 Duration RequestRouter::get_search_delay(TimePoint now) const {
   if (!search_start_time_ || watch_count_ + watch_count_report_count_ < leader_requests_.size())
     return kSelectorTimeouts.retry_delay;
-  return std::clamp<Duration>((now - *search_start_time_) / kSearchTimePerDelay, kSelectorTimeouts.retry_delay,
-                              kMaxSearchDelay);
+  return std::clamp<Duration>((now - *search_start_time_) / kSearchTimePerDelay,
+                              kSelectorTimeouts.retry_delay, kMaxSearchDelay);
 }
 
 void RequestRouter::advance_requests() {

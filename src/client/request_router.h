@@ -262,11 +262,11 @@ class RequestRouter {
   // Only of an administrator. Never the keys of a Directory, whose sender may be revoked without this client
   // knowing it.
   std::set<std::string> reported_keys_;
-  std::filesystem::path config_directory_;  // Constant after create.
-  bool has_directory_ = false;              // A monitor of the cluster has sent its member list.
-  bool has_requested_lists_ = false;        // See request_unconfirmed_lists.
-  TimePoint quorum_time_;                   // Of the last OK from a leader.
-  std::optional<TimePoint> search_start_time_;  // Empty after the OK of a probe.
+  std::filesystem::path config_directory_;        // Constant after create.
+  bool has_directory_ = false;                    // A monitor of the cluster has sent its member list.
+  bool has_requested_lists_ = false;              // See request_unconfirmed_lists.
+  TimePoint quorum_time_;                         // Of the last OK from a leader.
+  std::optional<TimePoint> search_start_time_;    // Empty after the OK of a probe.
   std::optional<proto::LeaderTime> leader_time_;  // From the target's last OK of a probe.
   TimePoint leader_time_receipt_;
   TimePoint next_tick_time_ = TimePoint::max();

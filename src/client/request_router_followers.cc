@@ -18,7 +18,8 @@ void RequestRouter::send_read(proto::Request request, Completion completion) {
   std::string name;
   if (!fork_detector_.is_in_child()) {
     const std::lock_guard lock(mutex_);
-    if (followers_.should_offload_reads(now) && abandoned_writes_.is_empty() && direct_requests_.size() < kMaxOffloadedReadCount) {
+    if (followers_.should_offload_reads(now) && abandoned_writes_.is_empty() &&
+        direct_requests_.size() < kMaxOffloadedReadCount) {
       if (const auto* follower = choose_follower(); follower && follower->first != selector_.get_target())
         name = follower->first;
     }

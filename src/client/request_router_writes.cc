@@ -39,11 +39,13 @@ bool RequestRouter::start_cancellations(TimePoint now) {
   return !requests.empty();
 }
 
-void RequestRouter::record_write_result(const PendingRequest& pending, const Result<proto::Response>& result) {
+void RequestRouter::record_write_result(const PendingRequest& pending,
+                                        const Result<proto::Response>& result) {
   if (pending.is_cancellation) {
     if (abandoned_writes_.finish_cancellation(result || pending.is_refused))
       unsent_numbers_.merge(unsettled_numbers_);
-  } else if (!result && result.error().code == ErrorCode::outcome_unknown && is_store_write(pending.request)) {
+  } else if (!result && result.error().code == ErrorCode::outcome_unknown &&
+             is_store_write(pending.request)) {
     abandoned_writes_.add_store_write(pending.request.request_number());
   }
 }

@@ -47,8 +47,8 @@ Request make_first_request(std::string prefix, std::optional<std::uint64_t> afte
   return request;
 }
 
-// A new leader's log can start later than its followers' logs, for example after a sync. The search among them
-// can take seconds, so `on_search` first tells that the quorum has answered.
+// A new leader's log can start later than its followers' logs, for example after a sync. The search among
+// them can take seconds, so `on_search` first tells that the quorum has answered.
 void send_poll(RequestRouter& router, Request request, RequestRouter::Completion completion,
                const RequestRouter::WatchProgress& progress = {}, std::function<void()> on_search = {}) {
   auto handle_response = [&router, request, progress, on_search = std::move(on_search),

@@ -279,6 +279,7 @@ void Node::handle_monitor_disconnect(const std::string& monitor_name) {
   // The directory keeps each name permanently, and each session of a client has a new one.
   if (get_certificate_name(monitor_name) != monitor_name || get_peer_role(monitor_name) != PeerRole::monitor)
     return;
+  client_service_->handle_monitor_disconnect(monitor_name);
   const std::optional<consensus::MonitorId> peer = directory_->register_peer(monitor_name);
   if (!peer || is_stopped()) return;
   if (peer == handled_status_.leader) disconnected_leader_ = peer;
@@ -425,11 +426,13 @@ void Node::apply_committed_entries(std::vector<consensus::Entry> entries) {
   }
   if (entries.empty()) return;
   submitted_index_ = entries.back().index;
+  submitted_term_ = entries.back().term;
   std::vector<CommittedEntry>& batch = waiting_batches_.emplace_back();
   batch.reserve(entries.size());
   for (consensus::Entry& entry : entries) {
     CommittedEntry& committed = batch.emplace_back(CommittedEntry{.entry = std::move(entry)});
     feature_gate_.handle_committed_entry(committed.entry);
+    if (is_access_change(committed.entry)) access_change_index_ = committed.entry.index;
     if (const auto command = match_command(committed.entry, CommandKind::map)) {
       committed.map_writes = map_service_.apply_command(*command, environment_.get_time());
     }

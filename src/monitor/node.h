@@ -214,6 +214,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   void stop_for_conflict(std::string reason);
   void stop_if_given_up(const consensus::ReplicaStatus& status);
   [[nodiscard]] bool has_current_map() const;
+  [[nodiscard]] bool is_enabling_events() const;
   void start_map_history_if_due();
 
   // Revocations that the log has lost (node_revocations.cc).
@@ -283,7 +284,10 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   consensus::LogIndex returned_index_;          // The last entry that the replica has returned as committed.
   // The map in memory has applied them, and the store waits for Ready::apply_limit.
   std::deque<std::vector<CommittedEntry>> waiting_batches_;
-  consensus::LogIndex submitted_index_;  // The last entry in waiting_batches_ or given to Lane::apply.
+  consensus::LogIndex submitted_index_;      // The last entry in waiting_batches_ or given to Lane::apply.
+  consensus::Term submitted_term_;           // Of the last entry that the map has seen.
+  consensus::LogIndex access_change_index_;  // Of the last of those that changes the access policy.
+  consensus::Term map_leader_term_;          // The last term in which the map service has started to lead.
   consensus::LogIndex durable_base_index_;
   consensus::RecordedLists recorded_lists_;  // In the superblock, once the outstanding log write is complete.
   consensus::ReplicaStatus handled_status_;  // At the last handle_role_change.

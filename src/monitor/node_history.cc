@@ -31,10 +31,21 @@ void Node::stop_if_given_up(const consensus::ReplicaStatus& status) {
       fork.parent.index.value));
 }
 
-// A new leader's map is current once an entry of its own term is applied, and the epoch is of this history.
+// A new leader's map is current once it has seen an entry of its own term, and the epoch is of this history.
+// Verdicts must not wait for the store's backlog, unless that holds a revocation or the start of a history.
 bool Node::has_current_map() const {
-  return store_state_.applied.term == handled_status_.term &&
+  const consensus::Term term = handled_status_.term;
+  const bool is_backlog_irrelevant =
+      submitted_term_ == term && access_change_index_ <= store_state_.applied.index &&
+      consensus::get_history_id(store_state_.applied.term) == consensus::get_history_id(term);
+  return (store_state_.applied.term == term || is_backlog_irrelevant) &&
          map_service_.get_epoch().value >= store_state_.first_version;
+}
+
+// Whether the next tick proposes the feature version of the event log, or that has yet to commit.
+bool Node::is_enabling_events() const {
+  return feature_gate_.get_enabled_version() < kEventFeatureVersion &&
+         feature_gate_.list_members_below(replica_->get_membership(), kEventFeatureVersion).empty();
 }
 
 void Node::start_map_history_if_due() {

@@ -38,7 +38,10 @@ void Node::handle_role_change() {
     client_service_->fail_pending_requests();
     if (status.role == Role::leader) ++counters_.won_election_count;
   }
-  const bool is_serving = status.leader && (status.role != Role::leader || has_current_map()) &&
+  // The boots of a new cluster's first daemons would have no events.
+  if (status.role == Role::leader && has_current_map() && !is_enabling_events())
+    map_leader_term_ = status.term;
+  const bool is_serving = status.leader && (status.role != Role::leader || map_leader_term_ == status.term) &&
                           !status.is_syncing && !disk_repair_.is_apply_paused() && !is_stopped();
   map_service_.set_leader(is_serving ? std::string_view(directory_->get_name(*status.leader)) : "",
                           status.term.value, environment_.get_time());

@@ -229,9 +229,14 @@ void ClientService::handle_client_reset(const std::string& client_name) {
                          {ErrorCode::unavailable, "the session has ended"});
 }
 
+// A follower that stays down resets no session. One that returns has its clients report their counts again.
+void ClientService::handle_monitor_disconnect(const std::string& monitor_name) {
+  watch_counts_.remove_sessions_with_suffix(make_forwarded_name("", monitor_name));
+  if (monitor_name == host_.get_followed_leader()) streams_.handle_leader_change();
+}
+
 void ClientService::handle_follower_reset(const std::string& monitor_name) {
   const std::string suffix = make_forwarded_name("", monitor_name);
-  watch_counts_.remove_sessions_with_suffix(suffix);
   drop_unproposed_writes([&](const std::string& name, TimePoint) { return name.ends_with(suffix); },
                          {ErrorCode::unavailable, "the connection to the forwarding monitor has closed"});
 }

@@ -101,7 +101,7 @@ class ClientService final : ReadQueueHost {
     if (const auto confirmed = read_indexes_.handle_reply(reply)) handle_confirmed_reads(*confirmed);
   }
   void handle_client_reset(const std::string& client_name);
-  // Call when the connection closes too, because a follower that stays down resets no session.
+  void handle_monitor_disconnect(const std::string& monitor_name);
   void handle_follower_reset(const std::string& monitor_name);
   void handle_applied_entries(const std::vector<AppliedEntry>& entries);
   // Call when the role or the term changes, and when the monitor stops serving.

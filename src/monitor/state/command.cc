@@ -1,6 +1,8 @@
 #include "monitor/state/command.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include "monitor/storage/encoding.h"
 
@@ -80,6 +82,18 @@ Payload encode_described_map_command(std::string_view encoded_events, std::strin
 
 std::string_view get_map_command_events(const consensus::Entry& entry) {
   return split_described_map(entry).value_or(RecordView{}).key;
+}
+
+bool is_access_change(const consensus::Entry& entry) {
+  using google::protobuf::internal::WireFormatLite;
+  const std::string_view body = match_command(entry, CommandKind::write).value_or("");
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const std::uint8_t*>(body.data()),
+                                               static_cast<int>(body.size()));
+  for (std::uint32_t tag = input.ReadTag(); tag != 0; tag = input.ReadTag()) {
+    if (WireFormatLite::GetTagFieldNumber(tag) == LoggedRequest::kChangeAccessFieldNumber) return true;
+    if (!WireFormatLite::SkipField(&input, tag)) break;
+  }
+  return false;
 }
 
 Payload encode_client_command(const client::proto::Request& request) {

@@ -31,6 +31,9 @@ enum class CommandKind : char {
 // Returns the encoded EventBatch of a `described_map`, and otherwise "".
 [[nodiscard]] std::string_view get_map_command_events(const consensus::Entry& entry);
 
+// Whether `entry` is a `write` with a ChangeAccess. It parses no key or value.
+[[nodiscard]] bool is_access_change(const consensus::Entry& entry);
+
 // A command of kind `write` or `transaction`.
 struct ClientCommand {
   client::proto::LoggedRequest request;  // The contents of a Write have moved to `transaction`.

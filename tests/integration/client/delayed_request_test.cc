@@ -115,7 +115,8 @@ class DelayedRequestTest : public CommandTest {
   // Returns the copies of a put and of a change of a map value that have timed out.
   std::vector<Message> abandon_writes() {
     start_proxy(0, 5s);
-    wait_until("transactions are enabled", [this] { return get_monitor_status("monitor.0").feature_version > 1; });
+    wait_until("transactions are enabled",
+               [this] { return get_monitor_status("monitor.0").feature_version > 1; });
     proxy->set_delays_prepared_requests(true);
     auto put = std::async(std::launch::async, [this] { return client->put_value("key", "late"); });
     EXPECT_EQ(client->set_map_value("key", "late").error().code, ErrorCode::outcome_unknown);

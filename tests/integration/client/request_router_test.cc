@@ -26,8 +26,9 @@ class RequestRouterTest : public CommandTest {
 
   // Unless it is silent, the mock answers each probe, and passes the other requests to `handle_request`.
   // `inspect_probe` can change the response to a probe.
-  std::unique_ptr<Messenger> start_mock(const std::string& name, const RequestHandler& handle_request,
-                                        const std::function<void(const Request&, Response&)>& inspect_probe = {}) {
+  std::unique_ptr<Messenger> start_mock(
+      const std::string& name, const RequestHandler& handle_request,
+      const std::function<void(const Request&, Response&)>& inspect_probe = {}) {
     const auto handle_message = [this, name, handle_request, inspect_probe](Delivery& delivery) {
       if (name == "monitor.0" && is_first_monitor_silent) return;
       Request request;
@@ -220,7 +221,8 @@ TEST_F(RequestRouterTest, WatcherProbesLessOftenAsAnOutageLasts) {
   const auto mock = start_mock(
       "monitor.0",
       [&](const Session& session, const Request& request) {
-        if (!request.watch().has_after_version()) return send_response(session, client::make_response(request));
+        if (!request.watch().has_after_version())
+          return send_response(session, client::make_response(request));
         outage_time = std::min(outage_time.load(), Clock::now());
         send_response(session, client::make_error_response(request, {ErrorCode::unavailable, ""}));
       },

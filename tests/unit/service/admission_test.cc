@@ -225,6 +225,23 @@ TEST_F(AdmissionTest, DeposedLeaderDoesNotRefuseAWatchForItsQuota) {
   EXPECT_EQ(call_leader(watch, kTenant).code(), client::proto::NOT_LEADER);
 }
 
+TEST_F(AdmissionTest, WatchesOfAFollowerThatStaysDownLeaveTheQuota) {
+  ASSERT_TRUE(call_leader(make_quota_change({.max_watches = 1})).is_applied());
+  Request watch = make_put("key");
+  watch.mutable_watch()->set_prefix("client.a/");
+  watch.mutable_watch()->set_is_new(true);
+  watch.set_open_watch_count(1);
+  watch.set_unreachable_leader(NodeCluster::get_name(leader));
+  const std::size_t follower = (leader + 1) % 3;
+  cluster.submit_request(follower, watch, kTenant);
+  ASSERT_EQ(cluster.wait_for_response().code(), client::proto::OK);
+  watch.set_client_id(std::string(client::kClientIdBytes, 'b'));
+  ASSERT_TRUE(call_leader(watch, "client.a#2").exceeds_quota());
+  cluster.stop_monitor(follower);
+  cluster.get_node(leader).handle_monitor_disconnect(NodeCluster::get_name(follower));
+  EXPECT_EQ(call_leader(watch, "client.a#2").code(), client::proto::OK);
+}
+
 TEST_F(AdmissionTest, RevocationOfALeaseNeedsTheGrantsOfItsKeys) {
   ASSERT_TRUE(call_leader(make_grant_change(true)).is_applied());
   Request grant = make_transaction(Operation::GRANT_LEASE);
