@@ -15,8 +15,8 @@ are printed at once. No program can end a process that it may not signal, so the
 
 ## Test
 
-`test_lock_program.py`: `test_descendants_end_although_proc_belongs_to_another_pid_namespace`. `hidepid` and `EPERM` need several user IDs, so only
-the testers' scripts, which run as root, check those.
+`test_lock_program.py`: `test_descendants_end_although_proc_belongs_to_another_pid_namespace`.
+`test_loss_is_reported_while_the_program_may_not_be_signalled` needs root. Only the tester's script checks `hidepid`.
 
 ## Cost
 

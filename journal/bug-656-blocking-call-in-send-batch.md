@@ -12,7 +12,7 @@ Each wait of a `MonitorClient`, and each wait for the map, first writes the thre
 
 ## Test
 
-`ClientCallbackTest.BlockingCallInASendBatchDoesNotWaitForTheNextProbe`.
+`ClientCallbackTest.BlockingCallWritesTheThreadsSendBatch`. Two tests that timed the calls also passed on 0.5.0, and were dropped.
 
 ## Cost
 

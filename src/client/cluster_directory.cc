@@ -279,11 +279,17 @@ std::optional<std::string> ClusterDirectory::find_next_fallback(const std::strin
   return std::nullopt;
 }
 
+std::map<std::string, Address> ClusterDirectory::copy_members() const {
+  std::map<std::string, Address> members = monitors_;
+  if (fallback_) members.erase(fallback_->name);
+  if (fallback_ && fallback_->learned_address) members[fallback_->name] = *fallback_->learned_address;
+  return members;
+}
+
 bool ClusterDirectory::remove_fallback() {
-  const std::optional<Fallback> fallback = std::exchange(fallback_, std::nullopt);
-  if (!fallback) return false;
-  monitors_.erase(fallback->name);
-  if (fallback->learned_address) monitors_[fallback->name] = *fallback->learned_address;
+  if (!fallback_) return false;
+  monitors_ = copy_members();
+  fallback_.reset();
   return true;
 }
 

@@ -66,6 +66,8 @@ class ClusterDirectory {
 
   [[nodiscard]] const std::string& get_cluster_id() const { return cluster_id_; }
   [[nodiscard]] const std::map<std::string, Address>& get_monitors() const { return monitors_; }
+  // Like get_monitors, without the fallback.
+  [[nodiscard]] std::map<std::string, Address> copy_members() const;
   [[nodiscard]] std::vector<std::string> list_monitor_names() const;
   [[nodiscard]] const std::set<std::string>& get_revoked_keys() const { return revoked_keys_; }
   [[nodiscard]] proto::Directory encode_directory() const;

@@ -6,6 +6,7 @@
 
 #include "client/monitor_client_state.h"
 #include "common/allocation.h"
+#include "common/deadline.h"
 #include "common/result.h"
 #include "map/map_message.h"
 
@@ -201,13 +202,15 @@ Result<std::vector<MonitorStatus>> MonitorClient::get_monitor_statuses(Duration 
   request.mutable_get_status();
   std::map<std::string, std::future<Result<Response>>> responses;
   for (const auto& monitor : router.get_monitor_addresses()) {
-    responses[monitor.first] = start_call<Response>(
-        [&](auto done) { router.send_to_monitor(monitor.first, request, timeout, std::move(done)); });
+    responses[monitor.first] = start_call<Response>([&](auto done) {
+      router.send_to_monitor(monitor.first, request, clamp_timeout(timeout), std::move(done));
+    });
   }
   std::vector<MonitorStatus> statuses;
   std::vector<std::string> refusals;
   for (auto& [name, future] : responses) {
     const auto response = future.get();
+    if (!response && response.error().code == ErrorCode::shutting_down) SEQLINK_RETURN_IF_ERROR(response);
     if (!response && response.error().code == ErrorCode::permission_denied)
       refusals.push_back(response.error().message);
     statuses.push_back(response

@@ -232,7 +232,7 @@ void RequestRouter::send_to_monitor(const std::string& name, proto::Request requ
 
 std::map<std::string, Address> RequestRouter::get_monitor_addresses() const {
   const std::lock_guard lock(mutex_);
-  return directory_.get_monitors();
+  return directory_.copy_members();
 }
 
 void RequestRouter::schedule_watch_count_report(Duration window) {

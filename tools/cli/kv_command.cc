@@ -115,7 +115,8 @@ Result<Report> run_watch(const ClientContext& context, const KeyValueArguments& 
   const Result<Watch> watch = context.client.watch_prefix(arguments.list.prefix, arguments.after_version);
   SEQLINK_RETURN_IF_ERROR(watch);
   bool was_unavailable = false;
-  for (std::uint64_t change_count = 0; change_count < arguments.max_entries;) {
+  bool is_in_batch = false;  // Its changes share a version, so no later watch could continue from there.
+  for (std::uint64_t change_count = 0; change_count < arguments.max_entries || is_in_batch;) {
     auto change = watch->wait_for_change(context.timeout);
     const bool is_unavailable = !change && change.error().code == ErrorCode::unavailable;
     if (!std::exchange(was_unavailable, is_unavailable) && is_unavailable)
@@ -123,6 +124,7 @@ Result<Report> run_watch(const ClientContext& context, const KeyValueArguments& 
     if (is_unavailable) continue;
     SEQLINK_RETURN_IF_ERROR(change);
     if (!*change) continue;
+    is_in_batch = !(*change)->is_last_in_batch;
     SEQLINK_RETURN_IF_ERROR(write_standard_output(format_change(std::move(**change), context.is_json)));
     ++change_count;
   }
@@ -208,7 +210,9 @@ void add_key_value_commands(CLI::App& app, int& exit_status) {
   watch.add_option("PREFIX", arguments->list.prefix, "Only keys that start with this");
   watch.add_option("--after-version", arguments->after_version, "Start after this version (default: now)")
       ->transform(make_decimal_validator());
-  watch.add_option("--limit", arguments->max_entries, "Exit after this many changes")
+  watch
+      .add_option("--limit", arguments->max_entries,
+                  "Exit after this many changes, and the rest of their batch")
       ->transform(make_decimal_validator())
       ->check(make_range_validator(1, 1e18));
   set_client_action(watch, exit_status,

@@ -158,3 +158,20 @@ def test_descendants_end_although_proc_belongs_to_another_pid_namespace(process_
         *environment, *unshare, *lock_command, "key", "--", "sh", "-c", "sleep 600 & exit 7"
     )
     holder.assert_exit_status(7)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a second user ID")
+def test_loss_is_reported_while_the_program_may_not_be_signalled(process_group, tmp_path, lock_command):
+    holder = process_group.start_program(
+        *("setpriv", "--bounding-set=-kill", "--inh-caps=-kill"),
+        *(argument.replace("--ttl=600", "--ttl=6") for argument in lock_command),
+        *("key", "--", "setpriv", "--reuid=65534", "sh", "-c", "echo; read line"),
+    )
+    try:
+        holder.wait_for_output_size(1)
+        run_kv(tmp_path, "delete", "key")
+        wait_until(lambda: "may not signal" in holder.read_errors())
+        assert "is lost" in holder.read_errors()
+    finally:
+        holder.close_input()
+    holder.assert_exit_status(1)

@@ -61,15 +61,23 @@ TEST_F(ClientCallbackTest, CallInACallbackIsRefusedInsteadOfPausingTheMonitorsSe
   unwrap_result(client->put_value("key", ""));
 }
 
-TEST_F(ClientCallbackTest, BlockingCallInASendBatchDoesNotWaitForTheNextProbe) {
+TEST_F(ClientCallbackTest, BlockingCallWritesTheThreadsSendBatch) {
+  const TestEnvironment environment;
+  const auto make_config = [&](const std::string& name) {
+    MessengerConfig config = environment.make_config(name);
+    config.connection_timeout = 1h;  // A keepalive would take the message along.
+    return config;
+  };
+  const TestNode sender(make_config("sender"));
+  const TestNode receiver(make_config("receiver"));
+  const Session session = sender.connect_to(receiver);
+  ASSERT_TRUE(session.send(make_message(0)));
+  ASSERT_TRUE(session.flush(kTimeout));
+  std::this_thread::sleep_for(300ms);  // And so would a delayed acknowledgment.
+  const SendBatch batch;
+  ASSERT_TRUE(session.send(make_message(1)));
   unwrap_result(get_client().get_value("key"));
-  // One fast call suffices, so a loaded machine only makes the test longer.
-  wait_until("a call takes less than the probe interval", [this] {
-    const SendBatch batch;
-    const TimePoint start_time = Clock::now();
-    unwrap_result(get_client().get_value("key"));
-    return Clock::now() - start_time < 50ms;
-  });
+  EXPECT_TRUE(receiver.wait_for_deliveries(2));
 }
 
 TEST_F(ClientCallbackTest, ForkedChildDestroysALockAndAWatchForWhichItsParentWaits) {
@@ -106,6 +114,16 @@ TEST_F(ClientCallbackTest, ShutdownFailsTheStoreCallOfARunningHandler) {
   get_or_abort(has_started.get_future());
   get_or_abort(std::async(std::launch::async, [&] { client->shutdown(); }));
   EXPECT_EQ(get_or_abort(result.get_future()), ErrorCode::shutting_down);
+}
+
+TEST_F(ClientCallbackTest, StatusesWaitWithoutALimitAndFailAfterTheShutdown) {
+  const auto client = unwrap_result(ClusterClient::create(load_admin_config()));
+  MonitorClient& store = client->get_monitor_client();
+  pause_process("monitor.0");
+  auto statuses = std::async(std::launch::async, [&] { return store.get_monitor_statuses(Duration::max()); });
+  EXPECT_EQ(statuses.wait_for(200ms), std::future_status::timeout);
+  client->shutdown();
+  EXPECT_EQ(get_error_code(statuses.get()), ErrorCode::shutting_down);
 }
 
 TEST_F(ClientCallbackTest, MessageLimitOfAClusterClientAppliesToItsStoreAndNotToItsMap) {

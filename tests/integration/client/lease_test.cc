@@ -109,6 +109,17 @@ TEST_F(LeaseTest, CommandsManageLeases) {
   wait_until("the lease expires", [this] { return unwrap_result(get_client().list_leases()).empty(); });
 }
 
+TEST_F(LeaseTest, WatchCommandWithALimitPrintsTheWholeBatch) {
+  start_cluster({.monitor_count = 1});
+  const Lease lease = unwrap_result(get_client().grant_lease(kLongTtl));
+  unwrap_result(put_leased_key(get_client(), "a", lease.get_id()));
+  const std::uint64_t version = unwrap_result(put_leased_key(get_client(), "b", lease.get_id())).index;
+  unwrap_result(lease.revoke());
+  EXPECT_THAT(run_seqlink({"kv", "watch", "", "--limit", "1", "--after-version", std::to_string(version)})
+                  .standard_output,
+              HasSubstr("delete\tb\n"));
+}
+
 TEST_F(LeaseTest, LockCommandRunsAProgramAndStopsItWhenTheLockIsLost) {
   start_cluster({.monitor_count = 1});
   const auto make_arguments = [this](Arguments arguments, const std::string& script) {

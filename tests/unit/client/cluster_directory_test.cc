@@ -51,6 +51,7 @@ TEST_F(ClusterDirectoryTest, FallbackJoinsTheListOnlyDuringAnOutageAndUntilADire
 
   EXPECT_TRUE(directory.advance_fallback(false));
   EXPECT_THAT(directory.list_monitor_names(), ElementsAre("monitor.0", "monitor.1"));
+  EXPECT_EQ(directory.copy_members(), learned_monitors);
   EXPECT_TRUE(directory.advance_fallback(false));
   EXPECT_THAT(directory.get_monitors(), ElementsAre(*config.messenger.peer_addresses.find("monitor.1")));
   EXPECT_TRUE(directory.advance_fallback(false));
