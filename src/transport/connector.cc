@@ -166,6 +166,10 @@ void Connector::start_dial(const std::string& peer_name, const Address& address,
   const TimePoint start_at = Clock::now() + delay;
   const auto queue_dial = [=, this] {
     if (continue_running_dial(peer_name, address)) return;
+    if (const auto retry = retry_times_.find(peer_name);
+        retry != retry_times_.end() && retry->second.first == address && retry->second.second > start_at) {
+      return dial_queue_.add_dial({peer_name, address}, DialClass::urgent_certificates, retry->second.second);
+    }
     const DialClass certificate_class =
         is_urgent ? DialClass::urgent_certificates : DialClass::idle_certificates;
     dial_queue_.add_dial({peer_name, address},
@@ -601,14 +605,16 @@ void Connector::admit_client_hello(Attempt& attempt) {
   attempt.tls_position = tls_queue_.emplace(std::pair(step, attempt.connected_at), &attempt);
 }
 
-// The dial continues, so its session sees neither a failure nor a backoff.
+// The dial fails, because an acceptor can postpone it again and again. The next one waits for the retry
+// delay.
 void Connector::postpone_dial(Attempt& attempt) {
-  const std::shared_ptr<Attempt> owner = remove_attempt(attempt);
   const Duration delay = std::clamp(attempt.setup.get_retry_delay(), kMinRetryDelay, kMaxRetryDelay);
   SEQLINK_LOG(info, "{} has too many handshakes; {} dials it again in {} ms", attempt.dialed_name, name_,
               delay / milliseconds(1));
-  dial_queue_.add_dial({attempt.dialed_name, attempt.address}, DialClass::urgent_certificates,
-                       Clock::now() + delay);
+  const TimePoint now = Clock::now();
+  std::erase_if(retry_times_, [&](const auto& retry) { return retry.second.second <= now; });
+  retry_times_[attempt.dialed_name] = {attempt.address, now + delay};
+  fail_attempt(attempt, {ErrorCode::unavailable, "the peer has too many handshakes"});
 }
 
 // One event disables the socket, so none arrives while the attempt waits for a TLS step or a worker runs it.

@@ -42,7 +42,7 @@ class Connector {
   struct Callbacks {
     std::function<void(EstablishedConnection)> on_dialed;
     // The code is connection_refused, not_found (another name has the address), permission_denied (a
-    // certificate), timed_out, protocol_error or io_error.
+    // certificate), unavailable (the acceptor has postponed it), timed_out, protocol_error or io_error.
     std::function<void(const std::string& peer_name, const Error& error)> on_dial_failed;
     std::function<void(EstablishedConnection)> on_accepted;
   };
@@ -214,6 +214,7 @@ class Connector {
   TlsQueue tls_queue_;
   std::set<std::pair<TimePoint, Attempt*>> unanswered_hellos_;  // By connected_at, until their notice.
   DialQueue dial_queue_;
+  std::map<std::string, std::pair<Address, TimePoint>> retry_times_;  // That acceptors have named.
   DialThrottle dial_throttle_;
   StartupPacer startup_pacer_;
   std::optional<RunQueueDelayReader> delay_reader_;

@@ -410,11 +410,17 @@ TEST_F(ConnectorTest, ExcessDialersGetARetryDelayAndDisplaceNoHandshake) {
   EXPECT_TRUE(is_flight_answered(queue_first_flight(client)));
 }
 
-TEST_F(ConnectorTest, DialFollowsARetryDelayWithoutAFailure) {
-  create_connector(1h);  // A call of an empty callback would end the test.
-  unwrap_result(connector->start_thread());
+TEST_F(ConnectorTest, PostponedDialFailsAndTheNextOneFollowsTheRetryDelay) {
   const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
-  connector->start_dial(second.name, unwrap_result(get_local_address(listener.get())), {}, true);
+  const Address address = unwrap_result(get_local_address(listener.get()));
+  std::atomic<int> failure_count = 0;
+  create_connector(1h, {.on_dial_failed = [&](const std::string& name, const Error& error) {
+                     EXPECT_EQ(error.code, ErrorCode::unavailable);
+                     ++failure_count;
+                     connector->start_dial(name, address, {}, true);
+                   }});
+  unwrap_result(connector->start_thread());
+  connector->start_dial(second.name, address, {}, true);
   wait_for_event(listener.get(), POLLIN);
   const FileDescriptor socket(::accept(listener.get(), nullptr, nullptr));
   wait_for_event(socket.get(), POLLIN);
@@ -422,6 +428,7 @@ TEST_F(ConnectorTest, DialFollowsARetryDelayWithoutAFailure) {
   write_socket(socket.get(), "seqretry\xc8\0\0\0"sv);
   wait_for_event(listener.get(), POLLIN);
   EXPECT_GE(Clock::now() - answer_time, 200ms);
+  EXPECT_EQ(failure_count, 1);
   connector->stop_thread();
 }
 
