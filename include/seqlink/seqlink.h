@@ -377,8 +377,8 @@ seqlink_status seqlink_get_confirmed_sequence(const seqlink_session* session, ui
                                               uint64_t* sequence);
 // Any thread. Whether `channel` refuses messages because their queueing delay is too long.
 seqlink_status seqlink_is_overloaded(const seqlink_session* session, uint32_t channel, bool* is_overloaded);
-// Any thread. Stops or resumes on_message for one channel. The peer sees backpressure. The pause also ends
-// with the session's last handle.
+// Any thread. Stops or resumes on_message for one channel. The peer sees backpressure. The pause belongs
+// to the session: any handle can end it, and freeing a handle does not.
 seqlink_status seqlink_set_delivery_paused(const seqlink_session* session, uint32_t channel, bool is_paused);
 
 // Any thread. Limits retries to a share of the requests, such as 0.1, and min_retries_per_second besides, so
