@@ -374,11 +374,21 @@ void MapRuntime::post_protocol_task(std::function<void()> task) {
 void MapRuntime::handle_monitor_message(const Delivery& delivery) {
   const std::string& name = delivery.session.get_peer_name();
   if (map::is_map_message(delivery.message)) {
-    if (directory_.find_conflict(name) == nullptr) handle_map_message(name, delivery.message);
+    if (directory_.find_conflict(name) == nullptr) {
+      handle_map_message(name, delivery.message);
+    } else if (const auto body = map::decode_map_message(delivery.message.payload.get_text());
+               body && body->has_update()) {
+      sessions_with_dropped_update_[name] = delivery.session;
+    }
   } else if (const auto result = directory_.apply_message(name, delivery.message); !result) {
     SEQLINK_LOG(warning, "ignoring a message from {}: {}", name, result.error().message);
   } else if (*result) {
     apply_directory();
+  }
+  // A monitor sends each epoch once in a session, and its later updates build on it. The session stays until
+  // the conflict has ended, because it carries the directory that ends it.
+  if (directory_.find_conflict(name) == nullptr) {
+    if (const auto entry = sessions_with_dropped_update_.extract(name)) entry.mapped().close();
   }
   run_protocol();
 }
@@ -472,6 +482,7 @@ void MapRuntime::queue_map_changes(const MapChanges& changes) {
 }
 
 void MapRuntime::repeat_map_change(std::string_view name, MapEpoch epoch) {
+  if (!on_map_change_) return;
   std::unique_lock lock(mutex_);
   const map::MapEntry* entry = map_.find_entry(name);
   // A change after reported_epoch_ is about to be queued.

@@ -137,6 +137,7 @@ class MapRuntime : public virtual SubscriberHost {
   // Owned by the protocol's thread.
   client::ClusterDirectory directory_{process_config_};
   std::map<std::string, Session> monitor_sessions_;
+  std::map<std::string, Session> sessions_with_dropped_update_;
   TaskHandle timer_;
   TimePoint timer_time_ = TimePoint::max();
 };

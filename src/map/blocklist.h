@@ -50,8 +50,10 @@ class Blocklist {
 
   [[nodiscard]] const BlocklistEntry* find_entry(std::string_view client_id) const;
   [[nodiscard]] const BlocklistEntries& get_entries() const { return entries_; }
-  // The last epoch that has added an entry.
-  [[nodiscard]] MapEpoch get_addition_epoch() const { return addition_epoch_; }
+  // On a monitor, the last epoch that has added or removed an entry.
+  [[nodiscard]] MapEpoch get_changed_epoch() const {
+    return std::max(addition_epoch_, removals_.empty() ? MapEpoch{} : removals_.back().epoch);
+  }
   // The highest epoch that an entry had at its removal.
   [[nodiscard]] MapEpoch get_removed_entry_epoch() const { return removed_entry_epoch_; }
 

@@ -26,6 +26,8 @@ namespace seqlink::map {
 namespace {
 
 constexpr std::size_t kMaxStatusBytes = std::size_t{1} << 20;
+// A follower that was current this recently keeps serving across a change of the leader.
+constexpr Duration kMaxElectionTime = 2 * kLeaderContactTimeout;
 
 // The coarse resolution lets many daemons share one encoded heartbeat.
 std::uint64_t get_heartbeat_time_ms(TimePoint now) {
@@ -92,7 +94,9 @@ class MapService::State {
     follower_names_.clear();
     unforwarded_statuses_.clear();
     next_forward_time_ = now;
+    has_caught_up_ = leader_ || (has_caught_up_ && now - current_map_time_ < kMaxElectionTime);
     leader_contact_time_ = now;
+    leader_heartbeat_time_.reset();
     leader_epoch_ = {};
     leader_directory_version_ = 0;
     leader_time_ms_ = 0;
@@ -101,7 +105,8 @@ class MapService::State {
 
   // A monitor that cannot pass statuses on, or that lags, stays silent, so that its daemons choose another.
   [[nodiscard]] bool is_serving(TimePoint now) const {
-    return leader_ || (!leader_name_.empty() && now - leader_contact_time_ < kLeaderContactTimeout);
+    return leader_ ||
+           (!leader_name_.empty() && has_caught_up_ && now - leader_contact_time_ < kLeaderContactTimeout);
   }
 
   // Also during an election. A monitor that stays without a leader is probably cut off from it.
@@ -205,7 +210,8 @@ class MapService::State {
   // The subscribers of a failed leader arrive during the election, and need the next leader's first epoch.
   void subscribe_during_election(const std::string& peer_name, MapEpoch epoch, std::uint64_t digest,
                                  Interest interest, TimePoint now) {
-    if (leader_name_.empty() && epoch <= store_.get_map().get_epoch() && !is_other_history(epoch, digest))
+    if ((leader_name_.empty() || !has_caught_up_) && epoch <= store_.get_map().get_epoch() &&
+        !is_other_history(epoch, digest))
       subscriptions_.renew_subscription(peer_name, epoch, std::move(interest), now);
   }
 
@@ -295,18 +301,13 @@ class MapService::State {
         leader_->handle_status(std::move(status), now);
       }
       follower_names_.insert(peer_name);
+      current_map_time_ = now;
       host_.send_map_message(peer_name, get_heartbeat({}, now));
       return probe_relay_.handle_monitor_message(body->batch().probe_message(), now);
     } else if (body->has_crash_queries() && peer_name == leader_name_) {
       send_to_witnesses(body->crash_queries());
     } else if (body->has_heartbeat() && peer_name == leader_name_) {
-      // The comparison is with the previous heartbeat, because the leader applies each epoch first.
-      // The map is applied before the store's write, and the revocations after it, so they can lag alone.
-      if (store_.get_map().get_epoch() >= leader_epoch_ &&
-          host_.get_directory_version() >= leader_directory_version_)
-        leader_contact_time_ = now;
-      leader_epoch_ = {body->heartbeat().epoch()};
-      leader_directory_version_ = body->heartbeat().directory_version();
+      check_lag(body->heartbeat(), now);
       leader_time_ms_ = body->heartbeat().time_ms();
       const auto& names = body->heartbeat().queried_daemons();
       set_queries(
@@ -314,6 +315,23 @@ class MapService::State {
            std::min<std::size_t>(body->heartbeat().unheard_count(), static_cast<std::size_t>(names.size()))});
     }
     return {};
+  }
+
+  // The leader applies each epoch first, so it is enough to have reached its previous heartbeat, if that is
+  // recent. The map is applied before the store's write, and the revocations after it, so they can lag alone.
+  void check_lag(const proto::Heartbeat& heartbeat, TimePoint now) {
+    const auto has_reached_leader = [&] {
+      return store_.get_map().get_epoch() >= leader_epoch_ &&
+             host_.get_directory_version() >= leader_directory_version_;
+    };
+    const bool has_reached_previous =
+        leader_heartbeat_time_ > now - kLeaderContactTimeout && has_reached_leader();
+    leader_heartbeat_time_ = now;
+    leader_epoch_ = {heartbeat.epoch()};
+    leader_directory_version_ = heartbeat.directory_version();
+    if (!has_reached_previous && !has_reached_leader()) return;
+    leader_contact_time_ = current_map_time_ = now;
+    has_caught_up_ = true;
   }
 
   [[nodiscard]] Message encode_crash_queries(proto::CrashQueries queries) const {
@@ -371,6 +389,10 @@ class MapService::State {
   std::map<std::string, proto::DaemonStatus> unforwarded_statuses_;
   TimePoint next_forward_time_;
   TimePoint leader_contact_time_;
+  // False from a start, a sync or a long time without a leader, until the map has reached the leader's.
+  bool has_caught_up_ = false;
+  TimePoint current_map_time_;  // When the map was last known to be current.
+  std::optional<TimePoint> leader_heartbeat_time_;
   MapEpoch leader_epoch_;
   std::uint64_t leader_directory_version_ = 0;
   std::uint64_t leader_time_ms_ = 0;
@@ -389,6 +411,7 @@ MapService::~MapService() = default;
 Result<void> MapService::load_map(const StoreScanner& scan_store, TimePoint now) {
   SEQLINK_RETURN_IF_ERROR(state_->store_.load_map(scan_store));
   state_->subscriptions_.cancel_subscriptions();
+  state_->has_caught_up_ = false;
   state_->restart_role(now);
   return {};
 }
@@ -508,7 +531,7 @@ void MapService::handle_tick(TimePoint now) {
     state.probe_relay_.forward_urgent_reports(state.leader_name_, now);
     if (now >= state.next_forward_time_) state.forward_statuses(now);
   }
-  if (!state.leader_name_.empty()) state.subscriptions_.publish_epoch(now);
+  if (!state.leader_name_.empty() && state.has_caught_up_) state.subscriptions_.publish_epoch(now);
 }
 
 std::string MapService::make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const {

@@ -61,7 +61,7 @@ void Subscriptions::cancel_subscriptions() {
 Subscriptions::UrgentChanges Subscriptions::collect_urgent_changes(MapEpoch previous_epoch) {
   UrgentChanges changes{.is_for_all_subscribers = map_.get_cluster_record().changed_epoch > previous_epoch ||
                                                   map_.get_values().get_changed_epoch() > previous_epoch ||
-                                                  map_.get_blocklist().get_addition_epoch() > previous_epoch};
+                                                  map_.get_blocklist().get_changed_epoch() > previous_epoch};
   for (const MapEntry* entry : map_.list_changed_entries(previous_epoch)) {
     const std::uint64_t hash = hash_name(entry->name);
     const bool has_flag_changed =

@@ -25,9 +25,9 @@ class EpochWaitTest : public ClusterMemberTest {
       EXPECT_FALSE(subscriber.wait_for_map_epoch({1'000'000}, {}));
       // This error describes each session with a monitor.
       const std::string text = subscriber.list_map_changes({1'000'000}, {}).error().message;
-      return std::ranges::all_of(std::array{"monitor.0", "monitor.1", "monitor.2"}, [&](std::string name) {
-        return text.find(name + " is connected") != std::string::npos;
-      });
+      return std::ranges::all_of(
+          std::array{"monitor.0", "monitor.1", "monitor.2"},
+          [&](const std::string& name) { return text.find(name + " is connected") != std::string::npos; });
     });
   }
 };

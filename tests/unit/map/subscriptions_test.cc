@@ -1,6 +1,7 @@
 // Which subscribers a follower sends each epoch to, and in which format.
 #include <gtest/gtest.h>
 
+#include "map/blocklist.h"
 #include "map/daemon_requests.h"
 #include "map/map_service.h"
 #include "map/name_hash.h"
@@ -15,6 +16,29 @@ class SubscriptionsTest : public testing::Test, public MapHost {
   SubscriptionsTest() {
     service.set_leader("monitor.1", 1, now);
     commit_flag(std::nullopt);
+    send_leader_heartbeat({1});
+  }
+
+  void send_leader_heartbeat(MapEpoch epoch) {
+    proto::MapMessage body;
+    body.mutable_heartbeat()->set_epoch(epoch.value);
+    service.handle_message("monitor.1", encode_map_message(body), now);
+  }
+
+  // The follower has epoch 1, and its leader has 2.
+  void expect_no_update_before_catching_up() {
+    recipients.clear();
+    send_status("daemon.1", "daemon.9", {});
+    service.handle_tick(now);
+    send_leader_heartbeat({2});
+    send_status("daemon.1", "daemon.9", {});
+    service.handle_tick(now);
+    EXPECT_EQ(recipients, Names{});
+    commit_flag(std::nullopt);
+    send_leader_heartbeat({2});
+    send_status("daemon.1", "daemon.9", {});
+    ASSERT_EQ(recipients, Names{"daemon.1"});
+    EXPECT_EQ(get_last_update().epoch(), 2);
   }
 
   bool send_map_message(const std::string& peer_name, const Message& message) override {
@@ -97,6 +121,36 @@ TEST_F(SubscriptionsTest, DaemonThatArrivesDuringAnElectionGetsTheNextLeadersFir
   EXPECT_EQ(recipients, Names{});
   service.set_leader("monitor.2", 2, now);
   EXPECT_EQ(commit_flag(UnresponsiveCause::unanswered_probes), Names{"daemon.1"});
+}
+
+TEST_F(SubscriptionsTest, FollowerThatHasLoadedItsMapSendsNothingBeforeItHasCaughtUp) {
+  ASSERT_TRUE(service.load_map([](const StoreVisitor&) { return Result<void>(); }, now));
+  commit_flag(std::nullopt);
+  expect_no_update_before_catching_up();
+}
+
+TEST_F(SubscriptionsTest, FollowerThatWasCutOffSendsNothingBeforeItHasCaughtUp) {
+  service.set_leader("", 1, now);
+  now += std::chrono::minutes(1);
+  send_status("daemon.1", "daemon.9", {});
+  service.set_leader("monitor.1", 2, now);
+  expect_no_update_before_catching_up();
+}
+
+TEST_F(SubscriptionsTest, FollowerThatWasPausedSendsNothingBeforeItHasCaughtUp) {
+  now += std::chrono::minutes(1);
+  expect_no_update_before_catching_up();
+}
+
+TEST_F(SubscriptionsTest, RemovalOfABlocklistEntryGoesToEveryDaemonAtOnce) {
+  send_status("daemon.1", "daemon.8");
+  for (const Duration duration : {Duration(std::chrono::hours(1)), Duration::zero()}) {
+    proto::MapUpdate update;
+    update.add_blocklist_records(encode_blocklist_record({.client_id = "client.0@0123456789abcdef",
+                                                          .duration = duration,
+                                                          .epoch = service.get_epoch().get_next()}));
+    EXPECT_EQ(commit_update(update), Names{"daemon.1"});
+  }
 }
 
 TEST_F(SubscriptionsTest, LateRefusalMakesTheNextUpdateStartAtTheLastDeliveredEpoch) {
