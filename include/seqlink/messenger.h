@@ -134,8 +134,8 @@ class Session {
   // back a message counts as unfinished work, like an unconfirmed delivery, also after the session has ended.
   // Precondition: channel < kChannelCount.
   DeliveryPause acquire_pause(Channel channel) const;
-  // The same for a pause that the session owns. It ends with resume_delivery or with the session's last
-  // handle.
+  // The same for a pause that the session owns. It lasts until resume_delivery, through any handle. After the
+  // session has ended, it counts as unfinished work only while a handle exists.
   void pause_delivery(Channel channel) const;
   void resume_delivery(Channel channel) const;
 
@@ -149,7 +149,8 @@ class Session {
   // Empty unless the peer is a client.
   [[nodiscard]] ClientId get_peer_client_id() const;
   // Whether to drop the peer's work: it was blocklisted, this session's key is revoked, or it is a client and
-  // this daemon has shut down. Call it under the lock that orders the writes. It takes no lock itself.
+  // this daemon has shut down. Call it under the lock that orders the writes. Once true, it stays true. It
+  // then closes the session if that is still open, so that no dropped message is confirmed.
   [[nodiscard]] bool is_fenced() const;
   // The role that the peer's certificate proves.
   [[nodiscard]] PeerRole get_peer_role() const;

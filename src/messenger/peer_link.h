@@ -112,7 +112,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
     return session.key_fingerprints;
   }
 
-  [[nodiscard]] bool is_fenced(const SessionHandle& session) const;
+  // See Session::is_fenced.
+  [[nodiscard]] bool is_fenced(SessionHandle& session);
 
   // For SendBatch.
   void transmit_batch();

@@ -11,6 +11,7 @@
 #include "common/release_queue.h"
 #include "messenger/shutdown_wait.h"
 #include "messenger/visit_links.h"
+#include "wire/fence_refusal.h"
 
 namespace seqlink::detail {
 namespace {
@@ -388,8 +389,10 @@ Result<void> Runtime::handle_accepted(transport::EstablishedConnection establish
     const MutexLock lock(table_mutex_);
     if (is_shutting_down_ || is_superseded_ || !may_connect_to(identify->name)) return {};
     if (is_blocklisted(identify->name)) {
+      // The blocklist changes first, and under the table's mutex, so it is at least of this epoch.
+      const MapEpoch map_epoch = map_epoch_source_.get_received_epoch();
       established.connection->send_record(
-          [](wire::FrameWriter& writer) { writer.write_frame(wire::Close{wire::Close::Cause::fenced}); });
+          [&](wire::FrameWriter& writer) { wire::write_fence_refusal(writer, map_epoch); });
       return {};
     }
     PeerAdmission admission = admit_peer(identify->name);

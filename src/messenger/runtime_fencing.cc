@@ -1,5 +1,6 @@
 // The peers whose messages a Runtime no longer dispatches: blocklisted clients and revoked keys.
 #include "common/client_id.h"
+#include "common/fallback_memory.h"
 #include "messenger/map_access.h"
 #include "messenger/runtime.h"
 
@@ -87,14 +88,29 @@ bool Runtime::is_key_revoked(const std::string& key_fingerprint) const {
   return revoked_keys_.contains(key_fingerprint);
 }
 
-bool PeerLink::is_fenced(const SessionHandle& session) const {
-  return is_blocklisted_ || session.has_revoked_key ||
-         (runtime_->get_map_epoch_source().has_stopped_following() && !get_client_id(get_name()).empty());
+// The caller drops a message after a true result, and may still confirm it. So the session must have ended by
+// then, or its sender would take that message for applied.
+bool PeerLink::is_fenced(SessionHandle& session) {
+  // A forked child learns of no fence.
+  if (is_blocklisted_ || session.fork_detector.is_in_child()) return true;
+  const bool is_shut_down =
+      runtime_->get_map_epoch_source().has_stopped_following() && !get_client_id(get_name()).empty();
+  if (!is_shut_down && !session.has_revoked_key) return false;
+  const FallbackScope fallback_scope;
+  bool result = false;
+  update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    result = is_shut_down || session.has_revoked_key;  // It may have resumed with a renewed key.
+    if (!result || session.reset_reason) return;
+    flush_frames();
+    peer.close_session(session, is_shut_down ? ResetReason::shutdown : ResetReason::local_close,
+                       Clock::now());
+  });
+  return result;
 }
 
 void PeerLink::fence_client(ResetReason reason) {
-  is_blocklisted_ = true;
   update_peer([&](session::Peer& peer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    is_blocklisted_ = true;  // Under the mutex, so that no dropped message is confirmed before the reset.
     if (!peer.is_removable()) peer.fence_client(reason, Clock::now());
   });
 }

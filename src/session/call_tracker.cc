@@ -102,7 +102,7 @@ SendResult CallTracker::send_message(SessionState& session, const Message& messa
     // The first handshake decides on the messages that precede it.
     if (session.connection.connection_count > 0 && !connections_.is_map_epoch_supported())
       return tl::unexpected(ErrorCode::protocol_error);
-    session.has_sent_map_epoch = true;
+    session.max_sent_map_epoch = std::max(session.max_sent_map_epoch, message.min_map_epoch);
   }
   if (session.deferrals && !session.deferrals->queues[message.channel].messages.empty()) {
     if (retry == Retry::when_writable) return send_behind_deferrals(session, message);

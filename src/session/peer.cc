@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "common/result.h"
+#include "wire/fence_refusal.h"
 
 namespace seqlink::session {
 namespace {
@@ -51,7 +52,7 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
     const Result<void> result = wire::decode_frame(frames).and_then([&](wire::Frame&& frame) {
       if (!placed_fragment.empty())
         std::get<wire::Continuation>(frame).fragment = std::exchange(placed_fragment, {});
-      return route_frame(connection, frame, input.first(input.size() - frames.size()), now);
+      return route_frame(connection, frame, input.first(input.size() - frames.size()), frames, now);
     });
     if (result) continue;
     if (result.error().code == ErrorCode::message_too_large) {
@@ -73,11 +74,11 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
 }
 
 inline Result<void> Peer::route_frame(ConnectionId connection, const wire::Frame& frame,
-                                      wire::Bytes encoded_frame, TimePoint now) {
+                                      wire::Bytes encoded_frame, wire::Bytes rest, TimePoint now) {
   if (wire::is_handshake_frame(frame))
     return connections_.handle_handshake_frame(connection, frame, encoded_frame, now);
   if (const auto* close = std::get_if<wire::Close>(&frame)) {
-    handle_close(connection, *close, now);
+    handle_close(connection, *close, rest, now);
     return {};
   }
   // On another connection, it belongs to a session that has ended or to a first flight that was not taken.
@@ -96,7 +97,7 @@ Result<void> Peer::handle_frame_before_resume(const wire::Frame& frame, TimePoin
   return {};
 }
 
-void Peer::handle_close(ConnectionId connection, const wire::Close& close, TimePoint now) {
+void Peer::handle_close(ConnectionId connection, const wire::Close& close, wire::Bytes rest, TimePoint now) {
   if (close.cause == wire::Close::Cause::peer_limit || close.cause == wire::Close::Cause::tenant_limit) {
     const Error error{ErrorCode::resource_exhausted,
                       close.cause == wire::Close::Cause::tenant_limit
@@ -111,10 +112,25 @@ void Peer::handle_close(ConnectionId connection, const wire::Close& close, TimeP
     }
     connections_.close_connection(connection, error, now);
   } else if (close.cause == wire::Close::Cause::fenced && context_.settings.is_client && context_.session) {
-    connections_.reset_session(ResetReason::fenced, Disposal::close, now);
+    handle_fence(connection, wire::read_fence_refusal_epoch(rest), now);
   } else if (is_established(connection)) {
     connections_.reset_session(get_reset_reason(close), Disposal::keep_as_spare, now);
   }
+}
+
+// A daemon that is behind a message of the session may lack the removal of this client's entry. A session
+// that has been connected is fenced in any case, because the entry has ended it at the daemon.
+void Peer::handle_fence(ConnectionId connection, std::optional<MapEpoch> peer_epoch, TimePoint now) {
+  const SessionState& session = *context_.session;
+  if (!peer_epoch || *peer_epoch >= session.max_sent_map_epoch || session.connection.connection_count > 0 ||
+      now - session.disconnected_at >= kMapEpochTimeout)
+    return connections_.reset_session(ResetReason::fenced, Disposal::close, now);
+  connections_.close_connection(
+      connection,
+      {ErrorCode::stale_map_epoch,
+       fmt::format("the peer has this client on its blocklist at map epoch {}, and a message needs epoch {}",
+                   peer_epoch->value, session.max_sent_map_epoch.value)},
+      now);
 }
 
 // On a slow link, a record can take longer than connection_timeout. Its bytes count like a frame, and oblige

@@ -242,10 +242,13 @@ class Peer {
   void handle_local_pause(Duration duration, TimePoint now);
 
  private:
+  // `rest` follows the frame in its record.
   [[nodiscard]] Result<void> route_frame(ConnectionId connection, const wire::Frame& frame,
-                                         wire::Bytes encoded_frame, TimePoint now);
+                                         wire::Bytes encoded_frame, wire::Bytes rest, TimePoint now);
   [[nodiscard]] Result<void> handle_frame_before_resume(const wire::Frame& frame, TimePoint now);
-  void handle_close(ConnectionId connection, const wire::Close& close, TimePoint now);
+  void handle_close(ConnectionId connection, const wire::Close& close, wire::Bytes rest, TimePoint now);
+  // `peer_epoch` is that of the daemon's map, if it has sent that.
+  void handle_fence(ConnectionId connection, std::optional<MapEpoch> peer_epoch, TimePoint now);
   void handle_memory_tick(Duration elapsed, TimePoint now);
   void update_epoch_waits(TimePoint now);
   void discard_ended_sessions_messages();

@@ -293,8 +293,8 @@ class SessionState {
   bool has_lost_messages = false;  // The reset left messages unconfirmed.
   bool has_writable_event = false;
   bool has_connection_event = false;
-  bool has_sent_map_epoch = false;  // The application has passed it a message with a min_map_epoch.
-  Incarnation peer_incarnation;     // 0 while the handle is unbound.
+  MapEpoch max_sent_map_epoch;   // The highest min_map_epoch that the application has passed to it.
+  Incarnation peer_incarnation;  // 0 while the handle is unbound.
   // Data and Continuation frames. The difference of the last two is in flight, as of the peer's last report.
   std::uint64_t received_fragment_count = 0;
   std::uint64_t written_fragment_count = 0;

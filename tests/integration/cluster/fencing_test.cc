@@ -179,15 +179,19 @@ TEST_F(FencingTest, ShutdownFencesTheRequestsThatWorkersStillHold) {
 TEST_F(FencingTest, ShutdownInAHandlerFencesTheRequestsOfClientsAtOnce) {
   Daemon& daemon = start_daemon(0);
   const auto client = start_client();
-  ASSERT_TRUE(open_session(client->get_messenger()).send({.payload = Payload::copy_from("hold")}));
+  const Session session = open_session(client->get_messenger());
+  ASSERT_TRUE(session.send({.payload = Payload::copy_from("hold")}));
   wait_until("the request", [&] { return !daemon.copy_list(&Daemon::held_requests).empty(); });
   EXPECT_EQ(start_call(open_session(start_daemon(1).member->get_messenger()), "write").get(), "0");
   std::promise<bool> is_fenced;
   daemon.member->get_messenger().post_task([&] {
     daemon.member->shutdown();
-    is_fenced.set_value(daemon.copy_list(&Daemon::held_requests).front().is_fenced());
+    const DeferredConfirmation request = daemon.copy_list(&Daemon::held_requests).front();
+    is_fenced.set_value(request.is_fenced());
+    request.confirm();
   });
   EXPECT_TRUE(is_fenced.get_future().get());
+  EXPECT_EQ(session.flush(kTimeout), tl::unexpected(ErrorCode::session_reset));
   daemon.member->shutdown();
   EXPECT_FALSE(daemon.copy_list(&Daemon::sessions).back().is_fenced());
   EXPECT_THAT(daemon.copy_list(&Daemon::reset_reasons), testing::Each(ResetReason::shutdown));
@@ -345,9 +349,8 @@ TEST_F(FencingTest, RevocationStopsQueuedMessagesUntilThePeerHasANewKey) {
 
   unwrap_result(
       get_client().revoke_certificate({client->get_messenger().list_certificates()[0].key_fingerprint}));
-  wait_until("the revocation", [&] { return accepted_session.is_fenced(); });
+  wait_until("the revocation", [&] { return accepted_session.get_status().inbox_bytes == 0; });
   accepted_session.resume_delivery(0);
-  EXPECT_EQ(accepted_session.get_status().inbox_bytes, 0U);
   EXPECT_THAT(daemon.copy_list(&Daemon::payloads), ElementsAre("first"));
 
   const CertificateAuthority authority =
@@ -356,6 +359,59 @@ TEST_F(FencingTest, RevocationStopsQueuedMessagesUntilThePeerHasANewKey) {
   ASSERT_TRUE(session.flush(kTimeout));
   EXPECT_FALSE(accepted_session.is_fenced());
   EXPECT_THAT(daemon.copy_list(&Daemon::payloads), ElementsAre("first", "queued"));
+}
+
+TEST_F(FencingTest, MessageThatAWorkerDropsAfterARevocationIsNeverConfirmed) {
+  Daemon& daemon = start_daemon(0);
+  const auto client = start_client();
+  const Session session = open_session(client->get_messenger());
+  ASSERT_TRUE(session.send({.payload = Payload::copy_from("hold")}));
+  wait_until("the request", [&] { return !daemon.copy_list(&Daemon::held_requests).empty(); });
+  const DeferredConfirmation request = daemon.copy_list(&Daemon::held_requests).front();
+
+  unwrap_result(
+      get_client().revoke_certificate({client->get_messenger().list_certificates()[0].key_fingerprint}));
+  wait_until("the revocation", [&] { return request.is_fenced(); });
+  request.confirm();
+  const CertificateAuthority authority =
+      unwrap_result(load_certificate_authority(get_layout().get_authority_directory()));
+  unwrap_result(client->replace_credentials(unwrap_result(issue_credentials(authority, "client.0"))));
+  EXPECT_EQ(session.flush(kTimeout), tl::unexpected(ErrorCode::session_reset));
+  EXPECT_TRUE(request.is_fenced());
+}
+
+TEST_F(FencingTest, DaemonThatLacksTheRemovalOfAnEntryDoesNotFenceACallWithItsEpoch) {
+  Daemon& daemon = start_daemon(0);
+  const auto client = start_client();
+  const MapEpoch epoch = unwrap_result(get_client().blocklist_client(client->get_client_id()));
+  unwrap_result(daemon.member->wait_for_map_epoch(epoch, kTimeout));
+  EXPECT_EQ(start_call(open_session(client->get_messenger()), "refused", epoch).get(), "fenced");
+
+  // No dial precedes the call, because the address comes later.
+  MessengerConfig config = load_client_config().messenger;
+  config.peer_addresses.clear();
+  const auto messenger = unwrap_result(Messenger::create(config, {}));
+  const Session session = open_session(*messenger);
+  const TimePoint start_time = Clock::now();
+  const MapEpoch awaited_epoch{epoch.value + 3};  // The daemon's boot creates one more epoch.
+  std::future<std::string> call = start_call(session, "write", awaited_epoch);
+  messenger->update_peer(make_name(0), {.address = daemon.member->get_messenger().get_listen_address()});
+  wait_until("a refusal", [&] { return session.get_status().last_connection_error_code.has_value(); });
+  unwrap_result(get_client().unblocklist_client(client->get_client_id()));
+  for (const char* value : {"1", "2"}) unwrap_result(get_client().set_map_value("placement", value));
+  // On a saturated machine, the removal can take longer than the call waits for it.
+  const std::string result = call.get();
+  if (Clock::now() - start_time < kMapEpochTimeout / 2) {
+    EXPECT_EQ(result, std::to_string(awaited_epoch.value));
+  }
+}
+
+TEST_F(FencingTest, BlocklistedClientThatNamesAMissingEpochIsFencedAfterTheTimeout) {
+  Daemon& daemon = start_daemon(0);
+  const auto client = start_client();
+  const MapEpoch epoch = unwrap_result(get_client().blocklist_client(client->get_client_id()));
+  unwrap_result(daemon.member->wait_for_map_epoch(epoch, kTimeout));
+  EXPECT_EQ(start_call(open_session(client->get_messenger()), "refused", {1'000'000}).get(), "fenced");
 }
 
 }  // namespace
