@@ -18,6 +18,9 @@ class BurstSizer {
  public:
   // It includes the wait behind the bursts of other followers that share the link.
   static constexpr Duration kTargetDuration = std::chrono::milliseconds(50);
+  // On a long path, TCP needs further round trips for a burst that has grown, although the link is idle. So
+  // the target is two round trips, up to this, which with a heartbeat interval is below the election timeout.
+  static constexpr Duration kMaxTargetDuration = std::chrono::milliseconds(200);
   static constexpr std::size_t kMinBytes = std::size_t{1} << 10;
   static constexpr std::size_t kInitialBytes = std::size_t{4} << 10;
   static constexpr std::size_t kMaxBytes = std::size_t{2} << 20;
@@ -41,7 +44,7 @@ class BurstSizer {
     if (sent_bytes == 0) min_round_trip_ = std::min(min_round_trip_.value_or(round_trip), round_trip);
     if (slow_round_trip_) {
       adjust_limit(*std::exchange(slow_round_trip_, std::nullopt) - round_trip);
-    } else if (round_trip - base_round_trip > kTargetDuration) {
+    } else if (round_trip - base_round_trip > get_target_duration()) {
       slow_round_trip_ = round_trip;
     } else if (sent_bytes == limit_bytes_) {
       adjust_limit(round_trip - base_round_trip);
@@ -49,9 +52,13 @@ class BurstSizer {
   }
 
  private:
+  [[nodiscard]] Duration get_target_duration() const {
+    return std::clamp(2 * min_round_trip_.value_or(Duration::zero()), kTargetDuration, kMaxTargetDuration);
+  }
+
   void adjust_limit(Duration burst_duration) {
     const double factor =
-        std::chrono::duration<double>(kTargetDuration) / std::max(burst_duration, Duration(1));
+        std::chrono::duration<double>(get_target_duration()) / std::max(burst_duration, Duration(1));
     const auto bytes =
         static_cast<std::size_t>(static_cast<double>(limit_bytes_) * std::clamp(factor, 0.5, 2.0));
     limit_bytes_ = std::clamp(bytes, kMinBytes, kMaxBytes);

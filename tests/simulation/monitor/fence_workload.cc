@@ -12,43 +12,63 @@ void FenceWorkload::submit_requests(Cluster& cluster, std::uint64_t commit_versi
   Scheduler& random = cluster.scheduler;
   // A second init starts another cluster, with an empty blocklist.
   if (const std::uint64_t count = cluster.checker.coverage.second_init_count;
-      std::exchange(second_init_count_, count) != count)
+      std::exchange(second_init_count_, count) != count) {
     fence_versions_.clear();
+    sent_removals_.clear();
+    confirmed_removals_.clear();
+  }
   if (fence_versions_.contains(client_number_) && random.draw_chance(300)) ++client_number_;
   // Some go to an earlier client, whose entry must have survived every fault since.
   const std::uint64_t number = random.draw_chance(200)
                                    ? 1 + random.draw_below(static_cast<std::uint32_t>(client_number_))
                                    : client_number_;
   const bool is_fence = !fence_versions_.contains(number) && random.draw_chance(300);
-  requests_.push_back({number, is_fence, second_init_count_});
+  const bool is_removal = number % 3 == 1 && fence_versions_.contains(number) &&
+                          !unanswered_fences_.contains(number) && !confirmed_removals_.contains(number) &&
+                          requests_.size() % 4 == 0;
+  requests_.push_back(
+      {number, is_fence, second_init_count_, is_removal, confirmed_removals_.contains(number)});
+  if (is_fence) unanswered_fences_.insert(number);
+  if (is_removal) sent_removals_.insert(number);
 
   client::proto::Request request;
   request.set_client_id(fmt::format("f{:0{}}", requests_.size(), client::kClientIdBytes - 1));
   request.set_request_number(requests_.size());
   request.set_first_pending_number(requests_.size());
   request.set_first_seen_index(commit_version);
-  if (is_fence) {
+  if (is_fence || is_removal) {
     request.mutable_admin()->set_operation(map::proto::AdminRequest::CHANGE_BLOCKLIST);
     request.mutable_admin()->set_key(make_client_id(kClientPrefix, number));
-    request.mutable_admin()->set_duration_ms(kMaxBlocklistDuration / std::chrono::milliseconds(1));
+    if (is_fence)
+      request.mutable_admin()->set_duration_ms(kMaxBlocklistDuration / std::chrono::milliseconds(1));
   } else {
     request.mutable_write()->set_key("absent");
   }
-  send_request(make_client_peer_name(kClientPrefix, is_fence ? 0 : number, 1),
+  send_request(make_client_peer_name(kClientPrefix, is_fence || is_removal ? 0 : number, 1),
                client::encode_message(client::MessageType::request, request));
 }
 
 void FenceWorkload::handle_response(Cluster& cluster, std::uint64_t commit_version, const Message& message) {
   client::proto::Response response;
   SEQLINK_ASSERT(client::decode_message(message, client::MessageType::response, response).has_value());
-  const auto [number, is_fence, second_init_count] = requests_.at(response.request_number() - 1);
+  const auto [number, is_fence, second_init_count, is_removal, follows_removal] =
+      requests_.at(response.request_number() - 1);
+  if (const auto fence = unanswered_fences_.find(number); is_fence && fence != unanswered_fences_.end())
+    unanswered_fences_.erase(fence);
   if (second_init_count != cluster.checker.coverage.second_init_count) return;
   if (response.code() == client::proto::FENCED) ++cluster.checker.coverage.blocklisted_write_count;
+  if (response.code() == client::proto::FENCED && follows_removal &&
+      !cluster.checker.has_given_up_entries()) {
+    cluster.scheduler.report_violation(
+        fmt::format("fenced_after_removal: client {} was refused after the removal of its fence", number));
+  }
   if (response.code() != client::proto::OK) return;
-  if (is_fence) {
+  if (is_removal) {
+    confirmed_removals_.insert(number);
+  } else if (is_fence) {
     if (response.admin().upgrade_refusal().empty()) fence_versions_.emplace(number, commit_version);
   } else if (fence_versions_.contains(number) && response.index() > fence_versions_[number] &&
-             !cluster.checker.has_given_up_entries()) {
+             !sent_removals_.contains(number) && !cluster.checker.has_given_up_entries()) {
     cluster.scheduler.report_violation(
         fmt::format("write_after_fence: client {} wrote version {}, and was blocklisted by version {}",
                     number, response.index(), fence_versions_[number]));

@@ -1,10 +1,12 @@
 // An administrator that blocklists one client after another, while that client keeps writing. No write of a
-// client may follow its fence in the log. The writes delete a key that does not exist, so the store's history
+// client may follow its fence in the log. Some fences are removed again, and no later write of such a client
+// may be refused as fenced. The writes delete a key that does not exist, so the store's history
 // needs no record of them.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "client/protocol.h"
 #include "simulation/monitor/cluster.h"
@@ -26,11 +28,17 @@ class FenceWorkload {
     std::uint64_t client_number = 0;
     bool is_fence = false;
     std::uint64_t second_init_count = 0;
+    bool is_removal = false;
+    bool follows_removal = false;  // That was confirmed before it was sent.
   };
 
   std::vector<SentRequest> requests_;  // By request number, from 1.
   // By client number: the commit version when its fence was first confirmed.
   std::map<std::uint64_t, std::uint64_t> fence_versions_;
+  // These three hold client numbers. An unanswered fence could still follow a removal.
+  std::multiset<std::uint64_t> unanswered_fences_;
+  std::set<std::uint64_t> sent_removals_;
+  std::set<std::uint64_t> confirmed_removals_;
   std::uint64_t client_number_ = 1;
   std::uint64_t second_init_count_ = 0;
 };

@@ -1,4 +1,7 @@
 // Large values, which the leader stages in its followers' memory before they enter the log.
+#include <gtest/gtest-spi.h>
+
+#include "monitor/staging/burst_sizer.h"
 #include "monitor/staging/entry_receiver.h"
 #include "monitor/storage/encoding.h"
 #include "simulation/monitor/scenario.h"
@@ -70,6 +73,51 @@ TEST_F(LargeValueScenarioTest, LongAndVaryingRoundTripsDoNotStopTheTransfer) {
     cluster->network.conditions.max_latency = 80ms;
     submit_value("large", 4 << 20);
     wait_for_key(ids[0], "large", 15s);
+  }
+}
+
+TEST_F(LargeValueScenarioTest, SlowLinkOnALongPathCausesNoElection) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster(seed);
+    cluster->network.ports[ids[0]].delay = 60ms;
+    set_byte_time(800ns);
+    submit_value("large", 2 << 20);
+    for (const MonitorId id : ids) wait_for_key(id, "large", 60s);
+    EXPECT_EQ(cluster->checker.coverage.election_count, 1);
+  }
+}
+
+using LargeValueKnownIssueTest = LargeValueScenarioTest;
+
+TEST_F(LargeValueKnownIssueTest, DistantFollowerIsAtMostASecondLateAfterALargeValue) {
+  start_cluster();
+  cluster->network.ports[ids[1]].delay = 50ms;
+  submit_value("large", 12 << 20);
+  wait_for_key(ids[0], "large", 10s);
+  submit_value("small", 10);
+  wait_for_key(ids[0], "small", 10s);
+  cluster->scheduler.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_key(ids[1], "small")), "has_key");
+}
+
+class BurstSizerTest : public testing::Test {
+ protected:
+  monitor::BurstSizer sizer;
+};
+
+// TCP's window has to grow with the bursts, which takes a further round trip for each.
+TEST_F(BurstSizerTest, BurstsGrowOnALongPath) {
+  constexpr Duration kRoundTrip = 150ms;
+  TimePoint now{1h};
+  std::size_t window_bytes = 0;
+  for (std::size_t sent_bytes = 0; sent_bytes < kMaxValueBytes;) {
+    const std::size_t burst_bytes = sizer.start_burst(now);
+    now += burst_bytes > window_bytes ? 2 * kRoundTrip : kRoundTrip;
+    window_bytes = std::max(window_bytes, burst_bytes);
+    sizer.finish_burst(burst_bytes, now);
+    sent_bytes += burst_bytes;
+    ASSERT_LT(now, TimePoint(1h + 10s)) << sent_bytes;
   }
 }
 

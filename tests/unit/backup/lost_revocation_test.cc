@@ -1,4 +1,6 @@
 // Revocations that the log lacks, as after a forced recovery or a restore.
+#include <gtest/gtest-spi.h>
+
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -95,6 +97,24 @@ TEST_F(LostRevocationTest, RevokedMonitorRevokesNobodyThroughAnIsolatedMonitor) 
   EXPECT_FALSE(is_committed(valid_key));
   for (const std::size_t id : {leader, follower})
     EXPECT_FALSE(cluster.get_node(id).get_revoked_keys().contains(valid_key));
+}
+
+using RevokedMonitorKnownIssueTest = LostRevocationTest;
+
+// The revoked monitor accuses the leader first, so the follower cannot tell which of the two is revoked.
+TEST_F(RevokedMonitorKnownIssueTest, IsolatedMonitorAdmitsTheLeaderThatARevokedMonitorHasReported) {
+  const std::size_t revoked_id = (leader + 2) % 3;
+  proto::Announcement announcement;
+  announcement.set_revoked_keys_digest(1);
+  proto::RevokedKeys forged_keys;
+  forged_keys.add_key_fingerprints(NodeCluster::get_key(leader));
+  for (Message message : {make_peer_message(kClusterId, PeerMessageKind::announcement, announcement),
+                          make_peer_message(kClusterId, PeerMessageKind::revoked_keys, forged_keys)})
+    cluster.packets.push_back({revoked_id, follower, std::move(message)});
+  cluster.run_for(10ms);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_FALSE(cluster.get_node(follower).get_revoked_keys().contains(NodeCluster::get_key(leader))),
+      "get_revoked_keys");
 }
 
 TEST_F(LostRevocationTest, RevokedAdministratorRevokesNobodyThroughAnIsolatedMonitor) {
