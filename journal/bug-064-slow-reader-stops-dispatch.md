@@ -18,9 +18,9 @@ In a grid of 72 simulations, with 4 to 10 readers, 8 to 30 reads each and 4 to 1
 All of those 7 have 7 or 10 readers.
 
 **Open: many readers.** Backlogs that drain within 8 s are never slow, and those under 32 MiB are never refused, but enough of them fill the watermark. So do replies that are not those of calls.
-`BacklogLimitTest.ManyReadersThatKeepUpStopNoWrite` is the expected failure. A bound on requests in progress by their expected reply bytes would prevent it after a session's first burst.
+`BacklogKnownIssueTest.ManyReadersThatKeepUpStopNoWrite` is the expected failure. A bound on requests in progress by their expected reply bytes would prevent it after a session's first burst.
 
 **Open: a late slow reader.** A tester of the fix for several slow readers, a model, showed that it is incomplete. Six readers on 16 Mbit/s each start 0.3 s apart, with 40 reads of 16 MiB pending. Once the first backlogs fill the watermark,
 a later one cannot grow to 32 MiB. So its replies are neither refused nor deferred, and the workers wait in `reply` for that one reader: 2 to 30 s. Some waits began at a backlog of 64 or 80 MiB, and are not diagnosed.
 In the simulator, writes also waited with the whole send limit in use and no worker waiting for the late reader, which is not diagnosed either.
-No fix was attempted. `BacklogLimitTest.LateSlowReaderStopsNoWrite` is the expected failure.
+No fix was attempted. `BacklogKnownIssueTest.LateSlowReaderStopsNoWrite` is the expected failure.

@@ -32,4 +32,4 @@ The last sweep ended after 700,000 seeds. Its third failure, seed 430813, is a `
 The attempt was later carried further, and failed its gate again: the sweep of a million seeds failed at seed 757596. The audit's `replication` and `overload` also failed, but on a
 machine with a load average of 543, which decides nothing. The code was not kept.
 
-**Test.** `BlockedForwardLimitTest`, an expected failure. `call_or_defer` does not have the bug.
+**Test.** `BlockedForwardKnownIssueTest`, an expected failure. `call_or_defer` does not have the bug.

@@ -10,7 +10,7 @@ Found by the tester of overload, a model: with no fault, a `send_wait` of 100 by
 
 **Cost.** Those calls can no longer be withdrawn, and a queue can exceed its window by one backlog. The tester of sessions, a model, saw that delay a healthy peer's write by 5.4 s, until
 [bug 69's passes](bug-069-slow-peers-block-admission.md) landed. A send still waits for the messages that were deferred before it: over 20 s behind 370 MiB for a slow reader.
-`BacklogLimitTest.SmallSendDoesNotWaitForTheBacklogOfASlowReader` is the expected failure for that.
+`BacklogKnownIssueTest.SmallSendDoesNotWaitForTheBacklogOfASlowReader` is the expected failure for that.
 
 ## Why the remainder stays
 

@@ -12,4 +12,4 @@ The test is `MemoryBudgetTest.PongEndsTheUnansweredTimeBeforeItsRecordIsCounted`
 passed. But the simulator's saturated link still evicted clients with 1/8, 3/16, 1/4 and 3/8. The tester's script was not run. A next step is to count the clients that answer again after a missed
 probe, and to wait longer for silent ones while that count shows a lossy link.
 
-`CongestionLimitTest` is its expected failure.
+`CongestionKnownIssueTest` is its expected failure.

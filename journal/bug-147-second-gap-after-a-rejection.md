@@ -9,4 +9,4 @@ and its next reply at 1.71 s. Six of a million seeds had a wait of over 1 s in a
 
 No fix was attempted. That queue is what keeps retries from starving the clients that get replies.
 
-**Test.** `RejectedClientLimitTest`, an expected failure. The random seeds of this workload keep their earlier, wider bound.
+**Test.** `RejectedClientKnownIssueTest`, an expected failure. The random seeds of this workload keep their earlier, wider bound.

@@ -35,7 +35,7 @@ Staging on a slow link still has only simulated tests.
 | `AdmissionLetsSessionsReconnectWithin10Seconds` runs four seeds, and lets 4 of their 92 sessions be disconnected before the cut | **Weaker in that part.** It required none, on one seed. By its author's figures that held on 6 of 8 seeds before the change of admission, and 13 of 16 after it, so no regression shows. Sessions do still drop on a link with three times its load. The 10 s are checked more |
 | The session simulator samples a memory shortage at each read of the clock | Correct: it only sees shortages that the library saw |
 | It accepts an eviction 800 ms after a worker's wait, not 750 | Weaker by 50 ms. The library evicts after 750 ms, at its next tick, so the old bound left no time for that |
-| Five expected failures of isolation are named `*LimitTest` | The same bodies, and they still fail. Their rows moved from the known issues to [the limits of isolation](../docs/reference/session-limits.md#limits-of-isolation), where those of many readers and of a deferred backlog lost their measured waits of 2 to 30 s |
+| Five expected failures of isolation are named `*LimitTest` | The same bodies, and they still fail. Their rows moved from the known issues to the limits of isolation, and have since moved back, where those of many readers and of a deferred backlog lost their measured waits of 2 to 30 s |
 | `StartupPacerTest` needs a wait for a CPU of 4 ms instead of 1 ms | It follows the intended change of the pacer's factor. The bounds are the same |
 | The damage simulator lets an archive stay if its last entry never committed | Weaker on disk space, to keep a write that a rollback may have lost |
 | The expected failures of a kept first disk and of a silent replacement | Replaced by tests of their fixes |

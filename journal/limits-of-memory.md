@@ -23,7 +23,7 @@ Another model read these arguments against the code, for the rows of the known i
 
 | Row | Result |
 | --- | --- |
-| A `send` behind deferred messages; evictions on a lossy link; the second gap | The arguments hold. They are now [limits in the manual](../docs/reference/session-limits.md#limits-of-isolation) |
+| A `send` behind deferred messages; evictions on a lossy link; the second gap | The arguments hold. They became limits in the manual of 0.5.0, and are [known issues](../docs/known-issues.md) again |
 | A forward to a stuck peer | Holds for a message that may not fail. A call may, and is the remedy. Now in the manual |
 | Many readers | A limit of the interface: their replies may not be dropped, none of them is stuck, and any further request may have a reply of the maximum size. So dispatch stops, or replies fail. Now in the manual |
 | A replica whose workers hang | Only its first second is proven. It stays a known issue |
@@ -39,7 +39,7 @@ A call that declares `max_reply_bytes` could wait for its reply's memory before 
 | The request's credit | It changes a message's cost, which both sides must agree on, also for messages that were accepted before the session connected. It needs the sweep of a million seeds |
 | The inbox, at the dispatch | Undispatched requests can fill the inbox while they wait for it: a deadlock |
 | A third budget, at the dispatch | No deadlock, and the smallest change. But it adds a set of rules and removes none, because calls without a declaration must keep working |
-| A size learned from earlier replies | It misses the first burst, which is the case of `BacklogLimitTest.ManyReadersThatKeepUpStopNoWrite` |
+| A size learned from earlier replies | It misses the first burst, which is the case of `BacklogKnownIssueTest.ManyReadersThatKeepUpStopNoWrite` |
 
 None of them ends a known issue for a program that does not change. A program that can declare its replies' sizes can also bound them in flight, which is today's remedy. So it stays unbuilt.
 

@@ -22,7 +22,7 @@ All of it ran at idle priority beside other work, at load averages of 80 to 190 
 | --- | --- | --- |
 | Script 210, twice | Admission refused 433 and 504 operations of a light load, until 57 s after a partition, on a path with delay spikes | **A regression:** [bug 520](bug-520-refusals-without-a-queue.md) |
 | Audit `replay_isolation` | `on_writable` came 6 to 20 s after a refusal, 9 times | **A regression:** [bug 521](bug-521-refused-behind-a-long-backlog.md) |
-| Script 081 | A congested link evicted 7 sessions: 643 reads completed and 28 failed | A [limit of isolation](../docs/reference/session-limits.md#limits-of-isolation), as in 0.4.0 |
+| Script 081 | A congested link evicted 7 sessions: 643 reads completed and 28 failed | A [known issue](../docs/known-issues.md), as in 0.4.0 |
 | Script 077, twice, and two longer variants | 146 to 351 resident bytes for each ended client; the limit is 60 | No leak. A heap profile shows one response block for each client in a thread's block cache, which holds at most 2 MiB. Over 57,000 clients, the last 18,000 added 6 bytes each |
 | Script 016 | `receive` is now refused in `asyncio.to_thread` | Intended. The port then awaits `receive_async`, as the error says, and passes |
 | Script 208 | Its 200 MiB exceed a tenant's default quota | Intended. The port raises the quota, and passes |

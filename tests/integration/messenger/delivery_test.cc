@@ -136,10 +136,10 @@ TEST_F(BlockedForwardTest, DeliveryAndChannelAreHeldUntilTheTargetHasSpace) {
   expect_clean_delivery(forwarder, target, receiver, kMessageCount);
 }
 
-using BlockedForwardLimitTest = BlockedForwardTest;
+using BlockedForwardKnownIssueTest = BlockedForwardTest;
 
 // The source's later messages could be for healthy peers.
-TEST_F(BlockedForwardLimitTest, ForwardToAStuckPeerStopsItsSourceForAtMostOneSecond) {
+TEST_F(BlockedForwardKnownIssueTest, ForwardToAStuckPeerStopsItsSourceForAtMostOneSecond) {
   std::this_thread::sleep_for(1500ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(forwarder.get_delivery_count(), forwarded_count)
                               << "the source's channel is still paused",

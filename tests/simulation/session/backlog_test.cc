@@ -236,10 +236,10 @@ TEST_F(BacklogTest, KilledClientsThatHoldTheInboxAreEvicted) {
   simulation_->finish_run();
 }
 
-using BacklogLimitTest = BacklogTest;
+using BacklogKnownIssueTest = BacklogTest;
 
 // Each backlog drains in 3 s, so none is slow, and no reply is refused.
-TEST_F(BacklogLimitTest, ManyReadersThatKeepUpStopNoWrite) {
+TEST_F(BacklogKnownIssueTest, ManyReadersThatKeepUpStopNoWrite) {
   start_limited_readers(kReaderCount, /*bytes_per_second=*/10 * kReadBytes / 3, /*read_count=*/10, 0);
   const Duration max_wait = measure_writes(10s, 100, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_wait / 1ms, kMaxWait / 1ms) << "a write waits for the readers",
@@ -249,7 +249,7 @@ TEST_F(BacklogLimitTest, ManyReadersThatKeepUpStopNoWrite) {
 
 // The first readers' long backlogs fill the watermark. The last reader's backlog then cannot grow to the size
 // at which its replies are refused, so the worker waits for it.
-TEST_F(BacklogLimitTest, LateSlowReaderStopsNoWrite) {
+TEST_F(BacklogKnownIssueTest, LateSlowReaderStopsNoWrite) {
   constexpr std::size_t kLateIndex = 5;
   constexpr Channel kReplyChannel = 3;
   start_limited_readers(kLateIndex + 1, kReadBytes / 8, /*read_count=*/0, 0);
@@ -273,7 +273,7 @@ TEST_F(BacklogLimitTest, LateSlowReaderStopsNoWrite) {
 }
 
 // The message is within its guaranteed share, on the channel of the deferred replies.
-TEST_F(BacklogLimitTest, SmallSendDoesNotWaitForTheBacklogOfASlowReader) {
+TEST_F(BacklogKnownIssueTest, SmallSendDoesNotWaitForTheBacklogOfASlowReader) {
   constexpr Channel kReplyChannel = 3;
   options_.downlink_bytes_per_second = kReadBytes / 2;
   options_.socket_buffer_bytes = 16 << 10;
@@ -315,7 +315,7 @@ TEST_F(BacklogTest, AdmissionShortensTheQueuesOfManySendersToOneReceiver) {
 }
 
 // No client stops. The primary's link drops what exceeds a short queue.
-TEST(CongestionLimitTest, SaturatedLinkEvictsNoClient) {
+TEST(CongestionKnownIssueTest, SaturatedLinkEvictsNoClient) {
   constexpr std::size_t kClientCount = 100;
   Simulation simulation(1, {.client_count = kClientCount,
                             .limit_bytes = 4 << 20,

@@ -14,6 +14,7 @@ struct LoadHeader {
   std::size_t source_index = 0;  // In the process that has started the operation.
   LoadPattern pattern = LoadPattern::echo;
   bool is_answer = false;
+  std::uint32_t process_index = 0;
 };
 
 std::string get_daemon_name(std::size_t index) { return fmt::format("daemon.{}", index); }
@@ -34,16 +35,20 @@ class LoadLink final : public PeerHost {
   void cancel_dial() override {}
   void set_active_connection(ConnectionId /*connection*/) override {}
   void close_connection(ConnectionId connection) override {
-    check_that(false, "P3: the load has closed connection {}", connection.value);
+    check_that(may_end(), "P3: the load has closed connection {}", connection.value);
   }
   void handle_superseded(Incarnation own, Incarnation /*reported*/,
                          std::optional<TimePoint> /*start_time*/) override {
     check_that(false, "P2: incarnation {} is superseded without a restart", own.value);
   }
 
+  // Whether the scenario may have ended its connection or its session.
+  [[nodiscard]] bool may_end() const;
+
   LoadProcess& owner;
   Peer peer;
   bool needs_wakeup = false;
+  std::optional<Channel> paused_channel;  // Until no reply is deferred.
 };
 
 class LoadProcess final : public SocketOwner {
@@ -53,15 +58,19 @@ class LoadProcess final : public SocketOwner {
     std::size_t running_count = 0;
     bool is_refused = false;  // Until a writable event.
     Payload payload{};
+    Payload reply_payload{};
+    std::deque<TimePoint> queued_operations{};  // Their scheduled times.
   };
 
   // A request whose confirmation the handler has deferred.
   struct HeldRequest {
     LoadLink* link = nullptr;
+    std::shared_ptr<SessionState> session;
     SequenceNumber sequence;
     Channel channel = 0;
     CallTag tag;
-    LoadHeader header;
+    LoadHeader header{};
+    std::shared_ptr<flow::TenantQuota::Charge> tenant_charge{};
   };
 
   LoadProcess(LoadCluster& load_cluster, std::size_t process_index, const std::string& name)
@@ -86,7 +95,11 @@ class LoadProcess final : public SocketOwner {
     wake_loop();
   }
   void handle_partial_record(Socket& /*socket*/) override {}
-  void handle_remote_close(Socket& /*socket*/) override {}
+  void handle_remote_close(Socket& socket) override {
+    socket_links_[socket.id]->peer.handle_connection_error(socket.id, {ErrorCode::io_error, "closed"},
+                                                           get_time());
+    wake_loop();
+  }
   void handle_writable(Socket& /*socket*/) override {}
 
   [[nodiscard]] TimePoint get_time() const { return cluster.scheduler_.get_time(); }
@@ -103,14 +116,41 @@ class LoadProcess final : public SocketOwner {
   void add_source(const LoadSource& description) {
     Source& source = sources.emplace_back(Source{description});
     source.payload = Payload::adopt_string(std::string(source.payload_bytes, 'x'));
+    source.reply_payload = Payload::adopt_string(std::string(source.reply_bytes, 'x'));
     if (source.concurrency > 0) return wake_loop();
     source.next_start_at = get_time();
     advance_arrival(sources.size() - 1);
   }
 
+  void remove_sources() {
+    for (Source& source : sources) {
+      source.next_start_at = TimePoint::max();
+      source.concurrency = 0;
+    }
+  }
+
+  void close_sessions() {
+    remove_sources();
+    for (auto& [name, link] : links_)
+      link.peer.close_session(*link.peer.get_current_session(), ResetReason::local_close, get_time());
+  }
+
+  void kill_process() {
+    remove_sources();
+    is_killed_ = true;
+    for (const auto& [connection, link] : socket_links_)
+      cluster.network_.close_socket(cluster.network_.get_socket(connection));
+  }
+
+  [[nodiscard]] TenantStatuses list_tenants() const {
+    TenantStatuses statuses;
+    for (const auto& [name, link] : links_) link.peer.add_tenant_status(statuses);
+    return statuses;
+  }
+
   void wake_loop() {
     needs_round_ = true;
-    if (std::exchange(is_busy_, true)) return;
+    if (is_killed_ || std::exchange(is_busy_, true)) return;
     ++cluster.busy_process_count_;
     start_round();
   }
@@ -153,7 +193,10 @@ class LoadProcess final : public SocketOwner {
     const auto core_count = static_cast<Duration::rep>(cluster.options_.core_count);
     const auto thread_count = std::max(core_count, static_cast<Duration::rep>(cluster.busy_process_count_));
     const Duration delay = std::exchange(used_cpu_time_, {}) * thread_count / core_count;
-    cluster.scheduler_.schedule_at(std::max(paused_until, get_time() + delay), std::move(step));
+    cluster.scheduler_.schedule_at(std::max(paused_until, get_time() + delay),
+                                   [this, step = std::move(step)] {
+                                     if (!is_killed_) step();
+                                   });
   }
 
   void start_round() {
@@ -179,6 +222,9 @@ class LoadProcess final : public SocketOwner {
     for (auto& [name, link] : links_) {
       if (std::exchange(link.needs_wakeup, false)) link.peer.handle_wakeup(get_time());
       if (is_tick && link.peer.get_next_deadline() <= get_time()) link.peer.handle_tick(get_time(), {});
+      if (SessionState* session = link.peer.get_current_session();
+          link.paused_channel && session != nullptr && session->get_deferred_count() == 0)
+        link.peer.set_paused(*session, *std::exchange(link.paused_channel, {}), false);
     }
     continue_loop([this] { dispatch_links(links_.begin()); });
   }
@@ -235,29 +281,44 @@ class LoadProcess final : public SocketOwner {
   void start_due_operations(std::size_t source_index) {
     Source& source = sources[source_index];
     for (; source.next_start_at <= get_time(); advance_arrival(source_index)) {
-      if (!try_start_operation(source_index, source.next_start_at))
-        ++cluster.results_[source.stream_index].refused_count;
+      const bool is_admitted = source.queues_until_overloaded
+                                   ? try_queue_operation(source)
+                                   : try_start_operation(source_index, source.next_start_at);
+      if (!is_admitted) ++cluster.results_[source.stream_index].refused_count;
     }
-    while (source.running_count < source.concurrency && !source.is_refused)
+    while (!source.queued_operations.empty() &&
+           try_start_operation(source_index, source.queued_operations.front()))
+      source.queued_operations.pop_front();
+    while (source.running_count < source.concurrency && source.operation_count > 0 && !source.is_refused)
       source.is_refused = !try_start_operation(source_index, get_time());
+  }
+
+  bool try_queue_operation(Source& source) {
+    const Peer& peer = get_link(get_daemon_name(source.target_index.value_or(0))).peer;
+    if (peer.is_overloaded(*peer.get_current_session(), source.channel)) return false;
+    source.queued_operations.push_back(source.next_start_at);
+    return true;
   }
 
   bool try_start_operation(std::size_t source_index, TimePoint scheduled_at) {
     Source& source = sources[source_index];
     LoadLink& link =
         source.target_index ? get_link(get_daemon_name(*source.target_index)) : draw_other_daemon();
-    Message message{source.payload,
-                    MessageHeader::copy_from(LoadHeader{scheduled_at, source_index, source.pattern}),
-                    source.channel};
+    Message message{
+        source.payload,
+        MessageHeader::copy_from(LoadHeader{scheduled_at, source_index, source.pattern, /*is_answer=*/false,
+                                            static_cast<std::uint32_t>(index)}),
+        source.channel};
     SessionState& session = *link.peer.get_current_session();
     CallCallback callback = [](CallResult&) {};
     const bool is_accepted =
-        source.pattern == LoadPattern::worker_call
+        source.pattern == LoadPattern::worker_call || source.pattern == LoadPattern::handler_call
             ? link.peer.start_call(session, message, TimePoint::max(), callback, nullptr, Overdraft::none)
                   .has_value()
             : link.peer.send_message(session, message).has_value();
     if (has_sender_threads) write_output(link);
     source.running_count += is_accepted ? 1 : 0;
+    source.operation_count -= is_accepted ? 1 : 0;
     cluster.accepted_count_ += is_accepted ? 1 : 0;
     cluster.unfinished_count_ += is_accepted ? 1 : 0;
     return is_accepted;
@@ -265,26 +326,50 @@ class LoadProcess final : public SocketOwner {
 
   // The handlers.
 
-  void dispatch_event(LoadLink& link, const Event& event) {
-    check_that(event.kind != Event::Kind::reset, "P3: the load has reset a session");
+  void dispatch_event(LoadLink& link, Event event) {
+    check_that(event.kind != Event::Kind::reset || link.may_end(), "P3: the load has reset a session");
     if (event.kind == Event::Kind::writable) {
       for (Source& source : sources) source.is_refused = false;
     }
     if (event.kind != Event::Kind::message) return;
     used_cpu_time_ += handler_cost;
-    HeldRequest request{&link, event.sequence, event.message.channel, event.message.call_tag, {}};
+    HeldRequest request{&link, event.session, event.sequence, event.message.channel, event.message.call_tag};
+    if (is_rejection_tag(request.tag)) return release_request(request, ReleasedBy::handler);
     check_that(event.message.header.copy_to(request.header), "P1: a message has lost its header");
+    if (event.tenant_verdict.reached_limit != flow::TenantQuota::Limit::none) return reject_call(request);
+    request.tenant_charge =
+        std::make_shared<flow::TenantQuota::Charge>(std::move(event.tenant_verdict.charge));
     is_in_message_handler = true;
-    if (handle_message(request, event.message.payload))
-      link.peer.release_message(*event.session, request.channel, request.sequence);
+    if (handle_message(request, event.message.payload)) release_request(request, ReleasedBy::handler);
     is_in_message_handler = false;
+  }
+
+  static void release_request(const HeldRequest& request, ReleasedBy released_by) {
+    if (request.tenant_charge) request.tenant_charge->release_request();
+    request.link->peer.release_message(*request.session, request.channel, request.sequence, released_by);
+  }
+
+  void reject_call(const HeldRequest& request) {
+    ++cluster.results_[get_source(request.header).stream_index].rejected_count;
+    const Message rejection = make_rejection(get_call_id(request.tag), ErrorCode::resource_exhausted, {});
+    std::ignore = request.link->peer.send_or_defer(*request.session, rejection, {}, Overdraft::unlimited);
+    release_request(request, ReleasedBy::handler);
+  }
+
+  // Precondition: the header is that of an operation or of its answer, and not that of a forward.
+  [[nodiscard]] Source& get_source(const LoadHeader& header) const {
+    return cluster.processes_[header.process_index]->sources[header.source_index];
   }
 
   // Returns false if it defers the confirmation.
   bool handle_message(const HeldRequest& request, const Payload& payload) {
     const LoadHeader& header = request.header;
-    if (header.is_answer) {
+    if (!header.is_answer && header.pattern != LoadPattern::client_write)
+      used_cpu_time_ += get_source(header).added_handler_cost;
+    if (header.is_answer || header.pattern == LoadPattern::handler_message) {
       finish_operation(header, *request.link);
+    } else if (header.pattern == LoadPattern::handler_call) {
+      send_reply(request, make_answer_header(header), request.channel + 1);
     } else if (header.pattern == LoadPattern::echo) {
       const Message answer{.header = make_answer_header(header), .channel = request.channel};
       check_that(
@@ -310,8 +395,10 @@ class LoadProcess final : public SocketOwner {
   }
 
   void finish_operation(const LoadHeader& header, const LoadLink& link) {
-    Source& source = sources[header.source_index];
+    Source& source = get_source(header);
     --source.running_count;
+    if (header.process_index != index && source.concurrency > 0)
+      cluster.processes_[header.process_index]->wake_loop();
     --cluster.unfinished_count_;
     LoadResults& results = cluster.results_[source.stream_index];
     results.waits.push_back(get_time() - header.scheduled_at);
@@ -335,23 +422,34 @@ class LoadProcess final : public SocketOwner {
     }
   }
 
-  static void send_reply(const HeldRequest& request, const MessageHeader& header, int channel) {
+  static void send_reply(const HeldRequest& request, const MessageHeader& header, int channel,
+                         const Payload& payload = {}) {
     Peer& peer = request.link->peer;
-    Message reply{.header = header, .channel = static_cast<Channel>(channel)};
+    SessionState& session = *request.session;
+    if (session.reset_reason) return;
+    Message reply{payload, header, static_cast<Channel>(channel)};
     if (is_plain_tag(request.tag)) {
-      peer.record_reply(*peer.get_current_session(), request.channel);
+      peer.record_reply(session, request.channel);
     } else {
       reply.call_tag = make_reply_tag(get_call_id(request.tag));
     }
-    check_that(peer.send_or_defer(*peer.get_current_session(), reply, {}, Overdraft::unlimited).has_value(),
-               "P4: a reply is refused");
+    check_that(
+        peer.send_or_defer(session, reply, {}, Overdraft::unlimited).has_value() || request.link->may_end(),
+        "P4: a reply is refused");
+    if (payload.empty() || session.get_deferred_count() == 0) return;
+    request.link->paused_channel = request.channel;
+    peer.set_paused(session, request.channel, true, /*is_for_deferral_only=*/true);
   }
 
-  static void finish_request(const HeldRequest& request, int channel_offset) {
-    if (request.header.pattern != LoadPattern::worker_message)
-      send_reply(request, make_answer_header(request.header), request.channel + channel_offset);
-    Peer& peer = request.link->peer;
-    peer.release_message(*peer.get_current_session(), request.channel, request.sequence, ReleasedBy::worker);
+  void finish_request(const HeldRequest& request, int channel_offset) {
+    const LoadHeader& header = request.header;
+    if (header.pattern == LoadPattern::worker_message) {
+      finish_operation(header, *request.link);
+    } else {
+      send_reply(request, make_answer_header(header), request.channel + channel_offset,
+                 get_source(header).reply_payload);
+    }
+    release_request(request, ReleasedBy::worker);
   }
 
   // The worker.
@@ -364,24 +462,33 @@ class LoadProcess final : public SocketOwner {
           options.worker_time * 3 / 4 + cluster.scheduler_.draw_duration(options.worker_time / 2);
       return cluster.scheduler_.schedule_step(time, [this, request] { finish_worker_request(request); });
     }
-    if (worker_queues_.empty())
-      cluster.scheduler_.schedule_step(options.worker_time, [this] { run_worker(); });
+    ++queued_request_count_;
+    start_worker();
     const bool is_fair = options.worker_kind == WorkerKind::tenant_round_robin;
     worker_queues_[std::string(is_fair ? get_certificate_name(request.link->peer.get_name()) : "")].push_back(
         request);
   }
 
+  void start_worker() {
+    if (busy_worker_count_ >= std::min(queued_request_count_, cluster.options_.worker_count)) return;
+    ++busy_worker_count_;
+    cluster.scheduler_.schedule_step(cluster.options_.worker_time, [this] { run_worker(); });
+  }
+
   void run_worker() {
+    if (get_time() < cluster.workers_blocked_until_)
+      return cluster.scheduler_.schedule_at(cluster.workers_blocked_until_, [this] { run_worker(); });
     do {
       auto queue = worker_queues_.upper_bound(served_tenant_);
       if (queue == worker_queues_.end()) queue = worker_queues_.begin();
       served_tenant_ = queue->first;
       finish_worker_request(queue->second.front());
       queue->second.pop_front();
+      --queued_request_count_;
       if (queue->second.empty()) worker_queues_.erase(queue);
     } while (cluster.options_.worker_kind == WorkerKind::group_commit && !worker_queues_.empty());
-    if (!worker_queues_.empty())
-      cluster.scheduler_.schedule_step(cluster.options_.worker_time, [this] { run_worker(); });
+    --busy_worker_count_;
+    start_worker();
   }
 
   void finish_worker_request(const HeldRequest& request) {
@@ -397,10 +504,13 @@ class LoadProcess final : public SocketOwner {
   std::size_t last_write_id_ = 0;
   std::map<std::string, std::deque<HeldRequest>> worker_queues_;
   std::string served_tenant_;
+  std::size_t queued_request_count_ = 0;  // Includes those of busy workers.
+  std::size_t busy_worker_count_ = 0;
   Duration used_cpu_time_{};  // In the current step.
   TimePoint ticked_at_;
   bool is_busy_ = false;
   bool needs_round_ = false;
+  bool is_killed_ = false;
 };
 
 LoadLink::LoadLink(LoadProcess& process, const std::string& peer_name)
@@ -409,6 +519,12 @@ LoadLink::LoadLink(LoadProcess& process, const std::string& peer_name)
 }
 
 TimePoint LoadLink::get_time() const { return owner.get_time(); }
+
+bool LoadLink::may_end() const {
+  const std::string_view client_name = owner.settings.is_client ? std::string_view(owner.settings.local_name)
+                                                                : get_certificate_name(peer.get_name());
+  return owner.cluster.ended_tenant_names_.contains(std::string(client_name));
+}
 
 Duration LoadLink::get_round_trip_time() {
   Network& network = owner.cluster.network_;
@@ -452,12 +568,21 @@ void LoadCluster::add_source(const LoadSource& source) {
 }
 
 void LoadCluster::remove_sources() {
-  for (const auto& process : processes_) {
-    for (LoadProcess::Source& source : process->sources) {
-      source.next_start_at = TimePoint::max();
-      source.concurrency = 0;
-    }
-  }
+  for (const auto& process : processes_) process->remove_sources();
+}
+
+void LoadCluster::close_client_sessions(std::size_t process_index) {
+  ended_tenant_names_.insert(processes_[process_index]->settings.local_name);
+  processes_[process_index]->close_sessions();
+}
+
+void LoadCluster::kill_client(std::size_t process_index) {
+  ended_tenant_names_.insert(processes_[process_index]->settings.local_name);
+  processes_[process_index]->kill_process();
+}
+
+TenantStatus LoadCluster::get_tenant_status(std::size_t process_index, const std::string& tenant_name) const {
+  return processes_[process_index]->list_tenants().at(tenant_name);
 }
 
 void LoadCluster::pause_loop(std::size_t process_index, Duration duration) {

@@ -1,5 +1,5 @@
 // Production Peers on the virtual network, in processes whose CPU time is limited. The random runs have
-// faults and infinitely fast processes. This one has no faults but pauses, and measures goodput and waits.
+// faults and infinitely fast processes. This one has only scripted faults, and measures goodput and waits.
 //
 // Each process runs rounds as the messenger's loop does: it reads every record, gives each peer's handlers a
 // time slice, and starts the operations that are due. Busy processes share the cores evenly. A message costs
@@ -11,10 +11,12 @@
 namespace seqlink::session::simulation {
 
 enum class LoadPattern : std::uint8_t {
-  echo,            // The handler answers a plain message on the same channel.
-  client_write,    // The primary calls two replicas, and replies once both have. Uses four channels.
-  worker_call,     // A worker replies to the call.
-  worker_message,  // A worker confirms a plain message, and nothing answers it.
+  echo,             // The handler answers a plain message on the same channel.
+  client_write,     // The primary calls two replicas, and replies once both have. Uses four channels.
+  worker_call,      // A worker replies to the call.
+  worker_message,   // A worker confirms a plain message, and nothing answers it.
+  handler_call,     // The handler replies to the call.
+  handler_message,  // The handler confirms a plain message, and nothing answers it.
 };
 
 enum class WorkerKind { fifo, tenant_round_robin, parallel, group_commit };
@@ -26,12 +28,14 @@ struct LoadOptions {
   Duration record_cost = 40us;  // To write one, and to read one.
   Duration handler_cost = 40us;
   WorkerKind worker_kind = WorkerKind::fifo;
-  Duration worker_time = 1ms;  // For a request, or for a group commit. A parallel worker's varies by 50%.
+  Duration worker_time = 1ms;    // For a request, or for a group commit. A parallel worker's varies by 50%.
+  std::size_t worker_count = 1;  // Of those that share a queue.
   std::size_t limit_bytes = MessengerConfig().inbox_limit_bytes;
   Duration target_queueing_delay = MessengerConfig().target_queueing_delay;
 };
 
-// Operations from one process. One that the library refuses is dropped, except in a closed loop.
+// Operations from one process. One that the library refuses is dropped, except in a closed loop. An
+// operation without an answer completes at its confirmation by the receiver.
 struct LoadSource {
   std::size_t process_index = 0;
   std::size_t stream_index = 0;  // Of the results.
@@ -41,6 +45,11 @@ struct LoadSource {
   std::size_t payload_bytes = 4096;
   Channel channel = 0;
   std::optional<std::size_t> target_index{};  // Otherwise any other daemon.
+  std::size_t operation_count = SIZE_MAX;     // A closed loop ends once this many are accepted.
+  std::size_t reply_bytes = 0;    // Of a worker_call. A deferred reply pauses the request's channel.
+  Duration added_handler_cost{};  // For the request.
+  // An open loop queues its refused operations, and drops new ones while target_index is overloaded.
+  bool queues_until_overloaded = false;
 };
 
 struct LoadResults {
@@ -48,6 +57,7 @@ struct LoadResults {
 
   std::vector<Duration> waits;  // Of the completed operations, from their scheduled times.
   std::size_t refused_count = 0;
+  std::size_t rejected_count = 0;  // By a tenant's limit. A closed loop does not replace such a call.
   std::set<std::pair<std::size_t, std::string>> served_sessions;
 };
 
@@ -73,6 +83,11 @@ class LoadCluster {
   // Each round of that loop waits this long for a CPU, however little work it has.
   void set_scheduling_delay(std::size_t process_index, Duration delay);
   void set_worker_time(Duration time) { options_.worker_time = time; }
+  // No worker of any process finishes a request for `duration`.
+  void block_workers(Duration duration) { workers_blocked_until_ = scheduler_.get_time() + duration; }
+  // These two also end the client's sources. A kill closes its connections, and not its sessions.
+  void close_client_sessions(std::size_t process_index);
+  void kill_client(std::size_t process_index);
   void set_tenant_limits(std::size_t process_index, TenantLimitTable table);
   // No worker finishes a request of that tenant.
   void hang_requests(std::string tenant_name) { hung_tenant_name_ = std::move(tenant_name); }
@@ -87,6 +102,8 @@ class LoadCluster {
   [[nodiscard]] std::size_t count_unfinished_operations() const { return unfinished_count_; }
   // The highest of any process's send queues or inboxes.
   [[nodiscard]] std::size_t get_peak_bytes() const;
+  [[nodiscard]] TenantStatus get_tenant_status(std::size_t process_index,
+                                               const std::string& tenant_name) const;
   [[nodiscard]] std::size_t get_record_count() const { return network_.get_record_count(); }
 
  private:
@@ -100,6 +117,8 @@ class LoadCluster {
   std::vector<std::unique_ptr<LoadProcess>> processes_;
   std::map<std::size_t, LoadResults> results_;
   std::string hung_tenant_name_;
+  TimePoint workers_blocked_until_;
+  std::set<std::string> ended_tenant_names_;  // A client of each was killed, or has closed its sessions.
   std::size_t busy_process_count_ = 0;
   std::size_t accepted_count_ = 0;
   std::size_t unfinished_count_ = 0;

@@ -91,7 +91,7 @@ Duration PrimaryScenario::get_max_wait() const {
   // A turn then takes the worker's time. New sessions queue apart, so they can take a second one.
   if (options_.primary_trouble == PrimaryTrouble::overload)
     return kMaxQueueingDelay + 2 * options_.worker_time * client_count;
-  // Wider than P3: see RejectedClientLimitTest.
+  // Wider than P3: see RejectedClientKnownIssueTest.
   if (options_.primary_trouble == PrimaryTrouble::mixed_writes)
     return kMaxExtraWait + 2 * kStepInterval + round_time * static_cast<int>(options_.burst_count);
   return kMaxExtraWait + round_time;

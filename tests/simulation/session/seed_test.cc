@@ -62,7 +62,7 @@ TEST(StuckReplicaSeedTest, ManyStuckReplicasDelayNoHealthyClient) {
 
 // Every second write of the client is for a stuck replica. After the first rejection, its next write waits
 // for the inbox among the retries of 22 other clients.
-TEST(RejectedClientLimitTest, WritesToAHealthyReplicaHaveOneGapOfAtMostOneSecond) {
+TEST(RejectedClientKnownIssueTest, WritesToAHealthyReplicaHaveOneGapOfAtMostOneSecond) {
   constexpr std::uint64_t kSeed = 1251155;
   Options options = draw_options(kSeed);
   ASSERT_EQ(options.primary_trouble, PrimaryTrouble::mixed_writes);

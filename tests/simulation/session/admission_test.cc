@@ -1,0 +1,200 @@
+// Which loads admission refuses, and which it must serve. Each scenario runs as an expected failure, and as
+// an ordinary test without its trigger.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "simulation/session/load_cluster.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+constexpr std::int64_t kMaxAdmittedP99Ms = 1000;
+
+LoadOptions make_options(std::size_t daemon_count) {
+  return {.daemon_count = daemon_count, .record_cost = 5us, .handler_cost = 5us};
+}
+
+// Of the operations of stream 0 that complete during `duration`, after `warmup`.
+std::int64_t measure_p99_ms(LoadCluster& cluster, Duration warmup, Duration duration) {
+  cluster.run_for(warmup);
+  std::ignore = cluster.take_results();
+  cluster.run_for(duration);
+  const LoadResults results = cluster.take_results();
+  EXPECT_FALSE(results.waits.empty());
+  fmt::print("{} completed, {} refused, p99 {} ms\n", results.waits.size(), results.refused_count,
+             results.get_wait_percentile(99) / 1ms);
+  return results.get_wait_percentile(99) / 1ms;
+}
+
+// Daemon 0 calls the idle daemon 1 on channel 0, and needs 15 s for a backfill that arrives on channel 2.
+std::size_t count_refusals_beside_backfill(std::size_t backfill_source_index) {
+  LoadCluster cluster(1, make_options(3));
+  cluster.enable_sender_threads(0);
+  cluster.add_source({.pattern = LoadPattern::handler_call, .operations_per_second = 300, .target_index = 1});
+  cluster.run_for(1s);
+  cluster.add_source({.process_index = backfill_source_index,
+                      .stream_index = 1,
+                      .pattern = LoadPattern::handler_message,
+                      .concurrency = SIZE_MAX,
+                      .channel = 2,
+                      .target_index = 0,
+                      .operation_count = 15'000,
+                      .added_handler_cost = 1ms});
+  cluster.run_for(8s);
+  EXPECT_GT(cluster.take_results(1).waits.size(), 5000);
+  return cluster.take_results().refused_count;
+}
+
+TEST(AdmissionTest, BackfillFromAThirdDaemonRefusesNoCall) {
+  EXPECT_EQ(count_refusals_beside_backfill(2), 0);
+}
+
+// Bug 690.
+TEST(AdmissionKnownIssueTest, BackfillFromTheTargetRefusesNoCall) {
+  const std::size_t refused_count = count_refusals_beside_backfill(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+}
+
+// The load is 0.8 times the capacity, and the code that answers it blocks twice for 2 s.
+std::size_t count_refusals_during_stalls(LoadPattern pattern) {
+  LoadCluster cluster(1, make_options(2));
+  const bool has_worker = pattern == LoadPattern::worker_call;
+  cluster.enable_sender_threads(1);
+  cluster.add_source({.process_index = 1,
+                      .pattern = pattern,
+                      .operations_per_second = 800,
+                      .added_handler_cost = has_worker ? 0ms : 1ms});
+  cluster.run_for(2s);
+  for (int stall_index = 0; stall_index < 2; ++stall_index) {
+    has_worker ? cluster.block_workers(2s) : cluster.block_handlers(0, 2s);
+    cluster.run_for(15s);
+  }
+  const LoadResults results = cluster.take_results();
+  EXPECT_GE(results.get_wait_percentile(100) / 1ms, 1900);
+  return results.refused_count;
+}
+
+TEST(AdmissionTest, StallOfAHandlerRefusesNoCall) {
+  EXPECT_EQ(count_refusals_during_stalls(LoadPattern::handler_call), 0);
+}
+
+// Bug 691.
+TEST(AdmissionKnownIssueTest, StallOfAWorkerRefusesNoCall) {
+  const std::size_t refused_count = count_refusals_during_stalls(LoadPattern::worker_call);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+}
+
+// The tenants together offer twice the capacity of a worker.
+std::int64_t measure_overload_by_tenants(std::size_t tenant_count) {
+  LoadOptions options = make_options(1);
+  options.worker_time = 2ms;
+  for (std::size_t index = 0; index < tenant_count; ++index)
+    options.client_names.push_back(fmt::format("client.{}", index));
+  LoadCluster cluster(1, options);
+  for (std::size_t index = 1; index <= tenant_count; ++index) {
+    cluster.add_source({.process_index = index,
+                        .pattern = LoadPattern::worker_call,
+                        .operations_per_second = 1000.0 / static_cast<double>(tenant_count)});
+  }
+  return measure_p99_ms(cluster, 3s, 3s);
+}
+
+TEST(AdmissionTest, OverloadByThreeTenantsKeepsWaitsShort) {
+  EXPECT_LE(measure_overload_by_tenants(3), kMaxAdmittedP99Ms);
+}
+
+// Bug 692. A tenth of the 3,000 tenants already shows it, in a fraction of the run time.
+TEST(AdmissionKnownIssueTest, OverloadByHundredsOfTenantsKeepsWaitsShort) {
+  const std::int64_t p99_ms = measure_overload_by_tenants(300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+// Daemon 1 sends plain messages to daemon 0, whose handler or worker takes 1 ms for each.
+std::int64_t measure_plain_messages(LoadSource source) {
+  LoadCluster cluster(1, make_options(2));
+  source.process_index = 1;
+  source.payload_bytes = 1024;
+  if (source.pattern == LoadPattern::handler_message) source.added_handler_cost = 1ms;
+  cluster.add_source(source);
+  return measure_p99_ms(cluster, 3s, 7s);
+}
+
+TEST(AdmissionTest, OpenLoopAtTwiceTheCapacityKeepsWaitsShort) {
+  EXPECT_LE(measure_plain_messages({.pattern = LoadPattern::handler_message, .operations_per_second = 2000}),
+            kMaxAdmittedP99Ms);
+}
+
+// Bug 693. The source sends until it is refused, and continues at each writable event, as send_wait does.
+TEST(AdmissionKnownIssueTest, SendWaitLoopKeepsWaitsShort) {
+  const std::int64_t p99_ms =
+      measure_plain_messages({.pattern = LoadPattern::handler_message, .concurrency = SIZE_MAX});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+// The measured delay ends at the dispatch, and no limit applies to a daemon's plain messages after it.
+TEST(AdmissionKnownIssueTest, PlainMessagesForAWorkerKeepWaitsShort) {
+  const std::int64_t p99_ms =
+      measure_plain_messages({.pattern = LoadPattern::worker_message, .operations_per_second = 2000});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+// One source offers ten times the capacity, and another sends one message at a time on channel 0, as with
+// send_wait. Returns the fewest that the second completes in an interval of 4 s.
+std::size_t measure_min_completion_count(Channel flooded_channel) {
+  LoadCluster cluster(1, make_options(2));
+  cluster.set_handler_cost(0, 1ms);
+  cluster.enable_sender_threads(1);
+  cluster.add_source({.process_index = 1,
+                      .pattern = LoadPattern::handler_call,
+                      .operations_per_second = 10'000,
+                      .channel = flooded_channel});
+  cluster.run_for(10s);
+  cluster.add_source(
+      {.process_index = 1, .stream_index = 1, .pattern = LoadPattern::handler_message, .concurrency = 1});
+  std::size_t min_count = SIZE_MAX;
+  for (int interval_index = 0; interval_index < 5; ++interval_index) {
+    cluster.run_for(4s);
+    min_count = std::min(min_count, cluster.take_results(1).waits.size());
+  }
+  EXPECT_GT(cluster.take_results().refused_count, 0);
+  return min_count;
+}
+
+TEST(AdmissionTest, WaitingSenderContinuesBesideAFloodOfAnotherChannel) {
+  EXPECT_GE(measure_min_completion_count(2), 4);
+}
+
+// Bug 694. Senders that take turns complete a message within the admitted wait of 1 s.
+TEST(AdmissionKnownIssueTest, WaitingSenderContinuesBesideAFloodOfItsChannel) {
+  const std::size_t min_count = measure_min_completion_count(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_count, 4), "min_count");
+}
+
+// Five sources offer daemon 0 twice its capacity, and drop work only while is_overloaded is true.
+std::int64_t measure_sources_that_ask_is_overloaded(std::size_t limit_bytes) {
+  LoadOptions options = make_options(6);
+  options.limit_bytes = limit_bytes;
+  LoadCluster cluster(1, options);
+  cluster.set_handler_cost(0, 500us);
+  for (std::size_t index = 1; index < options.daemon_count; ++index) {
+    cluster.add_source({.process_index = index,
+                        .operations_per_second = 800,
+                        .payload_bytes = 12 << 10,
+                        .target_index = 0,
+                        .queues_until_overloaded = true});
+  }
+  return measure_p99_ms(cluster, 3s, 4s);
+}
+
+TEST(AdmissionTest, IsOverloadedKeepsWaitsShortWithTheDefaultMemoryLimits) {
+  EXPECT_LE(measure_sources_that_ask_is_overloaded(LoadOptions().limit_bytes), kMaxAdmittedP99Ms);
+}
+
+// Bug 695.
+TEST(AdmissionKnownIssueTest, IsOverloadedKeepsWaitsShortWithSmallMemoryLimits) {
+  const std::int64_t p99_ms = measure_sources_that_ask_is_overloaded(4 << 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+}  // namespace
+}  // namespace seqlink::session::simulation

@@ -1,0 +1,311 @@
+// What one tenant's sessions, limits and faults cost the others at a daemon. Each expected failure has an
+// ordinary test of the same scenario without its trigger.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "simulation/session/load_cluster.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+constexpr std::size_t kNoisyStream = 0;
+constexpr std::size_t kQuietStream = 1;
+constexpr std::int64_t kMaxQuietP99Ms = 50;
+
+// Process 0 is the daemon, 1 is client.quiet, and the others have one session each of client.noisy.
+LoadOptions make_options(std::size_t noisy_count) {
+  LoadOptions options{.daemon_count = 1, .record_cost = 2us, .handler_cost = 2us};
+  options.client_names.assign(1 + noisy_count, "client.noisy");
+  options.client_names[0] = "client.quiet";
+  return options;
+}
+
+// The same, but each of the others is a tenant.
+LoadOptions make_options_with_tenants(std::size_t tenant_count) {
+  LoadOptions options = make_options(tenant_count);
+  for (std::size_t index = 1; index <= tenant_count; ++index)
+    options.client_names[index] += std::to_string(index);
+  return options;
+}
+
+void add_noisy_sources(LoadCluster& cluster, std::size_t noisy_count, LoadSource source) {
+  for (source.process_index = 2; source.process_index < 2 + noisy_count; ++source.process_index)
+    cluster.add_source(source);
+}
+
+void add_quiet_source(LoadCluster& cluster, LoadSource source) {
+  source.process_index = 1;
+  source.stream_index = kQuietStream;
+  cluster.add_source(source);
+}
+
+void run_warmup(LoadCluster& cluster, Duration duration) {
+  cluster.run_for(duration);
+  for (const std::size_t stream_index : {kNoisyStream, kQuietStream})
+    std::ignore = cluster.take_results(stream_index);
+}
+
+// The result is huge if no call completes.
+std::int64_t measure_quiet_p99_ms(LoadCluster& cluster, Duration duration) {
+  cluster.run_for(duration);
+  const std::int64_t p99_ms = cluster.take_results(kQuietStream).get_wait_percentile(99) / 1ms;
+  fmt::print("quiet p99 {} ms\n", p99_ms);
+  return p99_ms;
+}
+
+std::size_t measure_quiet_share_percent(LoadCluster& cluster, Duration duration) {
+  cluster.run_for(duration);
+  const std::size_t quiet_count = cluster.take_results(kQuietStream).waits.size();
+  const std::size_t total_count = quiet_count + cluster.take_results(kNoisyStream).waits.size();
+  fmt::print("quiet: {} of {} completed\n", quiet_count, total_count);
+  return 100 * quiet_count / std::max<std::size_t>(total_count, 1);
+}
+
+// From 2 s after the end of the stall.
+std::int64_t measure_quiet_p99_after_stall(Duration stall_duration) {
+  constexpr std::size_t kNoisyCount = 100;
+  LoadCluster cluster(1, make_options(kNoisyCount));
+  add_quiet_source(cluster, {.pattern = LoadPattern::worker_call, .operations_per_second = 20});
+  cluster.run_for(1s);
+  add_noisy_sources(cluster, kNoisyCount,
+                    {.pattern = LoadPattern::worker_call, .concurrency = 64, .payload_bytes = 100});
+  cluster.run_for(3s);
+  cluster.block_workers(stall_duration);
+  run_warmup(cluster, stall_duration + 2s);
+  const std::int64_t p99_ms = measure_quiet_p99_ms(cluster, 2s);
+  EXPECT_GE(cluster.take_results(kNoisyStream).waits.size(), 1900);
+  return p99_ms;
+}
+
+TEST(TenantIsolationTest, QuietTenantIsIsolatedWithoutAStall) {
+  EXPECT_LE(measure_quiet_p99_after_stall(0s), kMaxQuietP99Ms);
+}
+
+// Bug 696.
+TEST(TenantIsolationKnownIssueTest, QuietTenantIsIsolatedAgainAfterAStallOfTheWorker) {
+  const std::int64_t p99_ms = measure_quiet_p99_after_stall(700ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxQuietP99Ms), "p99_ms");
+}
+
+// The noisy session has 10 s of the worker's time in the inbox.
+std::int64_t measure_quiet_p99_beside_backlog(bool closes_session) {
+  LoadCluster cluster(1, make_options(1));
+  add_quiet_source(cluster, {.pattern = LoadPattern::worker_call, .operations_per_second = 20});
+  cluster.run_for(1s);
+  add_noisy_sources(cluster, 1,
+                    {.pattern = LoadPattern::worker_message,
+                     .concurrency = SIZE_MAX,
+                     .payload_bytes = 100,
+                     .operation_count = 12'000});
+  run_warmup(cluster, 2s);
+  EXPECT_GE(cluster.get_tenant_status(0, "client.noisy").waiting_count, 9000);
+  if (closes_session) cluster.close_client_sessions(2);
+  return measure_quiet_p99_ms(cluster, 12s);
+}
+
+TEST(TenantIsolationTest, BacklogOfAnOpenSessionDelaysNoOtherTenant) {
+  EXPECT_LE(measure_quiet_p99_beside_backlog(false), kMaxQuietP99Ms);
+}
+
+// Bug 697.
+TEST(TenantIsolationKnownIssueTest, BacklogOfAClosedSessionDelaysNoOtherTenant) {
+  const std::int64_t p99_ms = measure_quiet_p99_beside_backlog(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxQuietP99Ms), "p99_ms");
+}
+
+// Two processes in turn keep max_requests large reads outstanding, and end. A third then keeps as many
+// calls outstanding. The limits and sizes are 1/64 of the defaults.
+std::size_t count_rejections_of_successor(void (LoadCluster::*end_client)(std::size_t)) {
+  constexpr std::size_t kMaxRequests = 64;
+  LoadOptions options = make_options(3);
+  options.limit_bytes = 16 << 20;
+  options.worker_time = 5ms;
+  LoadCluster cluster(1, options);
+  cluster.set_tenant_limits(0, {{"client.noisy", {.max_requests = kMaxRequests}}});
+  add_quiet_source(cluster, {.pattern = LoadPattern::worker_call, .operations_per_second = 20});
+  for (const std::size_t index : {2, 3}) {
+    cluster.add_source({.process_index = index,
+                        .pattern = LoadPattern::worker_call,
+                        .concurrency = kMaxRequests,
+                        .payload_bytes = 100,
+                        .reply_bytes = 64 << 10});
+    cluster.run_for(2s);
+    (cluster.*end_client)(index);
+    run_warmup(cluster, 2s);
+  }
+  cluster.add_source({.process_index = 4,
+                      .pattern = LoadPattern::worker_call,
+                      .concurrency = kMaxRequests,
+                      .payload_bytes = 100});
+  cluster.run_for(1s);
+  const LoadResults results = cluster.take_results(kNoisyStream);
+  EXPECT_GT(results.waits.size() + results.rejected_count, 0);
+  return results.rejected_count;
+}
+
+TEST(TenantIsolationTest, ClosedClientsKeepNoneOfMaxRequests) {
+  EXPECT_EQ(count_rejections_of_successor(&LoadCluster::close_client_sessions), 0);
+}
+
+// Bug 698.
+TEST(TenantIsolationKnownIssueTest, KilledClientsKeepNoneOfMaxRequests) {
+  const std::size_t rejected_count = count_rejections_of_successor(&LoadCluster::kill_client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rejected_count, 0), "rejected_count");
+}
+
+// One session of a tenant sends 36 s of the worker's time at once, and another sends two messages a second.
+std::int64_t measure_wait_of_second_session_ms(TenantLimits limits) {
+  LoadOptions options = make_options(1);
+  options.client_names[0] = "client.noisy";
+  options.worker_time = 30ms;
+  LoadCluster cluster(1, options);
+  cluster.set_tenant_limits(0, {{"client.noisy", limits}});
+  add_quiet_source(cluster, {.pattern = LoadPattern::worker_message, .operations_per_second = 2});
+  cluster.run_for(2s);
+  add_noisy_sources(cluster, 1,
+                    {.pattern = LoadPattern::worker_message,
+                     .concurrency = SIZE_MAX,
+                     .payload_bytes = 100,
+                     .operation_count = 1200});
+  const std::int64_t p99_ms = measure_quiet_p99_ms(cluster, 48s);
+  EXPECT_EQ(cluster.take_results(kNoisyStream).waits.size(), 1200);
+  return p99_ms;
+}
+
+TEST(TenantIsolationTest, SessionsOfATenantTakeTurnsWithoutALimit) {
+  EXPECT_LE(measure_wait_of_second_session_ms({}), 6000);
+}
+
+// Bug 699.
+TEST(TenantIsolationKnownIssueTest, SessionsOfATenantTakeTurnsAtMaxRequests) {
+  const std::int64_t p99_ms = measure_wait_of_second_session_ms({.max_requests = 16});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, 6000), "p99_ms");
+}
+
+// The limits and sizes are 1/64 of the defaults.
+constexpr std::size_t kMaxRequestBytes = 256 << 10;
+
+std::size_t measure_inbox_bytes_of_limited_tenant(std::size_t session_count) {
+  LoadOptions options = make_options(session_count);
+  options.limit_bytes = 16 << 20;
+  options.worker_time = 20ms;
+  LoadCluster cluster(1, options);
+  cluster.set_tenant_limits(0, {{"client.noisy", {.max_request_bytes = kMaxRequestBytes}}});
+  add_noisy_sources(cluster, session_count,
+                    {.pattern = LoadPattern::worker_message, .concurrency = 4, .payload_bytes = 64 << 10});
+  std::size_t max_inbox_bytes = 0;
+  for (int sample_index = 0; sample_index < 4; ++sample_index) {
+    cluster.run_for(1s);
+    max_inbox_bytes =
+        std::max<std::size_t>(max_inbox_bytes, cluster.get_tenant_status(0, "client.noisy").inbox_bytes);
+  }
+  fmt::print("the tenant holds up to {} KiB\n", max_inbox_bytes >> 10);
+  EXPECT_GE(max_inbox_bytes, kMaxRequestBytes);
+  return max_inbox_bytes;
+}
+
+TEST(TenantIsolationTest, MaxRequestBytesBoundsTwoSessions) {
+  EXPECT_LE(measure_inbox_bytes_of_limited_tenant(2), 4 * kMaxRequestBytes);
+}
+
+// Bug 700.
+TEST(TenantIsolationKnownIssueTest, MaxRequestBytesBoundsManySessions) {
+  const std::size_t inbox_bytes = measure_inbox_bytes_of_limited_tenant(100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(inbox_bytes, 4 * kMaxRequestBytes), "inbox_bytes");
+}
+
+// 60 tenants with that limit each send one large plain message, and a tenant without a limit then makes a
+// large call. The limits and sizes are 1/64 of the defaults.
+bool is_call_served_beside_limited_tenants(std::uint64_t max_requests, bool kills_clients) {
+  constexpr std::size_t kTenantCount = 60;
+  LoadOptions options = make_options_with_tenants(kTenantCount);
+  options.limit_bytes = 16 << 20;
+  LoadCluster cluster(1, options);
+  cluster.set_tenant_limits(0, {{"client.noisy*", {.max_requests = max_requests}}});
+  add_noisy_sources(cluster, kTenantCount,
+                    {.pattern = LoadPattern::worker_message,
+                     .concurrency = 1,
+                     .payload_bytes = 256 << 10,
+                     .operation_count = 1});
+  cluster.run_for(20s);
+  for (std::size_t index = 0; kills_clients && index < kTenantCount; ++index) cluster.kill_client(2 + index);
+  cluster.run_for(2s);
+  add_quiet_source(cluster, {.pattern = LoadPattern::worker_call,
+                             .concurrency = 1,
+                             .payload_bytes = 512 << 10,
+                             .operation_count = 1});
+  cluster.run_for(5s);
+  return cluster.take_results(kQuietStream).waits.size() == 1;
+}
+
+TEST(TenantIsolationTest, LimitedTenantsLeaveMemoryForAnother) {
+  EXPECT_TRUE(is_call_served_beside_limited_tenants(1, /*kills_clients=*/false));
+}
+
+// Bug 700.
+TEST(TenantIsolationKnownIssueTest, SuspendedTenantsLeaveMemoryForAnother) {
+  const bool is_served = is_call_served_beside_limited_tenants(0, /*kills_clients=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+}
+
+// Bug 700.
+TEST(TenantIsolationKnownIssueTest, KilledClientsOfSuspendedTenantsLeaveMemoryForAnother) {
+  const bool is_served = is_call_served_beside_limited_tenants(0, /*kills_clients=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+}
+
+// Each session keeps 16 calls outstanding, and the handler answers one in 1 ms.
+std::size_t measure_share_of_handler_percent(std::size_t noisy_count) {
+  LoadCluster cluster(1, make_options(noisy_count));
+  cluster.set_handler_cost(0, 1ms);
+  const LoadSource source{.pattern = LoadPattern::handler_call, .concurrency = 16, .payload_bytes = 100};
+  add_quiet_source(cluster, source);
+  add_noisy_sources(cluster, noisy_count, source);
+  run_warmup(cluster, 2s);
+  return measure_quiet_share_percent(cluster, 4s);
+}
+
+TEST(TenantIsolationTest, TenantsWithOneSessionShareAHandlerEqually) {
+  EXPECT_GE(measure_share_of_handler_percent(1), 40);
+}
+
+// Bug 701.
+TEST(TenantIsolationKnownIssueTest, TenantsShareAHandlerEquallyWhateverTheirSessionCounts) {
+  const std::size_t share_percent = measure_share_of_handler_percent(30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share_percent, 40), "share_percent");
+}
+
+// A tenant of weight 20 keeps 64 calls outstanding, beside 20 tenants of weight 1. Its share is half.
+std::size_t measure_share_of_weight_percent(std::size_t session_count) {
+  constexpr std::size_t kTenantCount = 20;
+  LoadOptions options = make_options_with_tenants(kTenantCount);
+  options.client_names.insert(options.client_names.end(), session_count, "client.gold");
+  options.worker_time = 4ms;
+  options.worker_count = 8;
+  LoadCluster cluster(1, options);
+  cluster.set_tenant_limits(0, {{"client.gold", {.weight = kTenantCount}}});
+  add_noisy_sources(cluster, kTenantCount,
+                    {.pattern = LoadPattern::worker_call, .concurrency = 8, .payload_bytes = 100});
+  for (std::size_t index = 0; index < session_count; ++index) {
+    cluster.add_source({.process_index = 2 + kTenantCount + index,
+                        .stream_index = kQuietStream,
+                        .pattern = LoadPattern::worker_call,
+                        .concurrency = 64 / session_count,
+                        .payload_bytes = 100});
+  }
+  run_warmup(cluster, 2s);
+  return measure_quiet_share_percent(cluster, 2s);
+}
+
+TEST(TenantIsolationTest, TenantWithManySessionsGetsItsWeight) {
+  EXPECT_GE(measure_share_of_weight_percent(32), 40);
+}
+
+// Bug 701.
+TEST(TenantIsolationKnownIssueTest, TenantWithOneSessionGetsItsWeight) {
+  const std::size_t share_percent = measure_share_of_weight_percent(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share_percent, 40), "share_percent");
+}
+
+}  // namespace
+}  // namespace seqlink::session::simulation
