@@ -28,7 +28,7 @@ seqlink_add_library(monitor_core
     offline/backup_file.cc
     offline/offline.cc
     offline/offline_volume.cc
-    offline/overlay_database.cc
+    offline/overlay_database.cc offline/salvage_scan.cc
     service/backup_service.cc
     repair/archive.cc
     repair/disk_repair.cc

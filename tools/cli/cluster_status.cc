@@ -153,6 +153,12 @@ Result<void> check_source_is_usable(const std::vector<MonitorStatus>& monitors, 
                                   "its data directory away instead",
                                   source.name));
   }
+  if (source.is_disk_unverified && !source.disk_damage.empty()) {
+    return make_error(
+        ErrorCode::unavailable,
+        fmt::format("{} has the most recent log, and is still verifying its damaged disk; repeat the command",
+                    source.name));
+  }
   if (!source.has_unreadable_record) return {};
   return make_error(ErrorCode::unavailable,
                     fmt::format("{0} has the most recent log, but cannot provide its damaged store. Start "

@@ -27,6 +27,20 @@ Result<void> write_backup_contents(const CompleteVolume& source, const ByteSink&
   return {};
 }
 
+// Other voters can confirm writes of which this disk shows no trace.
+Result<void> check_is_only_voter(const CompleteVolume& source) {
+  const Result<consensus::AppliedState> applied = read_applied_state(*source.snapshot);
+  SEQLINK_RETURN_IF_ERROR(applied);
+  const std::size_t voter_count =
+      applied->membership.value_or(source.metadata.initial_membership).count_voters();
+  if (voter_count <= 1) return {};
+  return make_error(
+      ErrorCode::outcome_unknown,
+      fmt::format("this disk is one of {} voters, so it can lack confirmed writes. Run `seqlink backup`, or "
+                  "export the disks of a majority with `--uncommitted include`",
+                  voter_count));
+}
+
 // Writes the store of the new cluster: the backup's records, with a restored map and no member list.
 class StoreRestorer {
  public:
@@ -141,6 +155,7 @@ Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& back
                                                       "Run `seqlink backup`, take another monitor's disk, or "
                                                       "accept the loss with `--uncommitted include`");
   }
+  if (!limit && !archive_name) SEQLINK_RETURN_IF_ERROR(check_is_only_voter(*source));
   const auto write_contents = [&](const ByteSink& sink) { return write_backup_contents(*source, sink); };
   return stream_file_atomically(*path, write_contents, 0600).map([&] {
     return BackupSummary{source->state, *suffix, source->volume->get_superblock().divergence(),

@@ -16,7 +16,7 @@ struct BackupSummary {
 
 // Replaces `backup_path` atomically by the store with the log applied up to `limit`, by default all of it.
 // The cluster may have confirmed later writes. Errors: those of resolve_output_path, and outcome_unknown if
-// there is no `limit` and the disk shows that it lacks applied entries.
+// there is no `limit` and the disk is one of several voters, or shows that it lacks applied entries.
 // With `archive_name`, it reads that archive instead of the live databases.
 [[nodiscard]] Result<BackupSummary> write_backup(Disk& disk, const std::filesystem::path& backup_path,
                                                  std::optional<ReplayLimit> limit = std::nullopt,

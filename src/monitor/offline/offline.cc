@@ -4,6 +4,7 @@
 
 #include "common/file.h"
 #include "common/result.h"
+#include "monitor/offline/salvage_scan.h"
 #include "monitor/state/state_machine.h"
 #include "monitor/storage/encoding.h"
 #include "monitor/storage/history_start.h"
@@ -78,7 +79,8 @@ Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output
   Result<CompleteVolume> source = open_complete_volume(disk, std::nullopt, OpenMode::read_only);
   SEQLINK_RETURN_IF_ERROR(source);
   Result<LogSuffix> suffix = replay_log(*source, ReplayLimit::committed);
-  SEQLINK_RETURN_IF_ERROR(suffix);
+  // If the replay meets damage, the store's last flush is still worth printing.
+  if (!suffix && suffix.error().code != ErrorCode::corrupt_data) return suffix;
   const StoreState& state = source->state;
   output << fmt::format(
       "seqlink-dump 1\ncluster_id {}\napplied_index {}\napplied_term {}\nversion {}\nkey_count {}\ndigest "
@@ -86,13 +88,17 @@ Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output
       source->volume->get_superblock().cluster_id(), state.applied.index.value, state.applied.term.value,
       state.get_version(), state.digest.key_count, to_string(state.digest));
   Digest digest;
-  SEQLINK_RETURN_IF_ERROR(
-      source->snapshot->scan_records("", [&](std::string_view key, std::string_view value) {
+  const Result<void> scanned =
+      scan_readable_records(*source->snapshot, [&](std::string_view key, std::string_view value) {
         digest.add_record(key, value);
         if (detail != DumpDetail::summary && !key.empty())
           output << format_entry(key, value, state.version_ranges, detail);
-        return true;
-      }));
+      });
+  if (!scanned) {
+    return make_error(scanned.error().code, fmt::format("read {} of {} records: {}", digest.key_count,
+                                                        state.digest.key_count, scanned.error().message));
+  }
+  SEQLINK_RETURN_IF_ERROR(suffix);
   SEQLINK_RETURN_IF_ERROR(verify_digest(digest, state.digest));
   // The scan has not read the overwritten records.
   SEQLINK_RETURN_IF_ERROR(source->volume->get_store()->verify_files([] { return Result<void>{}; }));

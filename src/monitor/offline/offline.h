@@ -15,8 +15,8 @@ namespace seqlink::monitor {
 enum class DumpDetail { summary, hashed_values, values };
 
 // Prints the store with the log's committed entries applied, and verifies its digest and every checksum
-// before the last line. See docs/reference/seqlink-monitor.md.
-// Errors: not_found (no complete store), corrupt_data.
+// before the last line. It continues behind a damaged record, and then fails. See
+// docs/reference/seqlink-monitor.md. Errors: not_found (no complete store), corrupt_data.
 [[nodiscard]] Result<LogSuffix> dump_store(Disk& disk, DumpDetail detail, std::ostream& output);
 
 // States why the cross-check failed, and the risk of trust_disk. Errors: not_found if none has failed.

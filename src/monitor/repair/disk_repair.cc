@@ -46,6 +46,9 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
   repair_store(replica, progress);
   repair_log(replica, progress);
   const consensus::ReplicaStatus status = replica.get_status();
+  if (!status.leader && verifier_.get_damage().store && !has_intact_peer() &&
+      replica.get_membership().members.size() > 1)
+    scan_damaged_store();
   if (status.role == consensus::Role::recovering) return;
   has_dropped_blocking_entry_ = false;
   if (!std::exchange(loss_, "").empty()) {
@@ -101,6 +104,20 @@ std::string DiskRepair::describe_damage() const {
   if (is_store_behind_log()) return volume_.get_initial_damage();
   if (is_apply_blocked()) return apply_error_;
   return loss_.empty() ? verifier_.describe_damage() : loss_;
+}
+
+// A forced recovery may need a copy of this store. That fails unless the damage is only in overwritten
+// records.
+void DiskRepair::scan_damaged_store() {
+  if (scan_step_ != ScanStep::idle || has_failed_transfer_) return;
+  scan_step_ = ScanStep::running;
+  environment_.run_task(
+      Lane::provide, [&volume = volume_] { return compute_digest(*volume.get_store()->create_snapshot()); },
+      [this](const Result<Digest>& digest) {
+        if (scan_step_ != ScanStep::running) return;  // The store was replaced.
+        scan_step_ = ScanStep::complete;
+        has_failed_transfer_ |= !digest && digest.error().code == ErrorCode::corrupt_data;
+      });
 }
 
 void DiskRepair::repair_superblock() {
@@ -215,6 +232,7 @@ void DiskRepair::finish_store_replacement(bool is_replaced) {
   if (!is_replaced) return;
   store_condition_ = StoreCondition::applying;
   has_failed_transfer_ = false;
+  scan_step_ = ScanStep::idle;
   resignation_count_ = 0;
   verifier_.handle_replaced_component(&VolumeDamage::store);
 }

@@ -78,7 +78,10 @@ class DiskRepair {
   // store has passed `last`, the end of this log.
   [[nodiscard]] bool may_extend_log(consensus::Position last) const;
   [[nodiscard]] bool has_intact_peer() const;
-  [[nodiscard]] bool is_unverified() const { return verifier_.is_unverified(); }
+  // Also while it is unknown whether a damaged store can be copied.
+  [[nodiscard]] bool is_unverified() const {
+    return verifier_.is_unverified() || scan_step_ == ScanStep::running;
+  }
   // Since the start, whether or not it was repaired.
   [[nodiscard]] bool has_found_damage() const { return has_found_damage_; }
   // The damage that is not repaired yet, or "".
@@ -90,6 +93,7 @@ class DiskRepair {
  private:
   enum class StoreCondition { applying, blocked, behind };
   enum class StoreStep { idle, choosing_source, copying };
+  enum class ScanStep { idle, running, complete };
   enum class LogStep { idle, running_task, trimming };
 
   struct Offer {
@@ -99,6 +103,7 @@ class DiskRepair {
   };
 
   void repair_superblock();
+  void scan_damaged_store();
   void repair_store(const consensus::Replica& replica, const StoreProgress& progress);
   [[nodiscard]] bool should_replace_store(const consensus::Replica& replica,
                                           consensus::LogIndex minimum_index);
@@ -123,6 +128,7 @@ class DiskRepair {
   StoreStep store_step_ = StoreStep::idle;
   std::string apply_error_;
   bool has_failed_transfer_ = false;
+  ScanStep scan_step_ = ScanStep::idle;
   TimePoint pause_time_;
   TimePoint next_attempt_time_;
   std::optional<consensus::MonitorId> last_provider_;

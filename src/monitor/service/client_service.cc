@@ -498,10 +498,14 @@ void ClientService::fill_proposal(std::string_view certificate_name, Request& re
     proposal.mutable_certificate_name()->assign(certificate_name);
 }
 
-// A trial shares the read lanes, so it must be cheap. A transaction that reads is limited by its turns.
 bool ClientService::needs_trial(const Change& write, std::size_t max_read_bytes) const {
-  return !write.has_passed_trial && max_read_bytes == 0 && client::is_key_write(write.request) &&
-         trial_end_times_.contains(get_certificate_name(write.client_name));
+  if (write.has_passed_trial || !client::is_key_write(write.request)) return false;
+  // Nothing could replace this store, so an entry that needs a damaged record would block all later ones.
+  if (replica_.get_membership().members.size() == 1 && replica_.get_status().base != consensus::Position{} &&
+      write.client_name != kExpiryClientName)
+    return true;
+  // A trial shares the read lanes, so it must be cheap. A transaction that reads is limited by its turns.
+  return max_read_bytes == 0 && trial_end_times_.contains(get_certificate_name(write.client_name));
 }
 
 void ClientService::handle_passed_trial(const PendingRead& read) {

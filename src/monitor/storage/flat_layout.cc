@@ -8,6 +8,7 @@
 #include "monitor/storage/checksummed_proto.h"
 #include "monitor/storage/list_directory.h"
 #include "monitor/storage/rocksdb_disk.h"
+#include "monitor/storage/rocksdb_file_checks.h"
 #include "monitor/storage/volume_directory.h"
 
 namespace seqlink::monitor {
@@ -94,6 +95,11 @@ Result<void> check_flat_disk_is_usable(const fs::path& data_directory, const std
                             .and_then([&](const proto::Superblock& superblock) -> Result<void> {
                               if (mode != OpenMode::read_only && superblock.is_first_volume())
                                 SEQLINK_RETURN_IF_ERROR(check_no_other_database(*disk, superblock));
+                              // The log of release 0.1.0 has no write IDs that would show a mix.
+                              if (superblock.version() < kFirstVersionWithDirectoryId &&
+                                  has_tables_of_several_databases(
+                                      data_directory / fmt::format("db-{}", superblock.store_database())))
+                                return make_mix_error("move this one away");
                               return check_log_matches_superblock(*disk, superblock);
                             });
   const bool is_damaged = !result && (result.error().code == ErrorCode::corrupt_data ||

@@ -7,9 +7,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 #include "common/crc32c.h"
 #include "common/result.h"
+#include "monitor/storage/list_directory.h"
 #include "monitor/storage/uncached_file.h"
 
 namespace seqlink::monitor {
@@ -194,6 +196,20 @@ Result<void> verify_current_file(const fs::path& path, const ReadPacer& pacer) {
     return make_error(ErrorCode::corrupt_data, path.string() + " names no MANIFEST");
   name->pop_back();
   return UncachedFile::open(path.parent_path() / *name, pacer).map([](const UncachedFile&) {});
+}
+
+bool has_tables_of_several_databases(const fs::path& directory) {
+  // RocksDB's ID in a table that a sync or a restore has loaded.
+  constexpr std::string_view kLoadedTableId = "SST Writer";
+  std::set<std::string> ids;
+  std::error_code error;
+  for (const auto& entry : list_directory(directory, error)) {
+    rocksdb::SstFileReader reader{rocksdb::Options()};
+    if (entry.path().extension() != ".sst" || !reader.Open(entry.path()).ok()) continue;
+    const std::string id = reader.GetTableProperties()->db_id;
+    if (!id.empty() && id != kLoadedTableId) ids.insert(id);
+  }
+  return ids.size() > 1;
 }
 
 }  // namespace seqlink::monitor

@@ -23,4 +23,7 @@ namespace seqlink::monitor {
 // The file CURRENT must name a MANIFEST that exists.
 [[nodiscard]] Result<void> verify_current_file(const std::filesystem::path& path, const ReadPacer& pacer);
 
+// Whether the readable table files in `directory` come from more than one database. It need not be open.
+[[nodiscard]] bool has_tables_of_several_databases(const std::filesystem::path& directory);
+
 }  // namespace seqlink::monitor

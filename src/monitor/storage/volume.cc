@@ -161,6 +161,16 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
   }
   auto opened = open_databases(disk, *superblock, mode, options);
   SEQLINK_RETURN_IF_ERROR(opened);
+  // The repair's writes show that the device works now. If it had only failed for a moment, nothing is lost.
+  if (mode != OpenMode::read_only && (*opened)->superblock_.loss() != superblock->loss() &&
+      open_databases(disk, *superblock, OpenMode::read_only, options)
+          .map([](const auto& again) { return again->initial_damage_.empty(); })
+          .value_or(false)) {
+    opened->reset();
+    SEQLINK_RETURN_IF_ERROR(resolve_unnamed_databases(disk, *superblock, /*is_superblock_lost=*/false));
+    opened = open_databases(disk, *superblock, mode, options);
+    SEQLINK_RETURN_IF_ERROR(opened);
+  }
   std::unique_ptr<Volume> volume = std::move(*opened);
   if (!stored && volume->initial_damage_.empty())
     volume->initial_damage_ = "the superblock is missing or damaged";

@@ -79,11 +79,10 @@ def test_copy_of_a_running_monitor_changes_nothing_after_its_kill(cluster, tmp_p
 
 
 # No disk that release 0.1.0 has written equals this mix: its store has the tables of two database IDs.
-@known_issue
 def test_disk_of_release_0_1_copied_over_another_is_refused(cluster, tmp_path):
     fixtures = extract_released_disks(tmp_path / "fixtures", "0.1.0")
     shutil.rmtree(cluster.data_directory)
     shutil.copytree(fixtures / "killed/monitor.0", cluster.data_directory)
     assert cluster.run_offline("dump").returncode == 0
     shutil.copytree(fixtures / "clean/monitor.1", cluster.data_directory, dirs_exist_ok=True)
-    check_promise(cluster.run_offline("dump").returncode != 0, "dump accepts the files of two disks")
+    assert "copied over another" in cluster.run_offline("dump").stderr

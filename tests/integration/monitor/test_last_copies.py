@@ -1,10 +1,10 @@
 """Beyond the fault budget, the last readable copy of a confirmed write stays on disk."""
 
+import os
 import shutil
 import signal
 
 import pytest
-from known_issues import check_promise, known_issue
 from processes import SEQLINK, run_program, wait_until
 from test_damaged_files import SEGMENT_PATTERN, SEQLINK_MONITOR, Cluster, flip_bit
 from volumes import remove_write_marker
@@ -139,14 +139,28 @@ def test_recover_refuses_to_start_from_a_disk_without_any_entry(process_group, t
     wait_until(lambda: "restore a backup" in cluster.run_command("status").stdout)
 
 
-@known_issue(reason="`dump` ends at the first damaged record")
-def test_known_issue_dump_prints_the_records_after_a_damaged_one(process_group, tmp_path):
+def test_dump_prints_the_records_after_a_damaged_one(process_group, tmp_path):
     cluster = Cluster(process_group, tmp_path / "cluster", 1)
     for key in ("before", "damaged", "following"):
         cluster.put_value(key, f"{key}-value" * 1000)
     cluster.stop_monitors()
     [path] = cluster.get_volume(0).glob("db-*/*.blob")
     flip_bit(path, path.read_bytes().index(b"damaged-value"))
+    result = cluster.run_offline(0, "dump")
+    assert result.returncode == 1
+    assert b"before-value".hex() in result.stdout
+    assert b"following-value".hex() in result.stdout
+
+
+def test_dump_skips_only_the_damaged_block_of_a_table(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", 1)
+    values = [os.urandom(1000).hex() for _ in range(40)]
+    for index, value in enumerate(values):
+        cluster.put_value(f"key/{index:02}", value)
+    cluster.stop_monitors()
+    [path] = cluster.get_volume(0).glob("db-*/*.sst")
+    flip_bit(path, path.read_bytes().index(values[20][1000:1016].encode()))
     output = cluster.run_offline(0, "dump").stdout
-    assert b"before-value".hex() in output
-    check_promise(b"following-value".hex() in output, "the dump lacks the intact key 'following'")
+    missing_indexes = [index for index, value in enumerate(values) if value.encode().hex() not in output]
+    assert 20 in missing_indexes
+    assert set(missing_indexes) < set(range(10, 30))

@@ -156,9 +156,9 @@ TEST_F(RunbookTest, BackupUnderLoadRestoresIntoANewCluster) {
              [&] { return get_monitor_status(name).applied_index >= version; });
   stop_process(name);
   const std::string backup_path = get_temporary_directory() / "backup";
-  const auto backup = unwrap_result(
-      deploy::run_program({deploy::get_sibling_program_path("seqlink-monitor"), "backup", "--data-directory",
-                           get_layout().get_data_directory(name), "--output", backup_path}));
+  const auto backup = unwrap_result(deploy::run_program(
+      {deploy::get_sibling_program_path("seqlink-monitor"), "backup", "--data-directory",
+       get_layout().get_data_directory(name), "--uncommitted=include", "--output", backup_path}));
   ASSERT_EQ(backup.exit_status, 0) << backup.standard_error;
   start_process(name);
   run_json({"status", "--wait", "60"});

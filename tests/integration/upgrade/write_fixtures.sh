@@ -48,7 +48,7 @@ seqlink cluster up daemon.0 daemon.1 >/dev/null
 seqlink cluster down daemon.0 daemon.1 >/dev/null
 seqlink daemon retire daemon.0 daemon.1 >/dev/null
 write_fixture clean TERM
-seqlink-monitor backup --data-directory cluster/monitor.0/data --output fixtures/store.backup
+seqlink-monitor backup --data-directory cluster/monitor.0/data --uncommitted include --output fixtures/store.backup
 start_monitors
 write_fixture killed KILL
 sed -n 's/^cluster_id = "\(.*\)"/\1/p' cluster/admin.0/seqlink.toml >fixtures/cluster_id

@@ -34,6 +34,7 @@ MonitorStatus convert_status(const client::proto::MonitorStatus& status) {
           .last_log_term = status.last_log_term(),
           .last_log_index = status.last_log_index(),
           .voter_names = {status.voter_names().begin(), status.voter_names().end()},
+          .is_disk_unverified = status.is_disk_unverified(),
           .disk_damage = status.disk_damage(),
           .is_store_behind_log = status.is_store_behind_log(),
           .archive_names = {status.archive_names().begin(), status.archive_names().end()},
@@ -155,7 +156,7 @@ class AdviceRun {
                                                 monitor::OpenMode::read_write)
                               .and_then([](const auto& volume) { return volume->get_log().read_metadata(); });
     if (!metadata || metadata->is_abstaining || !metadata->is_initialized || may_abstain_[id])
-      cluster_.checker.observe_start(id, Damage::empty);
+      cluster_.checker.observe_abstention(id);
     cluster_.restart_monitor(id);
     if (!cluster_.is_running(id) || erased_[id] || !metadata) return;
     if (get_node(id).get_replica().get_membership().members != Cluster::make_membership(members_).members)

@@ -88,6 +88,11 @@ class Checker {
   void observe_start(MonitorId id, Damage damage);
   void observe_step(MonitorId id, const consensus::ReplicaStatus& status, StoreSummary store,
                     const MemberSets& members, consensus::Generation generation = {});
+  // The disk keeps its data, but counts as empty in the fault budget.
+  void observe_abstention(MonitorId id) {
+    monitors_[id].damage = Damage::empty;
+    monitors_[id].proven_generation.reset();
+  }
   void observe_applied_command(consensus::Position position);
   void observe_reboot(MonitorId id) { monitors_[id].proven_generation.reset(); }
   void observe_retirement(MonitorId id) { monitors_[id].is_in_use = false; }

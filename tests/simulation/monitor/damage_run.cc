@@ -59,6 +59,14 @@ class DamageRun {
   monitor::MemoryDisk& get_disk(MonitorId id) { return workload_.get_process(id).get_disk(); }
   monitor::Node& get_node(MonitorId id) { return workload_.get_process(id).get_node(); }
 
+  bool has_discarded_entry(MonitorId id, monitor::DatabaseId log_id) {
+    const monitor::MemoryDiskImage image = get_disk(id).get_durable_image();
+    if (!image.databases.contains(log_id)) return false;
+    return std::ranges::any_of(
+        list_log_positions(image.databases.at(log_id)),
+        [this](consensus::Position position) { return !cluster_.checker.is_committed(position); });
+  }
+
   bool has_archive() {
     return std::ranges::any_of(ids_, [this](MonitorId id) {
       if (archive_keepers_[id]) return false;
@@ -67,8 +75,7 @@ class DamageRun {
       if (!superblock) return true;
       // A monitor cannot tell an entry that a leader has discarded from one that a rollback has lost.
       for (const monitor::proto::Archive& archive : superblock->archives()) {
-        if (archive.log_database() != 0 &&
-            !cluster_.checker.is_committed({{archive.last_term()}, {archive.last_index()}}))
+        if (has_discarded_entry(id, {archive.log_database()}))
           expected_count += 1 + static_cast<std::size_t>(archive.store_databases_size());
       }
       return get_disk(id).list_databases()->size() > expected_count;

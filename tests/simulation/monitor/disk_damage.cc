@@ -79,6 +79,19 @@ DiskCondition damage_disk(monitor::MemoryDisk& disk, Scheduler& random, bool is_
   return assess_image(image, log_id, store_id);
 }
 
+std::vector<consensus::Position> list_log_positions(const MemoryDiskImage::Contents& log) {
+  const consensus::LogMetadata metadata = monitor::decode_log_metadata(log.metadata).value();
+  std::vector<consensus::Position> positions;
+  for (LogIndex index = metadata.base.index.get_next(); index <= metadata.last_index;
+       index = index.get_next()) {
+    const std::string key = monitor::encode_integer(index.value);
+    if (!log.records.contains(key) || log.damaged_keys.contains(key)) continue;
+    std::string_view entry = log.records.at(key);
+    positions.push_back({{monitor::consume_integer<std::uint64_t>(entry).value()}, index});
+  }
+  return positions;
+}
+
 bool has_readable_copy(const MemoryDiskImage& image, std::string_view value, Databases databases,
                        const std::function<bool(consensus::Position)>& is_entry_counted) {
   return std::ranges::any_of(image.databases, [&](const auto& item) {

@@ -23,6 +23,10 @@ struct DiskCondition {
 [[nodiscard]] DiskCondition damage_disk(monitor::MemoryDisk& disk, Scheduler& random, bool is_damaged,
                                         const std::optional<monitor::MemoryDiskImage>& earlier_image);
 
+// Of the undamaged entries within the bounds of `log`.
+[[nodiscard]] std::vector<consensus::Position> list_log_positions(
+    const monitor::MemoryDiskImage::Contents& log);
+
 enum class Databases { stores, all };
 // Whether an undamaged record of a database that opens contains `value`. A log's record counts only if
 // `is_entry_counted`.

@@ -26,12 +26,15 @@ namespace {
 
 // The first page of this file cannot be read.
 std::atomic<ino_t> unreadable_inode = 0;
+// If set, that page is readable again once this path exists.
+std::atomic<const char*> healing_path = nullptr;
 
 }  // namespace
 
 // Replaces the C library's function, also for RocksDB.
 extern "C" ssize_t pread(int fd, void* buffer, std::size_t byte_count,
                          off_t offset) {  // NOLINT(readability-inconsistent-declaration-parameter-name)
+  if (healing_path != nullptr && ::access(healing_path, F_OK) == 0) unreadable_inode = 0;
   if (struct stat status{}; unreadable_inode != 0 && offset < 4096 && ::fstat(fd, &status) == 0 &&
                             status.st_ino == unreadable_inode) {
     errno = EIO;
@@ -366,6 +369,17 @@ TEST_F(BadSectorTest, UnreadableEndOfTheLogIsNoTornWrite) {
   EXPECT_TRUE(require_value(volume->get_log().read_metadata()).is_abstaining);
 }
 
+TEST_F(BadSectorTest, ReadErrorThatEndsDuringTheRepairLosesNothing) {
+  write_log_through(2);
+  make_unreadable(list_segments().back());
+  const fs::path copy_path = directory / "db-3";
+  healing_path = copy_path.c_str();
+  restart_volume();
+  healing_path = nullptr;
+  EXPECT_EQ(require_value(volume->get_log().read_metadata()), metadata);
+  EXPECT_EQ(require_value(disk->list_databases()).size(), 2);
+}
+
 TEST_F(BadSectorTest, StartReplacesAStoreWithAnUnreadableTable) {
   write_log_through(2, 2);
   flush_through(2);
@@ -418,9 +432,8 @@ class PowerLossBackupTest : public TemporaryDirectoryTest {
  protected:
   Result<std::uint64_t> back_up_after_power_loss(std::size_t id) {
     MemoryDisk disk(cluster.get_disk(id).get_durable_image());
-    return write_backup(disk, directory / "backup").map([](const BackupSummary& summary) {
-      return summary.state.applied.index.value;
-    });
+    return write_backup(disk, directory / "backup", ReplayLimit::whole_log)
+        .map([](const BackupSummary& summary) { return summary.state.applied.index.value; });
   }
 
   std::uint64_t get_applied_index(std::size_t id) {
@@ -455,6 +468,13 @@ TEST_F(PowerLossBackupTest, MostRecentExportOfAnyMajorityHoldsEveryConfirmedWrit
                        require_value(back_up_after_power_loss((id + 1) % 3))),
               get_applied_index(leader));
   }
+}
+
+TEST_F(PowerLossBackupTest, ExportOfOneVoterFailsUnlessTheOperatorAcceptsALoss) {
+  write_while_log_hangs(leader);
+  MemoryDisk disk(cluster.get_disk(leader).get_durable_image());
+  EXPECT_EQ(get_error_code(write_backup(disk, directory / "backup")), ErrorCode::outcome_unknown);
+  EXPECT_FALSE(fs::exists(directory / "backup"));
 }
 
 TEST_F(PowerLossBackupTest, LeaderHasACompleteBackupAfterACleanStop) {

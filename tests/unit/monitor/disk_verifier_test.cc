@@ -282,6 +282,14 @@ TEST_F(DamagedRecordTest, StoreOfAnEndedHistoryIsNotInstalled) {
   EXPECT_EQ(cluster.get_node(follower).get_counters().sync_count, 0);
 }
 
+TEST_F(DamagedRecordTest, LastStoreReportsAnUnreadableRecordBeforeARecoveryNeedsIt) {
+  for (const std::size_t id : {leader, other_follower}) cluster.start_monitor(id, MemoryDiskImage{});
+  damage_key(follower);
+  cluster.start_monitor(follower);
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.get_node(follower).get_status().has_unreadable_record());
+}
+
 TEST_F(DamagedRecordTest, ReinstateWorksOnOneMonitorAtATime) {
   for (const std::size_t id : {0, 1, 2}) damage_key(id);
   cluster.submit_request(leader, make_write(1, "key1", "new"));
@@ -398,18 +406,55 @@ TEST_F(OnlyMonitorDamageTest, DamagedRetryRecordsBlockNeitherTheirExpiryNorOther
   EXPECT_TRUE(execute_at_leader(make_write(1, "key2", "new")).is_applied());
 }
 
-TEST_F(OnlyMonitorDamageTest, KnownIssueWriteThatFirstMeetsTheDamageLeavesTheOtherKeysAvailable) {
+TEST_F(OnlyMonitorDamageTest, WriteThatFirstMeetsTheDamageLeavesTheOtherKeysAvailable) {
   damage_key(0);
-  cluster.submit_request(0, make_write(1, "key1", "new"));
+  EXPECT_EQ(execute_at_leader(make_write(1, "key1", "new")).code(), client::proto::STORE_ERROR);
+  EXPECT_TRUE(execute_at_leader(make_write(2, "key2", "new")).is_applied());
+}
+
+TEST_F(DamagedRecordTest, KnownIssueWriteThatFirstMeetsTheDamageOfAllLeavesTheOtherKeysAvailable) {
+  for (const std::size_t id : {0, 1, 2}) damage_key(id);
+  cluster.submit_request(leader, make_write(1, "key1", "new"));
   cluster.run_for(30s);
   ASSERT_FALSE(cluster.get_node(0).is_stopped());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_node(0).get_status().wait_reason(), ""), "applies no entry");
 }
 
+TEST(StoreRepairKnownIssueTest, OnlyMonitorKeepsTheEntryOfADamagedRecordInItsLog) {
+  NodeCluster cluster(1);
+  cluster.write_keys(1);
+  require_value(cluster.get_node(0).finish_writes());
+  cluster.get_disk(0).damage_record(kStoreId, make_store_key(Family::key_value, "key1"));
+  write_past_retained_log(cluster);
+  cluster.execute_request(0, make_get(1, "key1"));
+  cluster.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.execute_request(0, make_get(2, "key1")).entries_size(), 1),
+                          "entries_size");
+}
+
+TEST_F(DamagedRecordTest, KnownIssueMonitorWithAnUnconfirmedWriteRejoinsAfterARecovery) {
+  cluster.filter_packet = [](const auto&) { return false; };
+  cluster.submit_request(leader, make_write(1, "unconfirmed", "value"));
+  ASSERT_EQ(cluster.wait_for_response().code(), client::proto::OUTCOME_UNKNOWN);
+  cluster.stop_monitor(leader);
+  cluster.filter_packet = nullptr;
+  cluster.start_monitor(other_follower, MemoryDiskImage{});
+  cluster.run_for(3s);
+  force_recovery(cluster, {follower, other_follower});
+  cluster.wait_for_convergence();
+  cluster.start_monitor(leader);
+  cluster.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_node(leader).get_status().state(), "follower"), "failed");
+}
+
 TEST_F(OnlyMonitorDamageTest, ReinstateGivesUpOnlyTheWriteThatCannotBeApplied) {
   ASSERT_TRUE(execute_at_leader(make_write(1, "key2", "confirmed")).is_applied());
-  damage_key(0);
+  // The damage appears between the write's trial and its apply.
+  cluster.stalled_lanes = {{0, Lane::log}};
   cluster.submit_request(0, make_write(2, "key1", "new"));
+  cluster.run_for(100ms);
+  damage_key(0);
+  cluster.stalled_lanes.clear();
   cluster.run_for(1s);
   cluster.stop_monitor(0);
   require_value(reinstate_disk(cluster.get_disk(0)));
