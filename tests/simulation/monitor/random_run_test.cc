@@ -68,7 +68,9 @@ TEST_P(MonitorSeedTest, AdviceOfStatusIsSafeAndEndsTheOutage) {
   constexpr std::uint64_t kSeedCount = 25;
   set_log_level(LogLevel::error);
   Coverage total;
-  for (std::uint64_t seed = GetParam() * kSeedCount + 1; seed <= (GetParam() + 1) * kSeedCount; ++seed) {
+  // Few runs reinstate a disk, so a shard without one continues into the next shards' seeds.
+  for (std::uint64_t seed = GetParam() * kSeedCount + 1;
+       seed <= (GetParam() + (total.reinstate_count > 0 ? 1 : 8)) * kSeedCount; ++seed) {
     const RunResult result = run_advice_schedule(seed);
     ASSERT_EQ(result.violation, "") << "replay: monitor_simulator --subject advice --first-seed " << seed
                                     << " --seed-count 1 --trace";
