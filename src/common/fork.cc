@@ -96,6 +96,11 @@ void add_handler_registration() {
     handle_allocation_failure();
 }
 
+// `is_registered` has no guard that a child could inherit.
+void add_handler_registration_once(std::atomic<bool>& is_registered) {
+  if (!is_registered && !is_registered.exchange(true)) add_handler_registration();
+}
+
 // Never destroyed, because a global's destructor may close a descriptor.
 DescriptorRegistry& get_registry() {
   static DescriptorRegistry* const registry = [] {
@@ -114,8 +119,14 @@ void set_outer_fork_handlers(const ForkHandlers& handlers) { outer_handlers = &h
 
 void register_fork_handlers_at_first_use() {
   get_registry();  // The constructor of a global can precede register_fork_handlers.
-  static constinit std::atomic<bool> is_registered = false;  // Has no guard that a child could inherit.
-  if (!is_registered && !is_registered.exchange(true)) add_handler_registration();
+  static constinit std::atomic<bool> is_registered = false;
+  add_handler_registration_once(is_registered);
+}
+
+void register_fork_handlers_at_first_messenger() {
+  register_fork_handlers_at_first_use();
+  static constinit std::atomic<bool> is_registered = false;
+  add_handler_registration_once(is_registered);
 }
 
 StaticInitializationScope::StaticInitializationScope() {

@@ -7,6 +7,7 @@
 #include "common/client_id.h"
 #include "common/deadline.h"
 #include "common/fallback_memory.h"
+#include "common/fork_handlers.h"
 #include "common/log.h"
 #include "messenger/memory_fit.h"
 #include "messenger/probe_access.h"
@@ -101,6 +102,7 @@ bool is_in_child(const detail::Runtime& runtime) { return runtime.get_fork_detec
 
 Result<std::unique_ptr<Messenger>> Messenger::create(MessengerConfig config, Handlers handlers) try {
   if (!restore_memory_reserve() || !can_allocate_memory()) return make_allocation_error();
+  register_fork_handlers_at_first_messenger();
   std::ignore = is_log_level_enabled(LogLevel::debug);  // Creates the logger, which a FallbackScope must not.
   SEQLINK_RETURN_IF_ERROR(validate_config(config));
   SEQLINK_RETURN_IF_ERROR(detail::fit_limits_to_memory(config, detail::read_memory_limit()));

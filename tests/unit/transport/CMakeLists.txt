@@ -5,6 +5,6 @@ seqlink_add_test(handshake_test LABEL unit
                          openssl_fork_test.cc resumption_test.cc revocation_test.cc send_rate_test.cc socket_limits_test.cc tls_test.cc
                  LIBRARIES seqlink::transport OpenSSL::SSL)
 seqlink_add_test(fork_initialization_test LABEL unit SOURCES fork_initialization_test.cc
-                 LIBRARIES seqlink::transport OpenSSL::SSL)
+                 LIBRARIES seqlink::messenger seqlink::transport OpenSSL::SSL)
 target_link_options(fork_initialization_test PRIVATE
                     LINKER:--wrap=alloc_mb_mgr,--wrap=getenv,--wrap=pthread_atfork,--wrap=pthread_key_create)

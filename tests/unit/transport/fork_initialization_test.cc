@@ -11,6 +11,7 @@
 #include "common/fork.h"
 #include "common/fork_safe_static.h"
 #include "common/log.h"
+#include "seqlink/messenger.h"
 #include "support/messenger/forked_child.h"
 #include "transport/aes_gcm.h"
 #include "transport/openssl.h"
@@ -94,12 +95,21 @@ TEST(ForkInitializationTest, ChildHandlerFollowsThatOfTheApplication) {
   });
 }
 
-TEST(ForkInitializationKnownIssueTest, ChildHandlerFollowsOneThatWasRegisteredAfterALogCall) {
+TEST(ForkInitializationTest, ChildHandlerFollowsOneThatWasRegisteredAfterALogCall) {
   test::run_in_forked_child([] {
     static std::uint32_t observed_generation = 0;
     set_log_level(LogLevel::error);
     ASSERT_EQ(::pthread_atfork(nullptr, nullptr, [] { observed_generation = fork_generation; }), 0);
-    std::ignore = ForkDetector();
+    std::ignore = Messenger::create({}, {});
+    test::run_in_forked_child([] { EXPECT_EQ(observed_generation + 1, fork_generation); });
+  });
+}
+
+TEST(ForkInitializationKnownIssueTest, ChildHandlerFollowsOneThatWasRegisteredAfterTheFirstMessenger) {
+  test::run_in_forked_child([] {
+    static std::uint32_t observed_generation = 0;
+    std::ignore = Messenger::create({}, {});
+    ASSERT_EQ(::pthread_atfork(nullptr, nullptr, [] { observed_generation = fork_generation; }), 0);
     test::run_in_forked_child([] {
       EXPECT_NONFATAL_FAILURE(EXPECT_EQ(observed_generation + 1, fork_generation), "observed_generation");
     });
