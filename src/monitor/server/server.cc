@@ -15,6 +15,7 @@
 #include "monitor/server/lane_thread.h"
 #include "monitor/server/node_metrics.h"
 #include "monitor/server/peer_groups.h"
+#include "monitor/server/persistent_write_marker.h"
 #include "monitor/server/priority_mutex.h"
 #include "monitor/server/session_refusals.h"
 #include "monitor/server/successor_check.h"
@@ -84,6 +85,8 @@ class MessengerServer final : public Server, Environment {
       SEQLINK_LOG(warning, "every start counts as a reboot, because the write marker is unavailable: {}",
                   file.error().message);
     }
+    if (std::error_code error; !config_.process.path.empty())
+      persistent_write_marker_.emplace(owner, absolute(config_.process.path, error).parent_path());
     // The map's commands still fit when the clients' writes are at their limit.
     NodeConfig node_config = config_.node;
     node_config.consensus.max_pending_bytes += 2 * ClientService::kMaxPendingWriteBytes;
@@ -517,9 +520,12 @@ class MessengerServer final : public Server, Environment {
   std::string describe_session_refusal() override { return session_refusals_.describe_last_refusal(); }
 
   WriteMarker load_write_marker() override {
-    return write_marker_file_ ? write_marker_file_->get_initial_marker() : WriteMarker{};
+    const WriteMarker marker = write_marker_file_ ? write_marker_file_->get_initial_marker() : WriteMarker{};
+    return marker.write_id == 0 && persistent_write_marker_ ? persistent_write_marker_->get_initial_marker()
+                                                            : marker;
   }
   Result<void> store_write_marker(const WriteMarker& marker) override {
+    if (persistent_write_marker_) persistent_write_marker_->store_marker(marker);
     return write_marker_file_ ? write_marker_file_->store_marker(marker) : Result<void>{};
   }
 
@@ -628,6 +634,7 @@ class MessengerServer final : public Server, Environment {
   ServerConfig reloaded_config_ = config_;  // With the credentials and monitor addresses in use.
   std::random_device random_device_{"getentropy"};
   std::optional<WriteMarkerFile> write_marker_file_;
+  std::optional<PersistentWriteMarker> persistent_write_marker_;
   std::unique_ptr<Node> node_;
   std::unordered_map<std::string, Outbox> monitors_;
   ClientSessions clients_;

@@ -10,7 +10,7 @@ import subprocess
 import pytest
 from processes import SEQLINK, run_program, wait_until
 from test_disk_faults import SEQLINK_MONITOR, Cluster, needs_root
-from volumes import find_volume, list_write_markers, remove_write_marker
+from volumes import find_volume, list_write_markers, remove_write_marker, simulate_reboot
 
 
 @pytest.fixture
@@ -75,6 +75,58 @@ def test_voters_that_were_all_rolled_back_serve_only_after_a_recovery(process_gr
     run_program(SEQLINK, "monitor", "recover", "--yes", "-d", directory)
     assert run_program(SEQLINK, "kv", "get", "key", "--timeout=100", "-d", directory) == "old"
     assert put_value("later") > lost_version
+
+
+def test_rolled_back_directory_is_stale_after_a_reboot(cluster, tmp_path):
+    cluster.write_in_one_run("first")
+    shutil.copytree(cluster.data_directory, tmp_path / "copy")
+    cluster.write_in_one_run("second")
+    original_directory = cluster.data_directory.rename(tmp_path / "original")
+    (tmp_path / "copy").rename(cluster.data_directory)
+    simulate_reboot(cluster.data_directory)
+    assert_is_stale(cluster)
+
+    shutil.rmtree(cluster.data_directory)
+    original_directory.rename(cluster.data_directory)
+    simulate_reboot(cluster.data_directory)
+    cluster.assert_serves_keys(["first", "second"])
+
+
+def test_copy_of_a_running_monitor_is_stale_after_a_power_loss(cluster, tmp_path):
+    def read_persistent_index():
+        paths = list(cluster.data_directory.parent.glob("seqlink-write-marker-*"))
+        return int.from_bytes(paths[0].read_bytes()[-8:], "big") if paths else 0
+
+    cluster.start_monitor()
+    cluster.put_value("first")
+    shutil.copytree(cluster.data_directory, tmp_path / "copy")
+    index = cluster.run_json("kv", "put", "second", "value", "--timeout=100")["index"]
+    wait_until(lambda: read_persistent_index() >= index)
+    cluster.stop_monitor(signal.SIGKILL)
+    shutil.copytree(tmp_path / "copy", cluster.data_directory, dirs_exist_ok=True)
+    simulate_reboot(cluster.data_directory)
+    assert_is_stale(cluster)
+    accept_loss(cluster)
+    simulate_reboot(cluster.data_directory)
+    cluster.assert_serves_keys(["first"])
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_current_disk_serves_after_each_reboot(cluster, signal_number):
+    for key in ("a", "b", "c"):
+        cluster.write_in_one_run(key, signal_number=signal_number)
+        simulate_reboot(cluster.data_directory)
+    cluster.assert_serves_keys(["a", "b", "c"])
+
+
+def test_monitor_serves_if_the_persistent_marker_is_unusable(cluster):
+    cluster.write_in_one_run("first")
+    [path] = cluster.data_directory.parent.glob("seqlink-write-marker-*")
+    path.unlink()
+    path.symlink_to("missing/marker")
+    simulate_reboot(cluster.data_directory)
+    cluster.assert_serves_keys(["first"])
+    assert "can go undetected" in cluster.monitor.read_errors()
 
 
 def test_damaged_copy_is_stale_although_the_marker_has_no_last_index(cluster, tmp_path):

@@ -117,7 +117,9 @@ void ClusterTest::remove_write_marker(const std::string& name) {
   const std::string data_path = fs::canonical(layout_.get_data_directory(name)).string() + '\0';
   for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator("/dev/shm"), {})) {
     if (!path.filename().string().starts_with("seqlink-write-marker-")) continue;
-    if (read_file(path).value_or("").find(data_path) != std::string::npos) fs::remove(path);
+    if (read_file(path).value_or("").find(data_path) == std::string::npos) continue;
+    fs::remove(path);
+    fs::remove(layout_.get_data_directory(name).parent_path() / path.filename());
   }
 }
 

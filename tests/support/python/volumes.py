@@ -20,7 +20,14 @@ def list_write_markers(field: str) -> list[Path]:
     return paths
 
 
-def remove_write_marker(data_directory: Path) -> None:
+def simulate_reboot(data_directory: Path) -> None:
     """Has the effect of a reboot on the stopped monitor of data_directory."""
     for path in list_write_markers(str(data_directory.resolve())):
+        path.unlink()
+
+
+def remove_write_marker(data_directory: Path) -> None:
+    """Also removes the marker's persistent copy, as a rollback of the whole machine could."""
+    simulate_reboot(data_directory)
+    for path in data_directory.parent.glob("seqlink-write-marker-*"):
         path.unlink()

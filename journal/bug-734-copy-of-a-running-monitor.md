@@ -1,0 +1,14 @@
+# Bug 734: a copy of a running monitor overwrites its live files
+
+**Open, and narrowed.** It is a known issue of release 0.5.0.
+
+**Trigger.** A running monitor's directory is copied. The copy is merged back during that run, or after a kill and before the next start. It has the [live volume's name](volume-directories.md), so it replaces the open log segment.
+
+**Now.** The monitor notices the loss after a reboot too ([bug 733](bug-733-rollback-hidden-by-a-reboot.md)). It serves no key until its peers have supplied the writes, or an operator has accepted the loss.
+With one monitor, the later writes are still gone.
+
+**Why the writes cannot be kept at the cost of today's commit.** The copy can be taken at any time, and overwrites every path that existed then. So a confirmed write survives only under a path that did not exist before
+it, and each commit would have to create or rename a file, and sync its directory. That would not help against `rsync --delete`, which the monitor cannot tell from a deletion of its disk.
+In three alternating runs of 150 writes of 200 bytes on a loaded machine, the median took 0.40 to 0.55 ms with `fdatasync`, and 1.42 to 1.79 ms with a rename and a sync of the directory too. That was rejected.
+
+**Test.** `test_copy_of_a_running_monitor_changes_nothing_after_its_kill` stays the expected failure.
