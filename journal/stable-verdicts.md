@@ -50,6 +50,9 @@ The options that were not chosen were rejected on paper.
 
 Giving every stalled daemon those 2.5 s failed `FlappingDaemonStaysFlaggedForLongerEachTime`, because repeated pauses also stall a daemon. The reports must have lasted for 3 s, or precede the leader.
 
+After the fix of bug 672, a new leader flagged a small zone briefly in one seed. The first guess was that a greedy matching depends on the order of the reports. That is true, and the matching is
+now a maximum one, but the seed still failed. A neighbor's probe had added a bad path that no session uses. Those results now have their own list.
+
 The sweep also restarts the leader only from 12 s after the cut. Before the cut shows as `stalled`, the loss of its monitor can still flag a daemon whose paths to two hosts are cut.
 
 ## Costs

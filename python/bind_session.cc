@@ -139,6 +139,7 @@ void bind_session(py::module_& module) {
       .def_readonly("queued_messages", &SessionStatus::queued_messages)
       .def_readonly("queued_bytes", &SessionStatus::queued_bytes)
       .def_readonly("unwritten_messages", &SessionStatus::unwritten_messages)
+      .def_readonly("congestion_refusal_count", &SessionStatus::congestion_refusal_count)
       .def_readonly("deferred_messages", &SessionStatus::deferred_messages)
       .def_readonly("deferred_bytes", &SessionStatus::deferred_bytes)
       .def_readonly("inbox_bytes", &SessionStatus::inbox_bytes)

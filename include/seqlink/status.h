@@ -130,6 +130,9 @@ struct SessionStatus {
   // The same among the deliveries after which a worker has confirmed a later one of their channel.
   std::uint64_t overtaken_work_number = 0;
   std::uint64_t unwritten_messages = 0;  // The part of queued_messages that still waits for the connection.
+  // The messages that target_queueing_delay has refused while the queue waited for the connection, and not
+  // for the peer's application. Over all sessions with this peer.
+  std::uint64_t congestion_refusal_count = 0;
 };
 
 // A channel whose oldest received message has stayed the same, and unconfirmed, for 5 s or more.

@@ -82,6 +82,7 @@ class SessionStatus:
     queued_messages: int
     queued_bytes: int
     unwritten_messages: int
+    congestion_refusal_count: int
     deferred_messages: int
     deferred_bytes: int
     inbox_bytes: int

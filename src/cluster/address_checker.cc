@@ -90,6 +90,9 @@ void AddressChecker::handle_probe_result(const AddressProbe& probe, ProbeResult 
   // An answer from this host shows no route to another one.
   if (probe.purpose == ProbePurpose::same_host)
     return neighbor_checker_.record_result(probe, result, /*has_route=*/false);
+  if (probe.purpose == ProbePurpose::inquiry)
+    return inquiry_results_.push_back(
+        {probe.peer_name, result, reached_networks_.contains({probe.kind, probe.network, probe.host})});
   if (result == ProbeResult::reached || result == ProbeResult::other_name)
     reached_networks_.emplace(probe.kind, probe.network, probe.host);
   const bool has_route = reached_networks_.contains({probe.kind, probe.network, probe.host});

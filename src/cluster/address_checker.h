@@ -31,6 +31,12 @@ class AddressChecker {
     bool is_overdue = false;  // Its session's next frame is.
   };
 
+  struct InquiryResult {
+    std::string peer_name;
+    ProbeResult result = ProbeResult::reached;
+    bool has_route = false;
+  };
+
   // Drops the results of any other peer, and schedules the probes that are due. Call it once a status
   // interval.
   void set_peers(const std::vector<ObservedPeer>& peers, TimePoint now);
@@ -56,6 +62,10 @@ class AddressChecker {
   void handle_probe_result(const AddressProbe& probe, ProbeResult result);
   // The connect of a probe that has failed by its timeout has succeeded. That counts until the next result.
   void handle_late_connect(const AddressProbe& probe, TimePoint now);
+  [[nodiscard]] bool has_inquiry_results() const { return !inquiry_results_.empty(); }
+  [[nodiscard]] std::vector<InquiryResult> take_inquiry_results() {
+    return std::exchange(inquiry_results_, {});
+  }
   void clear_results() {
     targets_.clear();
     neighbor_checker_.clear_results();
@@ -86,6 +96,7 @@ class AddressChecker {
 
   std::map<TargetKey, Target> targets_;
   std::vector<AddressProbe> probes_;
+  std::vector<InquiryResult> inquiry_results_;
   NeighborChecker neighbor_checker_;
   ClosedSessionChecker closed_session_checker_;
   CrashChecker crash_checker_;

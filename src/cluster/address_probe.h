@@ -26,6 +26,7 @@ enum class ProbePurpose : std::uint8_t {
   same_host,       // NeighborChecker, for this daemon itself or a neighbor on its host.
   closed_session,  // ClosedSessionChecker
   crash,           // CrashChecker
+  inquiry,         // ProbeReporter
 };
 
 struct AddressProbe {
@@ -40,6 +41,7 @@ struct AddressProbe {
   // Of a neighbor's client address. A firewall may admit only some hosts there, so an answer from another
   // host does not show that this probe can succeed.
   std::string host;
+  Duration timeout = kProbeTimeout;
 };
 
 enum class ProbeResult : std::uint8_t {

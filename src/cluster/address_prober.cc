@@ -119,7 +119,8 @@ std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, c
   const int socket = running.socket.get();
   const AddressProbe& probe = running.probe;
   const Duration age = now - running.start_time;
-  if (probe.purpose == ProbePurpose::crash) poll_time_ = std::min(poll_time_, now + kMinPollDelay);
+  if (probe.purpose == ProbePurpose::crash || probe.purpose == ProbePurpose::inquiry)
+    poll_time_ = std::min(poll_time_, now + kMinPollDelay);
   if (age >= running.timeout && !running.is_answer_overdue) extend_timeout(running);
   if (running.has_sent_query) {
     if (const auto result = receive_answer(running, messenger)) return result;
@@ -161,7 +162,8 @@ void AddressProber::start_probes(AddressChecker& checker, TimePoint now) {
       continue;
     }
     transport::set_abortive_close(socket->get());  // Leaves no socket in TIME_WAIT.
-    probes_.push_back({std::move(probe), std::move(*socket), now});
+    const Duration timeout = probe.timeout;
+    probes_.push_back({std::move(probe), std::move(*socket), now, timeout});
   }
 }
 

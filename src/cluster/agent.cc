@@ -57,7 +57,10 @@ void Agent::handle_message(const std::string& monitor_name, const Message& messa
   if (event.changes) handle_map_changes(*event.changes, now);
   // A monitor ignores the close of a connection whose latest echo is old, and so would miss a crash.
   if (event.is_echo_outdated) next_status_time_ = now;
-  if (event.probe_message) probe_reporter_.handle_message(*event.probe_message, now);
+  if (event.probe_message) {
+    probe_reporter_.handle_message(*event.probe_message, now);
+    get_address_checker().add_probes(probe_reporter_.take_neighbor_probes());
+  }
   if (event.heartbeat) observer_.set_queried_daemons(*event.heartbeat);
   if (event.crash_queries && state_ == MemberState::up) {
     AddressChecker& checker = get_address_checker();
@@ -315,6 +318,11 @@ void Agent::handle_timeout(TimePoint now) {
   if (recovery_ && recovery_->has_reached_peers && recovery_->is_suspected && now >= next_status_time_)
     connection_wait_.start_after_outage(now);
   if (now >= connection_wait_.get_next_deadline()) continue_connection_wait(now);
+  for (const auto& [name, result, has_route] : get_address_checker().take_inquiry_results()) {
+    const map::MapEntry* entry = map_.find_entry(name);
+    if (has_route || (entry != nullptr && entry->host == config_.host))
+      probe_reporter_.handle_neighbor_result(name, result, now);
+  }
   if (now >= probe_reporter_.get_next_deadline()) send_probe_report(now);
   const bool is_repeat_due = poll_refusal_repeats(now);
   const bool is_urgent = now >= get_urgent_status_time();
@@ -332,6 +340,7 @@ void Agent::handle_timeout(TimePoint now) {
 }
 
 TimePoint Agent::get_next_deadline() const {
+  if (observer_.get_address_checker().has_inquiry_results()) return {};
   const TimePoint deadline =
       std::min({next_status_time_, get_urgent_status_time(), subscriber_.get_next_deadline(),
                 connection_wait_.get_next_deadline(), probe_reporter_.get_next_deadline(),

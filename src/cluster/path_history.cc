@@ -105,7 +105,8 @@ void PathHistory::record_session(const SessionStatus& session, const map::MapEnt
                                    (is_unconnected_ && !has_handshake && session.silence >= kMinDialWait);
   if (session.queued_messages == 0 || !is_confirmation_due) return;
   record_overdue_confirmation();
-  has_transmit_stall_ |= session.transmit_stall >= map::kKeepaliveInterval;
+  has_transmit_stall_ |=
+      (is_unconnected_ ? session.silence : session.transmit_stall) >= map::kKeepaliveInterval;
 }
 
 void PathHistory::record_path_state(Duration round_trip_time, bool has_timeout, TimePoint now) {

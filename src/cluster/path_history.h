@@ -57,7 +57,7 @@ class PathHistory {
   bool is_continued_ = false;  // The previous session ended for no reason that concerns an incarnation.
   bool is_unconnected_ = false;
   bool has_connected_ = false;
-  bool has_transmit_stall_ = false;  // Since the last confirmation.
+  bool has_transmit_stall_ = false;  // Or a long wait for a dial. Since the last confirmation.
   // As of the last record_session.
   std::uint64_t handshakes_ = 0;
   std::uint64_t messages_confirmed_ = 0;

@@ -126,8 +126,9 @@ PathFlags PeerObserver::find_faults(const PeerState& peer, const PathHistory& hi
           : settings.report_timeout;
   if (std::min(probe_age, evidence_age) >= silence_timeout) flags |= map::kSilent;
   if (std::min(data_age, evidence_age) >= settings.progress_timeout) flags |= map::kNoProgress;
-  if (std::min(std::max(session.confirmation_stall, history.get_unconfirmed_age()), evidence_age) >=
-      get_slow_timeout())
+  if (std::min(std::max({session.confirmation_stall, history.get_unconfirmed_age(),
+                         peer.refusals.get_refused_age(now)}),
+               evidence_age) >= get_slow_timeout())
     flags |= map::kSlow;
   if (session.connection.is_dial_refused && session.peer_incarnation == peer.entry->incarnation)
     flags |= map::kRefusing;
@@ -188,6 +189,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     const bool is_observed = peer.is_selected || (is_needed && ++added_count <= map::kObservedPeerCount);
     if (is_observed != session.is_closely_observed) changes.push_back({&entry, is_observed});
 
+    peer.refusals.record_session(session, now);
     peer.flags = find_faults(peer, history, now);
     record_confirmations(peer, now);
     if (peer.flags == 0 && now - peer.confirmation_time < map::kHeardThreshold &&

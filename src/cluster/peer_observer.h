@@ -9,6 +9,7 @@
 
 #include "cluster/address_checker.h"
 #include "cluster/path_history.h"
+#include "cluster/refusal_tracker.h"
 #include "map/daemon_map.h"
 #include "seqlink/status.h"
 
@@ -81,6 +82,7 @@ class PeerObserver {
     std::int64_t confirmed_messages = 0;
     std::int64_t confirmed_bytes = 0;
     TimePoint confirmation_time;  // When it last confirmed messages of several packets.
+    RefusalTracker refusals;
   };
 
   // Returns whether the set of peers has changed.

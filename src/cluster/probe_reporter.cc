@@ -18,6 +18,8 @@ constexpr Duration kMonitorTimeoutPerDaemon = std::chrono::microseconds(50);
 // A dial has several round trips, and can wait for its turn in both processes.
 constexpr Duration kMinDialTimeout = std::chrono::milliseconds(500);
 constexpr int kProbeTimeoutsPerDial = 2;
+// The leader asks again each second, for as long as the daemon is silent.
+constexpr Duration kNeighborResultLifetime = 2 * map::kStatusInterval;
 
 }  // namespace
 
@@ -29,6 +31,23 @@ void ProbeReporter::handle_message(const std::string& encoded, TimePoint now) {
   is_query_unanswered_ = true;
   check_time_ = now;
   for (const std::string& name : message.query().peer_names()) host_.probe_peer(name);
+  for (const std::string& name : message.query().neighbor_names()) {
+    if (!is_awaiting_verdict(name)) continue;
+    neighbor_probes_.push_back({.peer_name = name,
+                                .address = find_peer(name)->address,
+                                .purpose = ProbePurpose::inquiry,
+                                .timeout = std::chrono::milliseconds(message.query().neighbor_timeout_ms())});
+  }
+}
+
+// A refusal has its own, faster rule.
+void ProbeReporter::handle_neighbor_result(const std::string& name, ProbeResult result, TimePoint now) {
+  if (result == ProbeResult::failed || result == ProbeResult::no_answer) {
+    unanswered_neighbors_[name] = now + kNeighborResultLifetime;
+  } else {
+    unanswered_neighbors_.erase(name);
+  }
+  schedule_check(now);
 }
 
 void ProbeReporter::check_dials(const std::vector<SessionStatus>& sessions, TimePoint now) {
@@ -86,7 +105,7 @@ bool ProbeReporter::has_urgent_change(const std::set<std::string>& peers) const 
 }
 
 // The sessions of a daemon that has been down reconnect one by one, which says nothing about its peers.
-std::set<std::string> ProbeReporter::list_reportable_peers(const Witness& witness) {
+std::set<std::string> ProbeReporter::list_reportable_peers(const Witness& witness, TimePoint now) {
   std::set<std::string> peers = host_.list_unanswered_peers();
   peers.insert(undialable_peers_.begin(), undialable_peers_.end());
   if (witness.entry != nullptr &&
@@ -96,11 +115,17 @@ std::set<std::string> ProbeReporter::list_reportable_peers(const Witness& witnes
   std::erase_if(peers, [this](const std::string& name) {
     return find_peer(name) == nullptr || discarded_peers_.contains(name);
   });
+  std::erase_if(unanswered_neighbors_,
+                [&](const auto& item) { return now >= item.second || !is_awaiting_verdict(item.first); });
+  reported_neighbors_.clear();
+  for (const auto& [name, expiry] : unanswered_neighbors_) {
+    if (peers.insert(name).second) reported_neighbors_.insert(name);
+  }
   return peers;
 }
 
 void ProbeReporter::send_report(const Witness& witness, TimePoint now) {
-  std::set<std::string> peers = list_reportable_peers(witness);
+  std::set<std::string> peers = list_reportable_peers(witness, now);
   const bool is_flagged = witness.entry != nullptr && map::has_probe_flag(*witness.entry);
   const bool should_repeat = is_flagged || !peers.empty();
   const bool has_change = has_urgent_change(peers);
@@ -131,13 +156,16 @@ void ProbeReporter::send_current_report(const Witness& witness, bool is_urgent, 
     report.set_is_urgent(is_urgent);
     report.set_map_epoch(host_.get_map().get_epoch().value);
     report.set_timeout_ms(static_cast<std::uint32_t>(timeout / std::chrono::milliseconds(1)));
-    report.set_is_isolated(reported_peers_.size() > 1 && 3 * reported_peers_.size() > 2 * witness.peer_count);
+    const std::size_t unanswered_count = reported_peers_.size() - reported_neighbors_.size();
+    report.set_is_isolated(unanswered_count > 1 && 3 * unanswered_count > 2 * witness.peer_count);
     report.set_is_connecting(witness.is_connecting);
     report.mutable_latest_query()->set_term(query_term_);
     report.mutable_latest_query()->set_time_ns(query_time_ns_);
   }
   for (const std::string& name : reported_peers_) {
-    report.add_unanswered_peers(map::get_peer_key(name));
+    (reported_neighbors_.contains(name) ? report.mutable_unanswered_neighbors()
+                                        : report.mutable_unanswered_peers())
+        ->Add(map::get_peer_key(name));
     // The monitor may have failed together with that peer, and would then never send the verdict.
     const bool is_evidence = !report.is_isolated() || map::get_label(*find_peer(name), "zone") !=
                                                           map::get_label(*witness.entry, "zone");

@@ -3,9 +3,11 @@
 // one thread.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
+#include "cluster/address_probe.h"
 #include "cluster/map_subscriber.h"
 #include "seqlink/status.h"
 
@@ -25,6 +27,12 @@ class ProbeReporter {
 
   // Takes MapMessage::probe_message.
   void handle_message(const std::string& encoded, TimePoint now);
+  // Those that the leader has asked for. The owner passes on each result, unless it has no route to that
+  // daemon.
+  [[nodiscard]] std::vector<AddressProbe> take_neighbor_probes() {
+    return std::exchange(neighbor_probes_, {});
+  }
+  void handle_neighbor_result(const std::string& name, ProbeResult result, TimePoint now);
   // SubscriberHost::list_unanswered_peers may have changed.
   void handle_probe_result(TimePoint now) { schedule_check(now); }
   // Call it once a status interval. A session without a connection has no probes, so a message that has
@@ -45,7 +53,7 @@ class ProbeReporter {
   void send_current_report(const Witness& witness, bool is_urgent, TimePoint now);
   // Returns null unless the daemon is up, and the leader can flag it.
   [[nodiscard]] const map::MapEntry* find_peer(const std::string& name) const;
-  [[nodiscard]] std::set<std::string> list_reportable_peers(const Witness& witness);
+  [[nodiscard]] std::set<std::string> list_reportable_peers(const Witness& witness, TimePoint now);
   [[nodiscard]] bool is_awaiting_verdict(const std::string& name) const;
   [[nodiscard]] bool has_urgent_change(const std::set<std::string>& peers) const;
 
@@ -54,8 +62,11 @@ class ProbeReporter {
   std::uint64_t sequence_ = 0;
   std::set<std::string> reported_peers_;
   std::set<std::string> undialable_peers_;
-  MapEpoch state_epoch_;                   // Of the witness.
-  std::set<std::string> discarded_peers_;  // They have been unanswered since before that.
+  std::vector<AddressProbe> neighbor_probes_;
+  std::map<std::string, TimePoint> unanswered_neighbors_;  // With the expiry of that result.
+  std::set<std::string> reported_neighbors_;  // The part of reported_peers_ that only those show.
+  MapEpoch state_epoch_;                      // Of the witness.
+  std::set<std::string> discarded_peers_;     // They have been unanswered since before that.
   TimePoint check_time_ = TimePoint::max();
   TimePoint repeat_time_ = TimePoint::max();
   TimePoint last_change_time_;  // When a report last had an urgent change.

@@ -40,7 +40,8 @@ std::vector<Verdict> FailureDetector::evaluate_daemons(TimePoint now) {
     if (observation.entry->state == DaemonState::up) {
       verdict = check_up_daemon(index, evaluation);
     } else if (observation.entry->state == DaemonState::down) {
-      if (!evaluation.findings[index].blame) verdict = check_recovery(observation);
+      if (!evaluation.findings[index].blame)
+        verdict = check_recovery(observation, evaluation.graph.daemons[index]);
       if (!verdict) verdict = check_retirement(index, evaluation);
     }
     if (verdict) verdicts.push_back(std::move(*verdict));
@@ -255,18 +256,32 @@ std::optional<Verdict> FailureDetector::check_stall(Observation& observation, co
   return verdict;
 }
 
-std::optional<Verdict> FailureDetector::check_recovery(const Observation& observation) const {
+std::optional<Verdict> FailureDetector::check_recovery(const Observation& observation,
+                                                       const DaemonNode& daemon) const {
   const MapEntry& entry = *observation.entry;
   if (!is_suspected(entry) || entry.is_held || clock_ - resume_time_ < kReportCollectionTime)
     return std::nullopt;
   if (!has_current_status(observation) || observation.disconnect_time ||
       !observation.status->requests_mark_up)
     return std::nullopt;
-  return Verdict{.name = entry.name,
-                 .map_epoch = map_.get_epoch(),
-                 .state = DaemonState::up,
-                 .cause = entry.cause == StateCause::boot ? StateCause::boot : StateCause::recovery,
-                 .is_connecting = entry.supports_flags && observation.status->is_connecting};
+  Verdict verdict{.name = entry.name,
+                  .map_epoch = map_.get_epoch(),
+                  .state = DaemonState::up,
+                  .cause = entry.cause == StateCause::boot ? StateCause::boot : StateCause::recovery,
+                  .is_connecting = entry.supports_flags && observation.status->is_connecting};
+  // Its peers' timeouts restart with the mark-up, which must not end a stall that preceded the outage.
+  for (const std::string& name : observation.stalled_peers) {
+    const auto is_still_bad = [&](const Path& path) {
+      const MapEntry& peer = *observations_[path.peer].entry;
+      return (path.incoming & (kSilent | kNoProgress)) != 0 && peer.state == DaemonState::up &&
+             peer.name == name;
+    };
+    if (std::ranges::none_of(daemon.paths, is_still_bad)) continue;
+    verdict.stall_cause = StallCause::network;
+    verdict.stalled_peers.push_back(name);
+    verdict.evidence = fmt::format("its path to {} is still bad", name);
+  }
+  return verdict;
 }
 
 std::optional<Verdict> FailureDetector::check_retirement(DaemonIndex index, const Evaluation& evaluation) {

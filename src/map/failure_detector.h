@@ -162,6 +162,7 @@ class FailureDetector {
     Duration other_process_time =
         kNever;                    // Of the last status of another process with this name and address.
     CrashEvidence crash_evidence;  // With disconnect_time.
+    std::vector<std::string> stalled_peers;  // Those of `entry` when it last was up.
     StateTimers timers;
   };
 
@@ -215,7 +216,8 @@ class FailureDetector {
   [[nodiscard]] bool has_unreachable_address(const Observation& observation, const DaemonNode& daemon) const;
   [[nodiscard]] std::optional<Verdict> check_stall(Observation& observation, const DaemonNode& daemon,
                                                    const Finding& finding) const;
-  [[nodiscard]] std::optional<Verdict> check_recovery(const Observation& observation) const;
+  [[nodiscard]] std::optional<Verdict> check_recovery(const Observation& observation,
+                                                      const DaemonNode& daemon) const;
   [[nodiscard]] std::optional<Verdict> check_retirement(DaemonIndex index, const Evaluation& evaluation);
   [[nodiscard]] Verdict make_mark_down(const Observation& observation, const Blame& blame) const;
 

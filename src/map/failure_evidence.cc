@@ -82,6 +82,7 @@ void FailureDetector::update_observation(const MapEntry& entry) {
     observation.status.reset();
     observation.disconnect_time.reset();
   }
+  if (entry.state == DaemonState::up) observation.stalled_peers = entry.stalled_peers;
   observation.host =
       host_indexes_.try_emplace(entry.host, static_cast<HostIndex>(host_indexes_.size())).first->second;
   if (std::exchange(observation.address, entry.address) != entry.address)

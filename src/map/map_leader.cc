@@ -173,13 +173,10 @@ void MapLeader::add_flag_verdicts(const std::set<std::string_view>& admin_names,
   for (const FlagVerdict& verdict : unresponsive_detector_.get_verdicts()) {
     const std::string& name = verdict.entry->name;
     if (admin_names.contains(name) || proposal.changes.daemons.contains(name)) continue;
-    const MapEpoch epoch = map_.get_epoch().get_next();
     MapEntry entry = *verdict.entry;
-    entry.changed_epoch = epoch;
+    entry.changed_epoch = map_.get_epoch().get_next();
     set_unresponsive(
         entry, verdict.is_adverse() ? std::optional(UnresponsiveCause::unanswered_probes) : std::nullopt);
-    if (verdict.action == FlagVerdict::Action::mark_down)
-      entry = change_state(std::move(entry), DaemonState::down, StateCause::peer_reports, epoch);
     proposal.changes.daemons[name] = {std::move(entry), verdict.evidence};
     if (verdict.is_adverse()) proposal.flagged_entries.insert(verdict.entry);
   }

@@ -14,6 +14,9 @@ namespace {
 // Each witness counts with one period only, or those of a short stall would add up.
 constexpr Duration kResponseReportLifetime = kStatusInterval + 2 * kForwardInterval;
 constexpr std::uint64_t kMinResponseCount = 32;
+// A very slow daemon answers fewer in one period, so they add up once the evidence has lasted for this long.
+// A blocked handler cannot cause that, because its daemon's own report expires first.
+constexpr Duration kMinSparseEvidenceDuration = 2 * kResponseReportLifetime;
 // Each witness reports once in kStatusInterval. Few of them can agree by chance for one or two periods.
 constexpr int kMinReportCount = 8;
 // A daemon is busy if it handles this multiple of the median daemon's messages.
@@ -103,7 +106,13 @@ bool SlowDetector::is_only_busy(const Daemon& daemon, const Evidence& evidence,
 bool SlowDetector::is_slow(const Daemon& daemon, const Evidence& evidence, const Evaluation& evaluation) {
   return (evidence.has_several_hosts || (!evaluation.has_several_hosts && evidence.witness_count > 1)) &&
          3 * evidence.witness_count >= std::size_t{2} * daemon.report.requester_count() &&
-         evidence.response_count >= kMinResponseCount && !is_only_busy(daemon, evidence, evaluation);
+         !is_only_busy(daemon, evidence, evaluation);
+}
+
+bool SlowDetector::has_enough_responses(const Daemon& daemon, const Evidence& evidence, TimePoint now) {
+  return evidence.response_count >= kMinResponseCount ||
+         (now - daemon.evidence_start_time >= kMinSparseEvidenceDuration &&
+          daemon.total_response_count >= kMinResponseCount);
 }
 
 std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {
@@ -125,12 +134,18 @@ std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {
       daemon.evidence_duration.reset();
     } else if (!daemon.evidence_duration) {
       daemon.evidence_duration.emplace();
+      daemon.evidence_start_time = now;
+      daemon.total_response_count = 0;
     } else {
       const double weight = evidence->second.weight_sum / static_cast<double>(evidence->second.witness_count);
       *daemon.evidence_duration += std::chrono::duration_cast<Duration>(weight * elapsed);
+      daemon.total_response_count += static_cast<double>(std::max<std::uint64_t>(
+                                         evidence->second.response_count, evidence->second.witness_count)) *
+                                     std::chrono::duration<double>(elapsed) / kStatusInterval;
     }
     const bool is_proven =
-        has_evidence && *daemon.evidence_duration >= min_evidence_duration &&
+        has_evidence && has_enough_responses(daemon, evidence->second, now) &&
+        *daemon.evidence_duration >= min_evidence_duration &&
         (*daemon.evidence_duration + kStatusInterval) * static_cast<int>(evidence->second.witness_count) >=
             kMinReportCount * kStatusInterval;
     slow_count += is_proven || daemon.entry->is_slow ? 1 : 0;

@@ -45,7 +45,9 @@ class SlowDetector {
     TimePoint unavailable_time;  // Of the last evaluation at which it was so.
     // For how long the evidence has lasted without a gap, weighted by its strength.
     std::optional<Duration> evidence_duration;
-    bool was_slow = false;  // At the last evaluation.
+    TimePoint evidence_start_time;
+    double total_response_count = 0;  // Since then. An unanswered call counts once in each period.
+    bool was_slow = false;            // At the last evaluation.
     Duration flag_duration{};
     TimePoint flag_end_time;
   };
@@ -69,6 +71,8 @@ class SlowDetector {
                                          const Evaluation& evaluation);
   [[nodiscard]] static bool is_slow(const Daemon& daemon, const Evidence& evidence,
                                     const Evaluation& evaluation);
+  [[nodiscard]] static bool has_enough_responses(const Daemon& daemon, const Evidence& evidence,
+                                                 TimePoint now);
   static void follow_flag(Daemon& daemon, TimePoint now);
 
   const DaemonMap& map_;

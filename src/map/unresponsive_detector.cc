@@ -6,6 +6,7 @@
 
 #include "map/daemon_requests.h"
 #include "map/timing.h"
+#include "session/probe_timeout.h"
 
 namespace seqlink::map {
 namespace {
@@ -37,6 +38,14 @@ constexpr std::size_t kMaxAskedWitnessCount = 6;
 constexpr Duration kFlapInterval = std::chrono::seconds(60);
 constexpr Duration kMinFlapBackoff = std::chrono::seconds(1);
 constexpr Duration kMaxFlapBackoff = std::chrono::seconds(8);
+
+// Bounds the search for neighbors if most daemons are unavailable, or on one host.
+constexpr std::size_t kMaxPredecessorCount = 64;
+
+// A daemon that sends no requests keeps its initial timeout, which says nothing about the network.
+bool is_measured(Duration probe_timeout) {
+  return probe_timeout > Duration::zero() && probe_timeout != session::ProbeTimeout::kInitialTimeout;
+}
 
 bool may_be_flagged(const MapEntry& entry) { return is_available(entry) && entry.supports_flags; }
 
@@ -138,13 +147,19 @@ void UnresponsiveDetector::record_report(const proto::ProbeReport& message, Time
     report.answer_delay = now - query;
   }
   std::vector<DaemonIndex> peers;
-  for (const std::uint64_t key : message.unanswered_peers()) {
-    // A report made before the peer's latest boot or mark-up is about an earlier failure.
-    const std::optional<DaemonIndex> peer = peer_keys_.find_index(key);
-    if (peer && daemons_[*peer].entry->state_epoch <= report.map_epoch) peers.push_back(*peer);
-  }
-  std::ranges::sort(peers);
-  set_unanswered_peers(*index, std::move(peers), report.is_isolated);
+  const auto add_peers = [&](const auto& keys) {
+    for (const std::uint64_t key : keys) {
+      // A report made before the peer's latest boot or mark-up is about an earlier failure.
+      const std::optional<DaemonIndex> peer = peer_keys_.find_index(key);
+      if (peer && daemons_[*peer].entry->state_epoch <= report.map_epoch) peers.push_back(*peer);
+    }
+    std::ranges::sort(peers);
+  };
+  add_peers(message.unanswered_peers());
+  std::vector<DaemonIndex> session_peers = peers;
+  add_peers(message.unanswered_neighbors());
+  if (report.is_isolated) peers.clear();
+  set_unanswered_peers(*index, std::move(peers), std::move(session_peers));
 }
 
 void UnresponsiveDetector::record_client_suspect(std::uint64_t peer_key) {
@@ -155,9 +170,9 @@ void UnresponsiveDetector::record_client_suspect(std::uint64_t peer_key) {
 }
 
 void UnresponsiveDetector::set_unanswered_peers(DaemonIndex reporter_index, std::vector<DaemonIndex> peers,
-                                                bool is_isolated) {
+                                                std::vector<DaemonIndex> session_peers) {
   Report& report = daemons_[reporter_index].report;
-  report.isolated_peers = is_isolated ? std::exchange(peers, {}) : std::vector<DaemonIndex>();
+  report.session_peers = std::move(session_peers);
   std::vector<DaemonIndex>& previous_peers = report.unanswered_peers;
   for (const DaemonIndex peer : previous_peers) {
     if (!std::ranges::binary_search(peers, peer)) daemons_[peer].reporters.erase(reporter_index);
@@ -166,7 +181,7 @@ void UnresponsiveDetector::set_unanswered_peers(DaemonIndex reporter_index, std:
     if (!std::ranges::binary_search(previous_peers, peer)) daemons_[peer].reporters.insert(reporter_index);
     if (may_be_flagged(*daemons_[peer].entry) && is_witness(reporter_index)) suspects_.insert(peer);
   }
-  if (peers.empty() && report.isolated_peers.empty()) {
+  if (peers.empty() && report.session_peers.empty()) {
     reporters_.erase(reporter_index);
   } else {
     reporters_.insert(reporter_index);
@@ -180,16 +195,25 @@ void UnresponsiveDetector::expire_reports() {
   }
 }
 
+// A daemon with few peers may have none that waits for it, so a late status opens its inquiry.
+void UnresponsiveDetector::suspect_unobserved_daemons() {
+  for (DaemonIndex index = 0; index < daemons_.size(); ++index) {
+    const Daemon& daemon = daemons_[index];
+    if (clock_ - daemon.status_time >= kAttributionTime && daemon.status != nullptr &&
+        daemon.status->peer_host_count() < kRequiredHostCount)
+      suspects_.insert(index);
+  }
+}
+
 // The first reports come from the witnesses that have seen the least of the network's delays.
 void UnresponsiveDetector::update_median_timeout() {
   if (clock_ - median_timeout_time_ < kEvaluationInterval) return;
   median_timeout_time_ = clock_;
   std::vector<Duration> timeouts;
   for (const Daemon& daemon : daemons_) {
-    if (daemon.probe_timeout > Duration::zero() && daemon.host != nullptr)
-      timeouts.push_back(daemon.probe_timeout);
+    if (is_measured(daemon.probe_timeout) && daemon.host != nullptr) timeouts.push_back(daemon.probe_timeout);
   }
-  if (timeouts.empty()) return;
+  if (timeouts.empty()) timeouts.push_back(session::ProbeTimeout::kInitialTimeout);
   const auto median = timeouts.begin() + (std::ssize(timeouts) - 1) / 2;
   std::ranges::nth_element(timeouts, median);
   median_timeout_ = *median;
@@ -265,14 +289,32 @@ void UnresponsiveDetector::ask_witnesses(DaemonIndex index, Inquiry& inquiry) {
   }
   if (clock_ - inquiry.start_time < kMinAnswerTimeout || std::exchange(inquiry.has_requested_probes, true))
     return;
-  if (daemons_[index].status == nullptr) return;
   std::vector<DaemonIndex> witnesses = inquiry.asked_witnesses;
-  visit_path_reports(*daemons_[index].status, [&](std::uint64_t peer_key, PathFlags flags) {
-    const std::optional<DaemonIndex> peer = peer_keys_.find_index(peer_key);
-    if (peer && (flags & ~kGoodFlags) == 0 && witnesses.size() < kMaxAskedWitnessCount &&
-        add_witness(witnesses, *peer, index))
-      queries_[*peer].push_back(index);
-  });
+  std::size_t prompt_count = witnesses.size();
+  if (daemons_[index].status != nullptr) {
+    visit_path_reports(*daemons_[index].status, [&](std::uint64_t peer_key, PathFlags flags) {
+      const std::optional<DaemonIndex> peer = peer_keys_.find_index(peer_key);
+      if (!peer || (flags & ~kGoodFlags) != 0 || witnesses.size() >= kMaxAskedWitnessCount ||
+          !add_witness(witnesses, *peer, index))
+        return;
+      queries_[*peer].peers.push_back(index);
+      prompt_count += daemons_[*peer].probe_timeout <= kMaxOwnTimeoutMultiple * median_timeout_ ? 1 : 0;
+    });
+  }
+  if (prompt_count < count_required_witnesses(daemons_[index])) ask_neighbors(index, inquiry.asked_witnesses);
+}
+
+// Its predecessors on the ring probe its address regularly, so they have a route to it.
+void UnresponsiveDetector::ask_neighbors(DaemonIndex index, std::vector<DaemonIndex> witnesses) {
+  const std::span<const DaemonRow> rows = map_.get_table().get_rows();
+  const std::size_t row_index = map_.get_table().find_index(daemons_[index].entry->name);
+  const std::size_t max_count = witnesses.size() + kNeighborHostCount;
+  for (std::size_t distance = 1;
+       distance < std::min(rows.size(), kMaxPredecessorCount) && witnesses.size() < max_count; ++distance) {
+    const auto neighbor =
+        peer_keys_.find_index(get_peer_key(rows[(row_index + rows.size() - distance) % rows.size()].name));
+    if (neighbor && add_witness(witnesses, *neighbor, index)) queries_[*neighbor].neighbors.push_back(index);
+  }
 }
 
 void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquiry, Findings& findings) const {
@@ -342,7 +384,7 @@ std::vector<DaemonPair> UnresponsiveDetector::list_working_paths() const {
     return daemon.zone != nullptr && clock_ - daemon.status_time < kAttributionTime;
   };
   const auto is_unanswered = [this](DaemonIndex index, DaemonIndex peer) {
-    return std::ranges::binary_search(daemons_[index].report.get_listed_peers(), peer);
+    return std::ranges::binary_search(daemons_[index].report.session_peers, peer);
   };
   std::vector<DaemonPair> paths;
   for (DaemonIndex index = 0; index < daemons_.size(); ++index) {
@@ -365,7 +407,7 @@ void UnresponsiveDetector::check_zone_links() {
   };
   std::vector<DaemonPair> bad_paths;
   for (const DaemonIndex index : reporters_) {
-    for (const DaemonIndex peer : daemons_[index].report.get_listed_peers()) {
+    for (const DaemonIndex peer : daemons_[index].report.session_peers) {
       if (is_reporting(index) && is_reporting(peer)) bad_paths.push_back({index, peer});
     }
   }
@@ -383,7 +425,7 @@ void UnresponsiveDetector::check_zone_links() {
   zone_cuts_ =
       zone_links_.find_cuts({members, bad_paths, working_paths},
                             kAttributionTime + std::max(kEvaluationInterval, median_timeout_), clock_);
-  for (const auto& [index, peer] : zone_links_.get_refuting_paths()) queries_[index].push_back(peer);
+  for (const auto& [index, peer] : zone_links_.get_refuting_paths()) queries_[index].peers.push_back(peer);
 }
 
 bool UnresponsiveDetector::is_running(const Daemon& daemon) const {
@@ -436,6 +478,7 @@ void UnresponsiveDetector::evaluate_daemons(TimePoint now) {
   if (clock_ >= periodic_check_time_) {
     periodic_check_time_ = clock_ + kEvaluationInterval;
     expire_reports();
+    suspect_unobserved_daemons();
     check_zone_links();
   }
   open_inquiries();
@@ -469,13 +512,17 @@ void UnresponsiveDetector::evaluate_daemons(TimePoint now) {
 
 proto::ProbeQueryBatch UnresponsiveDetector::take_queries() {
   proto::ProbeQueryBatch batch;
-  for (const auto& [index, peers] : std::exchange(queries_, {})) {
+  for (const auto& [index, targets] : std::exchange(queries_, {})) {
     proto::ProbeQueryBatch::Entry& entry = *batch.add_entries();
     entry.set_daemon_name(daemons_[index].entry->name);
     proto::ProbeQuery& query = *entry.mutable_query();
     query.mutable_time()->set_term(term_);
     query.mutable_time()->set_time_ns(last_evaluation_time_.time_since_epoch().count());
-    for (const DaemonIndex peer : peers) query.add_peer_names(daemons_[peer].entry->name);
+    for (const DaemonIndex peer : targets.peers) query.add_peer_names(daemons_[peer].entry->name);
+    for (const DaemonIndex neighbor : targets.neighbors)
+      query.add_neighbor_names(daemons_[neighbor].entry->name);
+    if (!targets.neighbors.empty())
+      query.set_neighbor_timeout_ms(static_cast<std::uint32_t>(median_timeout_ / milliseconds(1)));
   }
   return batch;
 }

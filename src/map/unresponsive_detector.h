@@ -2,7 +2,7 @@
 //
 // 1. A witness reports that a daemon leaves its probe unanswered. That opens an inquiry: the leader asks the
 //    witness, the daemon and the rest of its host for a report.
-// 2. If the daemon stays silent, the leader also has some of its peers probe it.
+// 2. If the daemon stays silent, the leader also has some of its peers probe it, or else its neighbors.
 // 3. It is flagged once witnesses on several hosts have answered and still report it, and it has had several
 //    times as long for its own answer. A host or rack of which most is reported, and none answers, is flagged
 //    whole.
@@ -28,7 +28,7 @@
 namespace seqlink::map {
 
 struct FlagVerdict {
-  enum class Action { set_flag, clear_flag, mark_down };
+  enum class Action { set_flag, clear_flag };
 
   [[nodiscard]] bool is_adverse() const { return action != Action::clear_flag; }
 
@@ -74,15 +74,12 @@ class UnresponsiveDetector {
     MapEpoch map_epoch;
     bool is_isolated = false;
     bool is_connecting = false;
-    std::vector<DaemonIndex> unanswered_peers;  // Sorted. Empty if it is isolated.
-    std::vector<DaemonIndex> isolated_peers;    // That list of an isolated daemon.
+    // Both are sorted.
+    std::vector<DaemonIndex> unanswered_peers;  // With its neighbors. Empty if it is isolated.
+    std::vector<DaemonIndex> session_peers;     // Without its neighbors, and also if it is isolated.
     Duration arrival_time = kNever;
     TimePoint latest_query;  // The latest one that it has answered.
     Duration answer_delay{};
-
-    [[nodiscard]] const std::vector<DaemonIndex>& get_listed_peers() const {
-      return is_isolated ? isolated_peers : unanswered_peers;
-    }
   };
 
   struct Inquiry {
@@ -112,6 +109,12 @@ class UnresponsiveDetector {
     Duration min_flag_duration{};
   };
 
+  // What one daemon should probe.
+  struct Query {
+    std::vector<DaemonIndex> peers;
+    std::vector<DaemonIndex> neighbors;
+  };
+
   // What the inquiries have found in one evaluation.
   struct Findings {
     std::map<DaemonIndex, std::string> evidence;        // Against each daemon that should be flagged.
@@ -123,10 +126,11 @@ class UnresponsiveDetector {
   void follow_entry(DaemonIndex index);
   void follow_flag(DaemonIndex index);
   void set_unanswered_peers(DaemonIndex reporter_index, std::vector<DaemonIndex> peers,
-                            bool is_isolated = false);
+                            std::vector<DaemonIndex> session_peers = {});
   [[nodiscard]] std::optional<DaemonIndex> find_process(std::string_view name, std::uint64_t incarnation,
                                                         std::uint64_t boot_nonce);
   void expire_reports();
+  void suspect_unobserved_daemons();
   void update_median_timeout();
 
   [[nodiscard]] bool is_witness(DaemonIndex index) const { return is_available(*daemons_[index].entry); }
@@ -143,6 +147,7 @@ class UnresponsiveDetector {
   // Returns false when the inquiry has ended.
   [[nodiscard]] bool continue_inquiry(DaemonIndex index, Inquiry& inquiry);
   void ask_witnesses(DaemonIndex index, Inquiry& inquiry);
+  void ask_neighbors(DaemonIndex index, std::vector<DaemonIndex> witnesses);
   void judge_daemon(DaemonIndex index, const Inquiry& inquiry, Findings& findings) const;
   void judge_domain(const Domain& domain, Duration answer_timeout, Findings& findings) const;
   [[nodiscard]] std::vector<DaemonPair> list_working_paths() const;
@@ -176,7 +181,7 @@ class UnresponsiveDetector {
   Duration median_timeout_{};
   Duration median_timeout_time_ = kNever;
   std::map<DaemonIndex, Inquiry> inquiries_;
-  std::map<DaemonIndex, std::vector<DaemonIndex>> queries_;  // The peers that each daemon should probe.
+  std::map<DaemonIndex, Query> queries_;
   std::vector<FlagVerdict> verdicts_;
 };
 

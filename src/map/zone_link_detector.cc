@@ -1,5 +1,9 @@
 #include "map/zone_link_detector.h"
 
+#include <functional>
+#include <ranges>
+#include <set>
+
 #include "map/daemon_requests.h"
 #include "map/vertex_cover.h"
 
@@ -31,6 +35,33 @@ struct Link {
 
 using ZoneNames = std::pair<std::string_view, std::string_view>;  // Sorted.
 
+// Returns the second ends of the largest set of `paths` without a common end, or of one that is larger than
+// `sufficient_count`. A greedy set alone would depend on the order of the reports.
+std::vector<DaemonIndex> match_paths(const std::vector<DaemonPair>& paths, std::size_t sufficient_count) {
+  std::map<DaemonIndex, std::vector<DaemonIndex>> second_ends;
+  for (const auto& [first, second] : paths) second_ends[first].push_back(second);
+  std::map<DaemonIndex, DaemonIndex> matches;  // By second end.
+  std::set<DaemonIndex> visited_ends;          // Since the last change of `matches`.
+  // Kuhn's search for an augmenting path.
+  const std::function<bool(DaemonIndex)> try_match = [&](DaemonIndex first) {
+    const std::vector<DaemonIndex>& ends = second_ends.at(first);
+    auto end = std::ranges::find_if(ends, [&](DaemonIndex second) { return !matches.contains(second); });
+    if (end == ends.end()) {
+      end = std::ranges::find_if(ends, [&](DaemonIndex second) {
+        return visited_ends.insert(second).second && try_match(matches.at(second));
+      });
+    }
+    if (end != ends.end()) matches[*end] = first;
+    return end != ends.end();
+  };
+  for (const auto& [first, ends] : second_ends) {
+    if (matches.size() > sufficient_count) break;
+    if (try_match(first)) visited_ends.clear();
+  }
+  const auto matched_ends = std::views::keys(matches);
+  return {matched_ends.begin(), matched_ends.end()};
+}
+
 // The state of one call of find_cuts.
 class LinkSearch {
  public:
@@ -44,9 +75,6 @@ class LinkSearch {
 
  private:
   [[nodiscard]] Link make_link(const ZoneNames& names) const;
-  // Returns the second ends of a maximal set of `paths` without a common end, or an end in `is_excluded`.
-  [[nodiscard]] static std::vector<DaemonIndex> match_paths(const std::vector<DaemonPair>& paths,
-                                                            std::vector<bool> is_excluded);
   [[nodiscard]] bool has_common_domain(const Link& link, std::size_t end_index) const;
 
   const ZoneLinkDetector::Evidence& evidence_;
@@ -90,17 +118,6 @@ Link LinkSearch::make_link(const ZoneNames& names) const {
   return link;
 }
 
-std::vector<DaemonIndex> LinkSearch::match_paths(const std::vector<DaemonPair>& paths,
-                                                 std::vector<bool> is_excluded) {
-  std::vector<DaemonIndex> ends;
-  for (const auto& [first, second] : paths) {
-    if (is_excluded[first] || is_excluded[second]) continue;
-    is_excluded[first] = is_excluded[second] = true;
-    ends.push_back(second);
-  }
-  return ends;
-}
-
 std::map<ZoneNames, Link> LinkSearch::list_suspected_links() const {
   std::map<ZoneNames, Link> links;
   for (DaemonPair path : evidence_.bad_paths) {
@@ -112,11 +129,10 @@ std::map<ZoneNames, Link> LinkSearch::list_suspected_links() const {
     if (zones_by_daemon_[path[0]] != link.yielding_zone) std::swap(path[0], path[1]);
     link.bad_paths.push_back(path);
   }
-  for (auto& [names, link] : links)
-    link.witnesses = match_paths(link.bad_paths, std::vector<bool>(evidence_.daemons.size()));
+  for (auto& [names, link] : links) link.witnesses = match_paths(link.bad_paths, link.get_smaller_size() / 2);
   std::erase_if(links, [this](const auto& item) {
     const Link& link = item.second;
-    // Two maximal matchings of the same paths can differ by a factor of 2, which must not end a verdict.
+    // The gap keeps a zone near the threshold from alternating.
     return (link.has_yielded() ? 4 : 2) * link.witnesses.size() <= link.get_smaller_size() ||
            2 * link.yielding_zone->running_daemons.size() > running_count_;
   });
@@ -146,7 +162,10 @@ bool LinkSearch::is_explained_by_daemons(const ZoneNames& names, const Link& lin
     neighbors[path[1]].push_back(path[0]);
   }
   remove_duplicate_edges(neighbors);
-  return 2 * match_paths(link.bad_paths, find_vertex_cover(neighbors)).size() <= link.get_smaller_size() ||
+  const std::vector<bool> is_faulty = find_vertex_cover(neighbors);
+  std::vector<DaemonPair> paths = link.bad_paths;
+  std::erase_if(paths, [&](const DaemonPair& path) { return is_faulty[path[0]] || is_faulty[path[1]]; });
+  return 2 * match_paths(paths, link.get_smaller_size() / 2).size() <= link.get_smaller_size() ||
          has_common_domain(link, 0) || has_common_domain(link, 1);
 }
 

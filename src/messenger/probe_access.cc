@@ -28,7 +28,7 @@ std::vector<session::PeerResponseSample> ProbeAccess::take_response_samples(Mess
   visit_links(*messenger.runtime_->get_links(), [&](PeerLink& link) {
     if (get_certificate_name(link.get_name()) != link.get_name()) return;
     const session::ResponseSample sample = link.take_response_sample();
-    if (sample.response_count > 0 || sample.has_answered_peer) samples.push_back({sample, link.get_name()});
+    if (sample.has_time() || sample.has_answered_peer) samples.push_back({sample, link.get_name()});
   });
   return samples;
 }

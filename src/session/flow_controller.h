@@ -123,6 +123,11 @@ class FlowController {
   void update_probe(TimePoint now);
   // Precondition: the connection is streaming.
   void return_unused_credit(TimePoint now);
+  // While memory is short, no reply is produced for a client that may be dead.
+  [[nodiscard]] bool is_client_suspended() const {
+    return context_.is_peer_client && !get_condition().is_responsive() &&
+           context_.settings.send_budget->is_short();
+  }
 
  private:
   [[nodiscard]] const flow::PeerCondition& get_condition() const { return liveness_.get_condition(); }
@@ -130,11 +135,6 @@ class FlowController {
   [[nodiscard]] bool is_gate_open(Channel channel) const {
     flow::DeferralGate& gate = context_.settings.send_budget->get_deferral_gate();
     return !gate.is_closed(channel) || !gate.wait_if_closed(channel, gate_ticket_, context_.host);
-  }
-  // While memory is short, no reply is produced for a client that may be dead.
-  [[nodiscard]] bool is_client_suspended() const {
-    return context_.is_peer_client && !get_condition().is_responsive() &&
-           context_.settings.send_budget->is_short();
   }
   [[nodiscard]] bool try_acquire_client_turn(const SessionState& session, const ChannelState& channel) const;
   void release_ticket(Channel channel, std::uint64_t ticket, ReleasedBy released_by);

@@ -156,6 +156,7 @@ Duration LivenessTracker::handle_tick(TimePoint now) {
   update_silence(now);
   update_send_progress(now);
   check_writes(now);
+  count_congestion_refusals();
   if (is_silent_) record_outage(now);
   return elapsed;
 }
@@ -195,6 +196,7 @@ bool LivenessTracker::is_connection_failing() const {
 
 void LivenessTracker::add_status(TimePoint now, SessionStatus& status) const {
   status.is_closely_observed = is_closely_observed_;
+  status.congestion_refusal_count = congestion_refusal_count_;
   status.silence = std::max(Duration::zero(), now - last_heard_at_);
   if (probe_started_at_ > last_heard_at_)
     status.unanswered_probe_age = std::max(Duration::zero(), now - probe_started_at_);
@@ -273,6 +275,23 @@ void LivenessTracker::update_send_progress(TimePoint now) {
   }
   connection_.send_position = position;
   connection_.send_position_at = now;
+}
+
+// Admission keeps the queue so short that all of it can be in the socket.
+void LivenessTracker::count_congestion_refusals() {
+  const std::uint64_t total_count = context_.counters.overload_refusal_count;
+  const std::uint64_t new_count = total_count - std::exchange(overload_refusal_count_, total_count);
+  if (new_count == 0 || !is_streaming()) return;
+  std::size_t queued_bytes = 0;
+  bool has_credited_message = false;
+  for (const ChannelState& channel : context_.session->channels) {
+    queued_bytes += channel.sender.get_account().get_used_bytes();
+    has_credited_message |= channel.sender.has_credited_message();
+  }
+  const SendPosition position = context_.host.get_send_position();
+  if (position.has_backlog() &&
+      (has_credited_message || 2 * (position.written_bytes - position.acked_bytes) >= queued_bytes))
+    congestion_refusal_count_ += new_count;
 }
 
 // With the idle interval, a tick for each and the dial's delay, this time is within P3's 10 s.

@@ -174,6 +174,7 @@ class LivenessTracker {
   void update_send_progress(TimePoint now);
   void schedule_write_check(TimePoint now);
   void check_writes(TimePoint now);
+  void count_congestion_refusals();
   // Returns for how long the peer has received none of the message bytes on the active connection.
   [[nodiscard]] Duration update_data_stall(TimePoint now);
   void write_keepalive(wire::FrameWriter& writer);
@@ -184,8 +185,10 @@ class LivenessTracker {
   bool needs_observation_ = false;  // This side requests keepalives while the session is idle.
   bool is_silent_ = false;
   bool checks_writes_ = false;
-  bool has_probe_ = false;       // condition_.unanswered_time is running.
-  bool has_first_ping_ = false;  // Since stop_probing.
+  bool has_probe_ = false;                    // condition_.unanswered_time is running.
+  bool has_first_ping_ = false;               // Since stop_probing.
+  std::uint64_t overload_refusal_count_ = 0;  // As of the last tick.
+  std::uint64_t congestion_refusal_count_ = 0;
   PeerProbe peer_probe_{context_};
   TimePoint last_heard_at_;
   TimePoint waiting_since_ = TimePoint::max();  // The maximum unless is_waiting_for_peer().

@@ -16,10 +16,10 @@ void PeerProbe::stop_timer() {
   if (state_ != State::idle) timers_->stop_timer(timer_);
 }
 
-void PeerProbe::start_wait(TimePoint now) {
+void PeerProbe::start_wait(bool is_plain, TimePoint now) {
   if (!try_start_timer(is_one_way_ ? ProbeTimers::Kind::one_way_wait : ProbeTimers::Kind::wait, now)) return;
   state_ = State::waiting;
-  if (timed_request_ != 0) return;
+  if (!is_plain || timed_request_ != 0) return;
   timed_request_ = context_.counters.messages_accepted;
   timed_request_time_ = now;
 }
@@ -30,6 +30,13 @@ void PeerProbe::record_messages(TimePoint now) {
   timed_request_ = 0;
   sample_.min_response_time = std::min(sample_.min_response_time, now - timed_request_time_);
   ++sample_.response_count;
+}
+
+ResponseSample PeerProbe::take_response_sample() {
+  const ResponseSample plain_sample = std::exchange(sample_, {});
+  ResponseSample sample = call_timer_.take_sample(context_.host.get_time()).value_or(plain_sample);
+  sample.has_answered_peer = plain_sample.has_answered_peer;
+  return sample;
 }
 
 void PeerProbe::start_ping(TimePoint now) {
@@ -44,6 +51,7 @@ void PeerProbe::handle_expiry(TimePoint now) {
   stop_timer();
   state_ = State::unanswered;
   timed_request_ = 0;  // An outage is no slowness.
+  call_timer_.cancel_timing();
   timers_->get_results().set_unanswered(context_.peer_name, true);
 }
 
@@ -58,6 +66,7 @@ void PeerProbe::handle_answer(TimePoint now) {
 
 void PeerProbe::end_connection() {
   timed_request_ = 0;
+  call_timer_.cancel_timing();
   if (state_ != State::unanswered) reset_state();
 }
 

@@ -1,9 +1,10 @@
 // Finds out within a fraction of a second that a peer has stopped answering. A message that gets no frame in
 // return is followed by a Ping, which the peer's library threads answer whatever its handlers do. If that
 // stays unanswered, the peer is listed in the ProbeResults until its next frame, or the end of the session.
-// It also times one request at a time. Guarded like its Peer.
+// It also times one call, and one plain request, at a time. Guarded like its Peer.
 #pragma once
 
+#include "session/call_timer.h"
 #include "session/message_balance.h"
 #include "session/peer_context.h"
 #include "session/probe_timers.h"
@@ -18,14 +19,19 @@ class PeerProbe {
   PeerProbe& operator=(const PeerProbe&) = delete;
   ~PeerProbe() { stop_timer(); }
 
-  void record_received_message() { ++new_message_count_; }
+  void record_received_message(CallTag tag, TimePoint now) {
+    ++new_message_count_;
+    if (is_reply_tag(tag)) call_timer_.record_reply(tag, now);
+  }
   // A fragment of `message` is being written.
   void record_sent_message(const Message& message, TimePoint now) {
     const bool is_ahead = balance_.record_send(context_.counters.messages_accepted, now);
+    if (is_request_tag(message.call_tag) && state_ != State::unanswered)
+      call_timer_.record_request(message.call_tag, now);
     if (is_plain_tag(message.call_tag) ? !is_ahead : is_reply_tag(message.call_tag)) {
       sample_.has_answered_peer = true;
     } else if (state_ == State::idle) {
-      start_wait(now);
+      start_wait(is_plain_tag(message.call_tag), now);
     }
   }
   // Sends a Ping at once, unless one is unanswered. Precondition: the connection is streaming.
@@ -49,14 +55,14 @@ class PeerProbe {
   }
 
   // Covers the time since the last call.
-  [[nodiscard]] ResponseSample take_response_sample() { return std::exchange(sample_, {}); }
+  [[nodiscard]] ResponseSample take_response_sample();
 
  private:
   // The timeout runs in ping_unwritten too, because a failed peer's socket can be full.
   enum class State : std::uint8_t { idle, waiting, ping_unwritten, ping_written, unanswered };
 
   void record_messages(TimePoint now);
-  void start_wait(TimePoint now);
+  void start_wait(bool is_plain, TimePoint now);
   void handle_answer(TimePoint now);
   // Returns false if this peer is not probed.
   [[nodiscard]] bool try_start_timer(ProbeTimers::Kind kind, TimePoint now);
@@ -67,7 +73,8 @@ class PeerProbe {
   TimePoint wait_start_time_;
   ProbeTimers::Timer timer_;
   MessageBalance balance_;
-  ResponseSample sample_;
+  CallTimer call_timer_;
+  ResponseSample sample_;            // Of plain messages.
   std::uint64_t timed_request_ = 0;  // The count of sent messages with the one that is being timed, or 0.
   TimePoint timed_request_time_;
   std::uint32_t new_message_count_ = 0;  // In the current record.

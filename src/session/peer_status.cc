@@ -47,6 +47,7 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
                               (context_.session ? context_.session->get_unconfirmed_count() : 0);
   status.messages_delivered = context_.counters.messages_delivered;
   status.handshakes = context_.counters.handshakes;
+  const bool is_client_suspended = !session.reset_reason && flow_.is_client_suspended();
   status.deferred_messages = session.get_deferred_count();
   status.queued_messages = session.get_unconfirmed_count();
   for (const ChannelState& channel : session.channels) {
@@ -58,7 +59,9 @@ SessionStatus Peer::get_status(const SessionState& session, TimePoint now) const
     status.inbox_bytes += channel.receiver.get_account().get_used_bytes();
     status.unconfirmed_age = std::max(status.unconfirmed_age, channel.get_unconfirmed_age(now));
     status.confirmation_stall = std::max(status.confirmation_stall, channel.get_confirmation_stall(now));
-    add_delivery_status(channel, now, status);
+    // A suspended client's requests wait for that client, and not for this process.
+    if (!is_client_suspended || channel.receiver.get_held_count() > 0 || channel.receiver.is_paused())
+      add_delivery_status(channel, now, status);
     if (!session.reset_reason && connections_.is_streaming())
       status.send_credit_bytes += channel.sender.get_credit_bytes();
   }

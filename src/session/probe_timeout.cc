@@ -17,6 +17,8 @@ constexpr Duration kPeriod = std::chrono::seconds(10);
 // The delays of the slowest peers count as at most this.
 constexpr Duration kMaxOutlierDelay = std::chrono::milliseconds(500);
 constexpr std::size_t kPeersPerOutlier = 10;
+// The daemons of one host pause together. A majority of the peers are never outliers.
+constexpr std::size_t kMinOutlierCount = 3;
 // The limit on Pings allows few samples, and most of many peers are clients, which get no Ping.
 constexpr std::size_t kMaxOutlierCount = 16;
 
@@ -50,7 +52,8 @@ void ProbeTimeout::record_delay(const std::string& peer_name, Duration delay, st
 
 // Returns the longest delay of any peer but the outliers, and at least kMaxOutlierDelay.
 Duration ProbeTimeout::find_common_long_delay(std::size_t peer_count) const {
-  const std::size_t outlier_count = std::min(peer_count / kPeersPerOutlier, kMaxOutlierCount);
+  const std::size_t outlier_count =
+      std::min(std::clamp(peer_count / kPeersPerOutlier, kMinOutlierCount, kMaxOutlierCount), peer_count / 2);
   if (long_delays_.size() <= outlier_count) return kMaxOutlierDelay;
   std::vector<Duration> delays;
   delays.reserve(long_delays_.size());

@@ -109,7 +109,7 @@ Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early
     receiver.record_arrival(now);
     if (epoch_data != nullptr) context_.update_epoch_wait(receiver.get_epoch_wait());
     ++context_.session->received_fragment_count;  // Not after a failure: the count shows progress.
-    liveness_.get_peer_probe().record_received_message();
+    liveness_.get_peer_probe().record_received_message({data->call_tag}, now);
     return {};
   }
   if (const auto* ack = std::get_if<wire::Ack>(&frame)) {

@@ -3,7 +3,6 @@
 import sys
 import time
 
-import known_issues
 import pytest
 from host_network import (
     Network,
@@ -77,7 +76,7 @@ def start_mesh_with_slow_link(messenger_toml=""):
     )
 
 
-def check_link_that_carries_part_of_its_load():
+def check_link_that_carries_part_of_its_load_without_admission():
     start_mesh_with_slow_link("target_queueing_delay_s = 0")
     poll_until(lambda: list_states() == ["stalled", "up", "up", "up"])
     for peer in (1, 2, 3):
@@ -86,13 +85,13 @@ def check_link_that_carries_part_of_its_load():
         assert sessions[0]["unconfirmed_age_ms"] > 3000
 
 
-def detect_slow_link_with_admission():
+def check_link_that_carries_part_of_its_load():
     start_mesh_with_slow_link()
+    poll_until(lambda: list_states() == ["stalled", "up", "up", "up"])
     # A flow can also stall briefly by chance, in a series of retransmission timeouts.
-    for delay_s in (25, 5, 5):
-        time.sleep(delay_s)
-        states = list_states()
-        known_issues.check_promise(states[0] == "stalled", f"the states are {states}")
+    for _ in range(2):
+        time.sleep(5)
+        assert list_states()[0] == "stalled"
 
 
 SCENARIOS = {name: function for name, function in globals().items() if name.startswith("check_")}
@@ -103,10 +102,5 @@ def test_map_follows_fault(scenario_name, tmp_path):
     run_isolated(__file__, tmp_path, scenario_name)
 
 
-@known_issues.known_issue
-def test_known_issue_slow_link_shows_although_admission_refuses_its_excess_load(tmp_path):
-    run_isolated(__file__, tmp_path, detect_slow_link_with_admission.__name__)
-
-
 if __name__ == "__main__":
-    known_issues.run_scenario(globals()[sys.argv[1]])
+    SCENARIOS[sys.argv[1]]()

@@ -56,6 +56,28 @@ TEST_P(ClusterScenarioTest, TwoHostsThatCannotReachEachOtherAreStalledByName) {
   world->require_convergence();
 }
 
+TEST_P(ClusterScenarioTest, CutPairStaysUnhealthyThroughTheOutageOfOneEnd) {
+  start_cluster({.host_count = 5, .daemons_per_host = 1});
+  world->cut_hosts_apart(0, 1, 1min);
+  world->run_for(kUnhealthyBound);
+  world->pause_daemon(1, 12s);
+  EXPECT_FALSE(world->run_until([&] { return world->is_healthy(); }, 40s));
+  EXPECT_EQ(world->count_changes(StateCause::recovery), 1);
+  world->run_for(5s);
+  world->require_convergence();
+}
+
+// Seed 8008354. The peer's own messages arrive once the dials work.
+TEST_P(ClusterScenarioTest, WaitForADialAddsToALaterFaultOfLargePackets) {
+  create_world({.host_count = 2, .daemons_per_host = 1});
+  world->get_slot(0).close_timeout = 7s;
+  world->add_host_fault({0, PathFault::dropped_dials}, 9s);
+  world->add_host_fault({0, PathFault::large_packets, Direction::outgoing}, 1min);
+  world->start_all_daemons();
+  world->run_for(kUnhealthyBound - 1s);
+  EXPECT_THAT(list_stalled_daemons(), testing::Contains(0));
+}
+
 TEST_P(ClusterScenarioTest, HostWithASlowLinkIsStalledAlthoughItsMessagesProgress) {
   start_cluster({.host_count = 5, .daemons_per_host = 1});
   world->add_host_fault({0, PathFault::bandwidth, Direction::incoming}, 1min);

@@ -159,7 +159,7 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
                                        session.epochs_after_refusals.contains(body.update().epoch()),
                                    "{} got an update from epoch {} at epoch {}", slot_.name,
                                    body.update().base_epoch(), map_.get_epoch().value);
-    heartbeat_time_ = now;
+    if (is_reachable) heartbeat_time_ = now;
     agent_.handle_message(monitor.name, session.to_daemon.front(), get_local_time());
     session.to_daemon.pop_front();
   }

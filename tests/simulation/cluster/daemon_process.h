@@ -50,6 +50,7 @@ struct DaemonSlot {
   std::uint64_t constant_backlog_count = 0;
   TimePoint backlog_end_time;
   Duration slow_response_time = 20ms;  // It is 1 ms otherwise.
+  bool has_unbounded_queue = false;    // While it is slow, its callers know only the age of their calls.
   bool is_slowness_on_path = false;    // Then its own requests take that long too.
   // Each counts overlapping faults.
   int slowness_count = 0;       // Its answers take slow_response_time.
@@ -94,9 +95,8 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] Duration get_message_wait(std::size_t peer_index) const;
   // Whether a connect succeeds. The listener may still not answer.
   [[nodiscard]] bool can_open_connection(std::size_t peer_index, bool is_client_address) const;
-  [[nodiscard]] bool is_waiting_for_dial(std::size_t peer_index) const {
-    return peers_[peer_index].remote == nullptr && has_traffic(peer_index);
-  }
+  // The daemons for which a message has waited long for a dial, or whose address fails the leader's inquiry.
+  [[nodiscard]] std::vector<std::size_t> list_undialable_daemons() const;
   [[nodiscard]] bool is_observing(std::size_t peer_index) const { return peers_[peer_index].is_observed; }
   [[nodiscard]] bool has_reached_network(bool is_client_network) const {
     return reached_kinds_.contains(is_client_network ? AddressKind::client : AddressKind::peer);
@@ -109,7 +109,7 @@ class DaemonProcess final : public AgentHost {
     const auto found = neighbor_client_hosts_.find(host);
     return found != neighbor_client_hosts_.end() && found->second;
   }
-  // Whether a monitor has answered its latest statuses.
+  // Whether a monitor has answered its latest statuses. What it sends over a one-way path is no answer.
   [[nodiscard]] bool has_monitor_contact() const {
     return environment_.get_time() - heartbeat_time_ < 1500ms;
   }

@@ -135,7 +135,7 @@ void DaemonProcess::run_probes() {
       reached_kinds_.insert(probe.kind);
     }
     Duration delay =
-        result == ProbeResult::failed || result == ProbeResult::no_answer ? kProbeTimeout : kStep;
+        result == ProbeResult::failed || result == ProbeResult::no_answer ? probe.timeout : kStep;
     if (result == ProbeResult::no_answer && probe.purpose == ProbePurpose::observed_peer)
       delay = kAnswerTimeout;
     probe_results_.emplace(running_time_ + delay, std::pair(probe, result));
@@ -180,6 +180,22 @@ std::set<std::string> DaemonProcess::list_unanswered_peers() const {
   return names;
 }
 
+std::vector<std::size_t> DaemonProcess::list_undialable_daemons() const {
+  constexpr Duration kMinDialWait = 500ms;
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    const Peer& peer = peers_[index];
+    if (peer.is_open && peer.remote == nullptr && has_traffic(index) && peer.connection_count > 0 &&
+        get_local_time() - peer.disconnect_time >= kMinDialWait)
+      indexes.push_back(index);
+  }
+  for (const auto& [time, item] : probe_results_) {
+    if (item.first.purpose == ProbePurpose::inquiry && item.second != ProbeResult::reached)
+      indexes.push_back(parse_name_index(item.first.peer_name));
+  }
+  return indexes;
+}
+
 void DaemonProcess::set_unanswered(Peer& peer, bool is_unanswered) {
   if (!is_unanswered) peer.ping_time.reset();
   if (std::exchange(peer.is_unanswered, is_unanswered) != is_unanswered)
@@ -206,9 +222,10 @@ void DaemonProcess::run_peer_probe(std::size_t peer_index, bool can_answer) {
     sample.has_answered_peer = peer.remote->has_traffic(slot_.index);
     peer.delivered_count += sample.has_answered_peer || has_traffic(peer_index) ? slot_.load_factor : 0;
     if (!has_traffic(peer_index)) return;
-    sample.response_count += static_cast<std::uint32_t>(slot_.load_factor);
     const DaemonSlot& slot =
         slot_.is_slowness_on_path && slot_.slowness_count > 0 ? slot_ : slots_[peer_index];
+    if (slot.slowness_count == 0 || !slot.has_unbounded_queue)
+      sample.response_count += static_cast<std::uint32_t>(slot_.load_factor);
     sample.min_response_time =
         std::min<Duration>(sample.min_response_time, slot.slowness_count > 0 ? slot.slow_response_time : 1ms);
   } else if (running_time_ - peer.ping_time.value_or(running_time_) >= slot_.probe_timeout) {

@@ -282,6 +282,11 @@ TEST_P(ClusterSimulationTest, KeepsSafetyAndLivenessUnderRandomFaults) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, ClusterSimulationTest, testing::Range<std::uint64_t>(0, kShardCount));
 
+TEST(ClusterSimulationRegressionTest, SeedsThatFailedInRelease050Pass) {
+  for (const std::uint64_t seed : {8007542, 8008354})
+    EXPECT_EQ(RandomRun(seed).run_faults().get_environment().get_violation(), std::nullopt) << seed;
+}
+
 TEST(ClusterSimulationDeterminismTest, OneSeedGivesOneHistory) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     RandomRun first(seed);

@@ -10,7 +10,7 @@ constexpr Duration kSlowBound = 3s;
 
 class SlowDaemonTest : public ClusterScenarioTest {
  protected:
-  void start_settled_cluster(Topology topology = {}) {
+  void start_settled_cluster(const Topology& topology = {}) {
     start_cluster(topology);
     world->run_for(map::kMaxReconnectTime);
   }
@@ -51,6 +51,15 @@ TEST_P(SlowDaemonTest, TwoWitnessesMustAgreeForSeveralSeconds) {
   start_settled_cluster({.host_count = 3, .daemons_per_host = 1});
   for (const std::size_t index : make_indexes(3)) world->get_slot(index).load_factor = 2;
   world->slow_down_daemon(0, 3s);
+  EXPECT_FALSE(wait_until_slow(true, 10s));
+  world->slow_down_daemon(0, 10s);
+  EXPECT_TRUE(wait_until_slow(true, kSlowBound + 3s));
+}
+
+TEST_P(SlowDaemonTest, DaemonThatAnswersHardlyAnyCallIsFlaggedUnlessThatEndsSoon) {
+  start_settled_cluster();
+  world->get_slot(0).has_unbounded_queue = true;
+  world->slow_down_daemon(0, 2s);
   EXPECT_FALSE(wait_until_slow(true, 10s));
   world->slow_down_daemon(0, 10s);
   EXPECT_TRUE(wait_until_slow(true, kSlowBound + 3s));

@@ -4,6 +4,7 @@
 
 #include "map/path_report.h"
 #include "map/probes.pb.h"
+#include "session/probe_timeout.h"
 #include "simulation/cluster/scenario_fixture.h"
 
 namespace seqlink::cluster::simulation {
@@ -96,6 +97,44 @@ TEST_P(UnresponsiveTest, OneReportMakesTheLeaderAskFurtherWitnesses) {
   world->run_for(10s);
   world->pause_daemon(0, 3s);
   EXPECT_TRUE(wait_until_flag(0, true));
+}
+
+TEST_P(UnresponsiveTest, NeighborsAreWitnessesAgainstADaemonWithOnePeerOrNone) {
+  for (const std::size_t host_count : {1, 3}) {
+    for (const bool has_peer : {true, false}) {
+      SCOPED_TRACE(fmt::format("{} hosts, has_peer {}", host_count, has_peer));
+      create_world({.host_count = host_count, .daemons_per_host = 3 / host_count, .peer_percent = 0});
+      if (has_peer) {
+        world->get_slot(0).peer_indexes = {1};
+        world->get_slot(1).peer_indexes = {0};
+      }
+      world->start_all_daemons();
+      world->run_for(10s);
+      world->pause_daemon(1, 4s);
+      EXPECT_TRUE(wait_until_flag(1, true, has_peer ? kFlagBound : 3s));
+      EXPECT_TRUE(wait_until_flag(1, false, 4s + kFlagBound));
+      ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
+    }
+  }
+}
+
+TEST_P(UnresponsiveTest, DaemonWithoutPeersThatAnswersItsNeighborsIsNotFlagged) {
+  start_cluster({.peer_percent = 0});
+  world->cut_host(0, Scope::monitors, 20s);
+  world->run_for(20s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+}
+
+TEST_P(UnresponsiveTest, InitialTimeoutsOfIdleDaemonsDoNotDelayTheFlagForTheOnlyCaller) {
+  create_world({.daemons_per_host = 1});
+  for (std::size_t index = 1; index < 5; ++index) {
+    world->get_slot(index).idle_peer_indexes = {0, 1, 2, 3, 4};
+    world->get_slot(index).probe_timeout = session::ProbeTimeout::kInitialTimeout;
+  }
+  world->start_all_daemons();
+  world->run_for(10s);
+  world->pause_daemon(1, 3s);
+  EXPECT_TRUE(wait_until_flag(1, true, session::ProbeTimeout::kInitialTimeout + 200ms));
 }
 
 TEST_P(UnresponsiveTest, ReportOfAClientFlagsOnlyADaemonThatFailsTheProbesOfOtherDaemons) {

@@ -62,6 +62,7 @@ void World::run_step() {
   if (!monitors_.can_commit()) no_quorum_time_ = environment_.get_time();
   const auto& history = monitors_.get_history();
   for (; checked_epoch_ + 1 < history.size(); ++checked_epoch_) {
+    record_flag_evidence();
     check_flags(history[checked_epoch_], history[checked_epoch_ + 1]);
     for (const auto& [name, entry] : history[checked_epoch_ + 1].get_entries()) {
       if (entry.state_epoch.value > checked_epoch_)

@@ -25,9 +25,7 @@ void World::record_flag_evidence() {
     if (process == nullptr || !process->is_running()) continue;
     for (const std::string& peer_name : process->list_unanswered_peers())
       records_[parse_name_index(peer_name)].unanswered_time = now;
-    for (const std::size_t peer_index : slots_[parse_name_index(name)].peer_indexes) {
-      if (process->is_waiting_for_dial(peer_index)) records_[peer_index].unanswered_time = now;
-    }
+    for (const std::size_t index : process->list_undialable_daemons()) records_[index].unanswered_time = now;
   }
 }
 

@@ -40,6 +40,60 @@ TEST(SessionCallTest, UnconfirmedRequestDoesNotSlowTheOtherCalls) {
   EXPECT_GT(count_replies(true), expected_count * 9 / 10);
 }
 
+TEST(SessionCallTest, RequestsOfADeadClientThatWaitForMemoryAreNoStuckWork) {
+  Options options = make_call_options();
+  options.max_message_bytes = 64 << 10;
+  options.daemon_count = 9;
+  options.client_count = 1;
+  Simulation simulation(1, options);
+  Process& server = simulation.get_process(0);
+  Process& client = simulation.get_process(options.daemon_count);
+  client.application.send_message(client.get_link(server.name), 0, 16);
+  simulation.run_for(1s);
+  ASSERT_EQ(server.list_links().size(), 1U);
+  Link& link = *server.list_links().front();
+  simulation.stop_daemons(8, StopKind::pause_delivery);
+  for (int count = 0; count < 600 && !server.send_budget.is_short(); ++count) {
+    server.application.send_message(server.get_link("daemon." + std::to_string(1 + count % 8)), 0,
+                                    options.max_message_bytes);
+    simulation.run_for(100ms);
+  }
+  ASSERT_TRUE(server.send_budget.is_short());
+  // The pause keeps the request in the inbox until the client has stopped answering.
+  server.application.pause_delivery(link, 0, 15s);
+  client.application.get_calls().send_request(client.get_link(server.name), 16);
+  simulation.run_for(1s);
+  simulation.set_isolated(options.daemon_count, true);
+  simulation.run_for(20s);
+  const Peer& peer = link.peer;
+  ASSERT_NE(peer.get_current_session(), nullptr);
+  const SessionStatus status = peer.get_status(*peer.get_current_session(), link.get_time());
+  ASSERT_GT(status.inbox_bytes, 0U);
+  EXPECT_EQ(status.oldest_work_number, 0U);
+}
+
+TEST(SessionCallTest, RefusalsCountAsCongestionOnlyIfTheConnectionIsTheBottleneck) {
+  for (const bool is_link_slow : {true, false}) {
+    Options options = make_call_options();
+    options.limit_bytes = 64 << 20;
+    options.downlink_bytes_per_second = is_link_slow ? 100'000 : 0;
+    Simulation simulation(1, options);
+    if (!is_link_slow) simulation.get_process(0).application.get_calls().worker_time = 40ms;
+    Process& sender = simulation.get_process(1);
+    Link& link = sender.get_link("daemon.0");
+    for (int count = 0; count < 2000; ++count) {
+      sender.application.get_calls().send_request(link, 4096);
+      simulation.run_for(10ms);
+    }
+    MessengerMetrics metrics;
+    link.peer.add_metrics(metrics);
+    ASSERT_GT(metrics.overload_refusal_count, 500U) << is_link_slow;
+    const SessionStatus status = link.peer.get_status(*link.peer.get_current_session(), link.get_time());
+    EXPECT_EQ(status.congestion_refusal_count > metrics.overload_refusal_count / 10, is_link_slow)
+        << status.congestion_refusal_count << " of " << metrics.overload_refusal_count;
+  }
+}
+
 // The held requests add up to twice a window, as when one of a client's replicas is stuck.
 TEST(SessionCallTest, OvertakenRequestsDoNotFillTheWindow) {
   Options options = make_call_options();

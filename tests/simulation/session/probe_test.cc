@@ -112,6 +112,16 @@ TEST(ProbeTimeoutTest, FewPeersRaiseItOnlyToOneSecond) {
   EXPECT_EQ(record_growing_delays(17, now).get_timeout(), 6s);
 }
 
+TEST(ProbeTimeoutTest, OneOfFewPeersRaisesItOnlyToOneSecond) {
+  for (const std::size_t peer_count : {2, 7, 19}) {
+    ProbeTimeout timeout;
+    TimePoint now;
+    for (int count = 0; count < 120; ++count) timeout.record_traffic(now += 100ms);
+    for (const Duration delay : {900ms, 1600ms, 3000ms}) timeout.record_delay("0", delay, peer_count);
+    EXPECT_EQ(timeout.get_timeout(), 1s) << peer_count << " peers";
+  }
+}
+
 TEST(ProbeTimeoutTest, ExpiredDelaysOfManyPeersDoNotSupportANewOne) {
   TimePoint now;
   ProbeTimeout timeout = record_growing_delays(17, now);
@@ -147,6 +157,37 @@ TEST_F(ProbeTest, SampleHasTheShortestResponseTimeAndOmitsPongsAndOutages) {
   const ResponseSample sample = link.peer.take_response_sample();
   EXPECT_THAT(sample.min_response_time, AllOf(Ge(298ms), Le(305ms)));
   EXPECT_EQ(sample.response_count, 2);
+}
+
+class CallTimingTest : public ProbeTest {
+ protected:
+  // Makes 20 calls in one second, beside two plain messages that get no answer.
+  ResponseSample measure_calls(Duration worker_time) {
+    simulation.get_process(1).application.get_calls().worker_time = worker_time;
+    for (int count = 0; count < 20; ++count) {
+      if (count % 10 == 0) send_request();
+      link.owner.application.get_calls().send_request(link, 100);
+      simulation.run_for(50ms);
+    }
+    return link.peer.take_response_sample();
+  }
+};
+
+TEST_F(CallTimingTest, OneWayMessagesDoNotChangeTheResponseTime) {
+  std::ignore = measure_calls(5ms);
+  const ResponseSample sample = measure_calls(5ms);
+  EXPECT_THAT(sample.min_response_time, AllOf(Ge(5ms), Le(10ms)));
+  EXPECT_EQ(sample.response_count, 20);
+}
+
+TEST_F(CallTimingTest, UnansweredCallCountsWithItsAgeUnlessLaterOnesAreAnswered) {
+  simulation.get_process(1).application.get_calls().hold_requests(1);
+  std::ignore = measure_calls(5ms);
+  EXPECT_LE(measure_calls(5ms).min_response_time, 10ms);
+  std::ignore = measure_calls(10s);
+  const ResponseSample sample = measure_calls(10s);
+  EXPECT_THAT(sample.min_response_time, AllOf(Ge(1900ms), Le(2100ms)));
+  EXPECT_EQ(sample.response_count, 0);
 }
 
 TEST_F(ProbeTest, OneWayTrafficCausesFewPingsAndStillShowsAFailure) {

@@ -87,6 +87,31 @@ bool is_slow_after_closes(const SessionStatus& session, ProbeResult result) {
   return status.slow_peers_size() > 0;
 }
 
+// Returns whether the path is slow after `duration`, in each second of which admission has refused four
+// times the messages of 4 kB that it has accepted.
+bool is_slow_after_refusals(Duration duration, std::uint64_t accepted_count) {
+  constexpr std::uint64_t kMessageBytes = 4096;
+  SessionStatus session{.peer_name = "daemon.0", .queued_messages = 10, .queued_bytes = 10 * kMessageBytes};
+  map::DaemonMap daemon_map;
+  apply_next_epoch(daemon_map, {session});
+  PeerObserver observer(daemon_map, {.name = "daemon.9", .host = "host.9"}, 10s);
+  TimePoint now = TimePoint() + 1h;
+  for (const TimePoint end_time = now + duration; now < end_time; now += 1s) {
+    session.payload_bytes_accepted += accepted_count * kMessageBytes;
+    session.congestion_refusal_count += 4 * accepted_count;
+    std::ignore = observer.measure_paths({session}, {}, now);
+  }
+  map::proto::DaemonStatus status;
+  observer.add_reports(status, now);
+  return status.slow_peers_size() > 0;
+}
+
+TEST(PeerObserverTest, LastingRefusalsAreABadPathOnlyOnASlowConnection) {
+  EXPECT_TRUE(is_slow_after_refusals(12s, 20));
+  EXPECT_FALSE(is_slow_after_refusals(9s, 20));
+  EXPECT_FALSE(is_slow_after_refusals(1min, 20'000));
+}
+
 TEST(PeerObserverTest, ClosedSessionsAreABadPathIfNoProbeIsAnsweredOrACertificateIsRefused) {
   SessionStatus session{.peer_name = "daemon.0"};
   EXPECT_FALSE(is_slow_after_closes(session, ProbeResult::reached));

@@ -30,5 +30,16 @@ TEST(SlowPeersTest, PeerCannotHideBehindTheProbeTimeoutThatItHasRaised) {
   EXPECT_TRUE(is_reported_slow(20ms, 900us, 1100us, 10s));
 }
 
+TEST(SlowPeersTest, CallsAreComparedWithCallsAndAnUnansweredOneCounts) {
+  std::vector<session::PeerResponseSample> samples{
+      {{.min_response_time = 500ms, .response_count = 1}, "plain"}};
+  for (int index = 0; index < 8; ++index)
+    samples.push_back(
+        {{.min_response_time = 1ms, .response_count = 1, .is_of_calls = true}, std::to_string(index)});
+  EXPECT_EQ(make_response_report(samples, 10, 100ms).slow_peers_size(), 0);
+  samples.push_back({{.min_response_time = 2s, .is_of_calls = true}, "unanswered"});
+  EXPECT_EQ(make_response_report(samples, 10, 100ms).slow_peers_size(), 1);
+}
+
 }  // namespace
 }  // namespace seqlink::cluster
