@@ -30,3 +30,20 @@ If a commit's outcome is unknown and the waiter's key is gone, the waiter reads 
 | Return from a timeout without waiting for the revocation (argued) | A program that then exits without closing its client delays the queue for one TTL |
 
 A caller with a timeout of 0 first reads the key, so polling a held lock writes nothing.
+
+## Measurements
+
+Python clients and three monitors of 0.5.0 shared four cores of a machine with a load average above 100, so the figures vary widely. Each cell has three
+runs, which alternated between the clients' releases.
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| Acquire and release a free lock, median ms | 15.2, 13.3, 6.8 | 29.6, 17.0, 8.5 |
+| Handovers a second among four threads | 65, 99, 123 | 88, 98, 113 |
+| The same with the first version, in an earlier series | 173, 92, 75 | 61, 46, 66 |
+| `seqlink lock KEY -- true`, median ms | 88, 83, 72 | 99, 81, 76 |
+
+Each acquisition now leaves a tombstone under the queue's prefix. During 12,000 acquisitions of one lock, a list of that prefix took 0.4 to 3.8 ms, and 0.5 ms at the end.
+
+With five monitors, 20 holders with a TTL of 1 s went through 14 faults of 3 s: pauses, kills and cuts of the leader or of two followers. 0.5.0 lost 55 locks,
+all while followers were paused or cut, and this version none. Four contenders beside them made 716 acquisitions, each as the oldest waiter.

@@ -24,9 +24,13 @@ constexpr Duration kDepartureSilenceTimeout = std::chrono::seconds(1);
 // call's first requests are exempt from the deadline, which may be 0, and end it during an outage.
 class LimitedWait {
  public:
-  LimitedWait(MonitorClient& client, std::string subject, Duration timeout,
+  // MonitorClient::State::start_watch.
+  using WatchStarter = std::function<Result<Watch>(std::string, std::uint64_t, std::function<void()>, bool)>;
+
+  LimitedWait(MonitorClient& client, WatchStarter start_watch, std::string subject, Duration timeout,
               std::function<bool()> should_continue)
       : client_(client),
+        start_watch_(std::move(start_watch)),
         subject_(std::move(subject)),
         deadline_(timeout > kMaxTimeout ? TimePoint::max() : make_deadline(timeout)),
         should_continue_(std::move(should_continue)) {}
@@ -66,7 +70,8 @@ class LimitedWait {
   [[nodiscard]] Result<bool> wait_for_key_change(const std::string& key, std::uint64_t after_version,
                                                  const std::function<bool()>& is_still_needed = {}) {
     SEQLINK_RETURN_IF_ERROR(check_may_wait());
-    const Result<Watch> watch = client_.watch_prefix_async(key, after_version, {});
+    // The whole wait counts as one watch, which a lower quota does not end.
+    const Result<Watch> watch = start_watch_(key, after_version, {}, !std::exchange(has_watched_, true));
     SEQLINK_RETURN_IF_ERROR(watch);
     while (!is_still_needed || is_still_needed()) {
       const auto change = watch->wait_for_change(get_wake_delay());
@@ -92,10 +97,12 @@ class LimitedWait {
   }
 
   MonitorClient& client_;
+  const WatchStarter start_watch_;
   const std::string subject_;
   const TimePoint deadline_;
   const std::function<bool()> should_continue_;
   bool has_started_ = false;
+  bool has_watched_ = false;
 };
 
 struct QueuePosition {
@@ -262,7 +269,8 @@ Result<Lock> MonitorClient::acquire_lock(std::string key, std::string value, con
                                   key.size(), value.size(), kMaxLockKeyBytes, kMaxLeasedValueBytes));
   }
   SEQLINK_RETURN_IF_ERROR(client::check_may_block());
-  LimitedWait wait(*this, fmt::format("the lock {:?}", key), options.timeout, options.should_continue);
+  LimitedWait wait(*this, std::bind_front(&State::start_watch, state_.get()),
+                   fmt::format("the lock {:?}", key), options.timeout, options.should_continue);
   while (true) {
     auto lease_state = Lease::State::create(state_->router, options.ttl, Lease::State::Purpose::lock);
     SEQLINK_RETURN_IF_ERROR(lease_state);
@@ -289,7 +297,8 @@ Result<ElectedLeader> MonitorClient::wait_for_leader(const std::string& key, std
                                                      Duration timeout,
                                                      const std::function<bool()>& should_continue) {
   SEQLINK_RETURN_IF_ERROR(client::check_may_block());
-  LimitedWait wait(*this, fmt::format("a leader of {:?} with a token above {}", key, after_token), timeout,
+  LimitedWait wait(*this, std::bind_front(&State::start_watch, state_.get()),
+                   fmt::format("a leader of {:?} with a token above {}", key, after_token), timeout,
                    should_continue);
   while (true) {
     Result<GetResult> current = wait.get_value(key);

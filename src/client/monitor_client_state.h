@@ -14,6 +14,11 @@ struct seqlink::MonitorClient::State {
     router->set_stream_listener(watch_stream);
   }
 
+  // MonitorClient::watch_prefix_async. Without `is_new`, it replaces an admitted watch, so no limit refuses
+  // it.
+  [[nodiscard]] Result<Watch> start_watch(std::string prefix, std::uint64_t after_version,
+                                          std::function<void()> on_ready, bool is_new);
+
   std::shared_ptr<client::RequestRouter> router;  // Shared with each Watch.
   client::MapCaller map_caller;
   std::shared_ptr<client::WatchStream> watch_stream = std::make_shared<client::WatchStream>(router);

@@ -37,13 +37,14 @@ std::uint32_t draw_max_wait_ms(Duration request_timeout) {
   return std::uniform_int_distribution(limit_ms / 2, limit_ms)(generator);
 }
 
-Request make_first_request(std::string prefix, std::optional<std::uint64_t> after_version) {
+Request make_first_request(std::string prefix, std::optional<std::uint64_t> after_version,
+                           bool is_new = true) {
   Request request;
   request.mutable_watch()->set_prefix(std::move(prefix));
   if (after_version) request.mutable_watch()->set_after_version(*after_version);
   // The changes follow in a request of the watch, which can outlast the timeout of watch_prefix.
   request.mutable_watch()->set_stops_before_change(true);
-  request.mutable_watch()->set_is_new(true);
+  request.mutable_watch()->set_is_new(is_new);
   return request;
 }
 
@@ -85,10 +86,11 @@ class Watch::State final : public std::enable_shared_from_this<State>, WatchStre
   }
 
   // Precondition: no other thread knows this object yet.
-  void send_first_request(std::uint64_t after_version) {
+  void send_first_request(std::uint64_t after_version, bool is_new) {
     *received_version_ = after_version;
-    is_polling_ = is_new_ = true;
-    send_poll(router_, make_first_request(prefix_, after_version), make_completion());
+    is_polling_ = true;
+    is_new_ = is_new;
+    send_poll(router_, make_first_request(prefix_, after_version, is_new), make_completion());
     // NOLINTNEXTLINE(clang-analyzer-cplusplus.NewDeleteLeaks): the router owns the completion.
   }
 
@@ -290,11 +292,16 @@ Result<Watch> MonitorClient::watch_prefix(std::string prefix, std::optional<std:
 
 Result<Watch> MonitorClient::watch_prefix_async(std::string prefix, std::uint64_t after_version,
                                                 std::function<void()> on_ready) {
-  SEQLINK_RETURN_IF_ERROR(state_->router->get_fork_detector().check_process("watch_prefix_async"));
-  auto state = client::make_shared_in_process<Watch::State>(state_->watch_stream, std::move(prefix),
-                                                            std::move(on_ready));
-  SEQLINK_RETURN_IF_ERROR(state->check_watch_limit());
-  state->send_first_request(after_version);
+  return state_->start_watch(std::move(prefix), after_version, std::move(on_ready), /*is_new=*/true);
+}
+
+Result<Watch> MonitorClient::State::start_watch(std::string prefix, std::uint64_t after_version,
+                                                std::function<void()> on_ready, bool is_new) {
+  SEQLINK_RETURN_IF_ERROR(router->get_fork_detector().check_process("watch_prefix_async"));
+  auto state =
+      client::make_shared_in_process<Watch::State>(watch_stream, std::move(prefix), std::move(on_ready));
+  if (is_new) SEQLINK_RETURN_IF_ERROR(state->check_watch_limit());
+  state->send_first_request(after_version, is_new);
   return Watch(std::move(state));
 }
 

@@ -150,6 +150,26 @@ TEST_F(LockFaultTest, WaiterKeepsItsPositionIfItsWatchIsCancelled) {
   EXPECT_EQ(grant_count, 1);
 }
 
+TEST_F(LockFaultTest, LowerWatchQuotaDoesNotEndAWait) {
+  start_cluster({.monitor_count = 1});
+  unwrap_result(get_client().put_value(kKey, ""));
+  std::atomic<std::uint64_t> watched_version = 0;
+  const auto record_watch = [&](const Request& request, const Response& response) {
+    if (request.has_watch()) watched_version = request.watch().after_version();
+    EXPECT_FALSE(response.exceeds_quota());
+    return true;
+  };
+  const MonitorProxy proxy(*this, "client.0", {.filter_response = record_watch});
+  const auto client = proxy.create_client();
+  auto waiter = start_waiter(*client, {.ttl = kLongTtl, .timeout = kTimeout});
+  wait_until("the first watch", [&] { return watched_version > 0; });
+  run_json({"quota", "set", "client.0", "--max-watches", "0"});
+  const std::uint64_t version = unwrap_result(get_client().put_value(kKey, "")).index;
+  wait_until("the next watch", [&] { return watched_version >= version; });
+  unwrap_result(get_client().delete_key(kKey));
+  unwrap_result(waiter.get());
+}
+
 TEST_F(LockFaultTest, WaitIsCancelledAlthoughTheKeyChangesAfterEachRead) {
   start_cluster({.monitor_count = 1});
   unwrap_result(get_client().put_value(kKey, ""));
