@@ -1,21 +1,27 @@
 # Bug 251: a restarted receiver accepts an incarnation that it had seen replaced
 
-**Open.** `docs/concepts/guarantees.md` lists it as a limit of P2. It is one only in part.
+It was a known issue of release 0.5.0.
 
 **Trigger.** A `Messenger` uses static addresses. Two processes of one name run with different data directories. The receiver dispatches a message of the newer one, and restarts.
 The older one then connects, and its message is dispatched. A `ClusterMember` is not affected, because it learns every incarnation from the map before it connects.
 
-**Cause.** A receiver keeps its peers' incarnations in memory.
+**Cause.** A receiver kept its peers' incarnations only in memory.
+
+**Fix.** A server with `JoinPolicy::first_session` keeps each other server's highest incarnation in the file `peer-incarnations`, and loads it before it connects. When a session opens with a new incarnation, the link
+suspends its dispatch until a background thread has replaced that file durably. The handshake, the sends and the other links do not wait. One write covers all sessions that opened during the previous one.
+
+| Option | Result |
+| --- | --- |
+| Store it before the first dispatch, without a timeout | A hung or full disk would stop new sessions, which work without a disk |
+| Store it in the background only | A crash just after the first dispatch still breaks the order |
+| Write it on the dispatch thread, and sync it later | A frozen file system would block every session of that shard |
+| Suspend the link's dispatch until the write has ended, for at most 0.5 s | Chosen. A failed write is logged, and a late one continues, also during a shutdown |
 
 **What cannot be fixed.** A client, or a receiver that restarts with an empty or old disk, has the same inputs as one that never met the newer process. That one must accept the older process.
+A disk that has failed the write, or that needs over 0.5 s for it and is interrupted by a crash, counts as an old one.
 
-**What can.** A receiver with an intact disk could store each peer's highest incarnation. Neither option was built:
+**Tests.** `IdentityTest.RestartedReceiverRefusesAnIncarnationBelowOneThatItHasServed` was the expected failure. Four more tests in `identity_test.cc` cover the order of the write and the dispatch, the batching,
+a failed write and a damaged file. None hangs the disk.
 
-| Option | Cost |
-| --- | --- |
-| Store it before the session's first dispatch | Each peer's restart waits for an `fsync`, and a hung or full disk stops new sessions, which work today |
-| Store it in the background | A crash just after the first dispatch still breaks the order |
-
-**Workaround.** Store `Delivery::peer_incarnation` with the message's effect, and pass it to `update_peer` in `on_start`. That has no gap, because one write holds both.
-
-**Test.** `IdentityKnownIssueTest.RestartedReceiverRefusesAnIncarnationBelowOneThatItHasServed` is the expected failure.
+**Cost.** The first dispatch of each new incarnation waits for one atomic file replacement, or two if one is in progress. A reconnect, a client, a monitor and a `ClusterMember` do not.
+The file has one line for each name that the server has ever met.

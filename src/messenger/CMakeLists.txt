@@ -8,6 +8,7 @@ seqlink_add_library(messenger
     map_epoch_source.cc
     memory_fit.cc
     messenger.cc
+    peer_incarnation_file.cc
     peer_link.cc
     peer_link_connection.cc
     peer_link_transmit.cc

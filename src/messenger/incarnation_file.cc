@@ -74,17 +74,17 @@ Result<Incarnation> IncarnationFile::take_incarnation(Incarnation floor) {
   return incarnation;
 }
 
-Result<void> IncarnationFile::write_contents(std::string contents) const {
-  if (write_deadline_ == nullptr) return write_file_atomically(path_, contents);
+Result<void> IncarnationFile::write_contents(const std::filesystem::path& path, std::string contents) const {
+  if (write_deadline_ == nullptr) return write_file_atomically(path, contents);
   const auto make_timeout_error = [&] {
     return make_error(ErrorCode::timed_out,
-                      fmt::format("the write of {} has not ended in time", path_.string()));
+                      fmt::format("the write of {} has not ended in time", path.string()));
   };
   if (Clock::now() >= write_deadline_->load()) return make_timeout_error();
   // The lock keeps a successor from starting before this write, which would replace its higher number, has
   // ended.
   std::packaged_task<Result<void>()> task(
-      [lock = lock_, path = path_, text = std::move(contents)] { return write_file_atomically(path, text); });
+      [lock = lock_, path, text = std::move(contents)] { return write_file_atomically(path, text); });
   std::future<Result<void>> result = task.get_future();
   auto thread = create_library_thread("seqlink-store", std::move(task));
   SEQLINK_RETURN_IF_ERROR(thread);
@@ -102,7 +102,7 @@ Result<void> IncarnationFile::store_incarnation(Incarnation incarnation) {
   SEQLINK_RETURN_IF_ERROR(check_incarnation(incarnation));
   if (!path_.empty()) {
     SEQLINK_RETURN_IF_ERROR(
-        write_contents(fmt::format("{} {} {}\n", kMagic, kFormatVersion, incarnation.value)));
+        write_contents(path_, fmt::format("{} {} {}\n", kMagic, kFormatVersion, incarnation.value)));
   }
   stored_ = incarnation;
   return {};

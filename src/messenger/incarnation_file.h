@@ -25,10 +25,10 @@ class IncarnationFile {
   void set_write_deadline(const std::atomic<TimePoint>& deadline) { write_deadline_ = &deadline; }
   [[nodiscard]] bool has_stored_incarnation() const { return stored_.value != 0; }
   void unlock_directory() { lock_.reset(); }
+  // Replaces a file of the data directory durably, within the write deadline.
+  [[nodiscard]] Result<void> write_contents(const std::filesystem::path& path, std::string contents) const;
 
  private:
-  [[nodiscard]] Result<void> write_contents(std::string contents) const;
-
   std::shared_ptr<FileDescriptor> lock_;
   const std::atomic<TimePoint>* write_deadline_ = nullptr;
   std::filesystem::path path_;

@@ -136,7 +136,7 @@ void PeerLink::receive_frames(LinkConnection& connection) {
 
 std::optional<session::Event> PeerLink::take_event(Turn turn, bool is_turn_over, bool& needs_backlog_turn) {
   const PeerLock lock(mutex_);
-  if (is_turn_over || !(turn == Turn::regular ? needs_regular_turn() : peer_.has_event())) {
+  if (is_turn_over || !(turn == Turn::regular ? needs_regular_turn() : has_event())) {
     if (turn == Turn::regular) {
       is_dispatch_queued_ = false;
     } else {

@@ -202,9 +202,14 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] std::uint8_t get_dispatchable_channels() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] bool needs_regular_turn() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    return (backlog_channels_ == 0 || (get_dispatchable_channels() & ~backlog_channels_) != 0) &&
-           peer_.has_event();
+    return (backlog_channels_ == 0 || (get_dispatchable_channels() & ~backlog_channels_) != 0) && has_event();
   }
+  [[nodiscard]] bool has_event() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return peer_.has_event() && (!is_dispatch_suspended_ || is_shutting_down_);
+  }
+  // Suspends the dispatch until the peer's incarnation is durable, unless it already is.
+  void store_peer_incarnation() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void resume_dispatch(Incarnation stored_incarnation);
   void queue_events(bool wakes_waiters = true) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_deadline(TimePoint deadline) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void queue_transmit(Shard& shard) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -238,6 +243,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   bool is_dispatch_queued_ ABSL_GUARDED_BY(mutex_) = false;  // A regular turn is queued or running.
   // Bit c: messages of channel c have outlasted a turn. Unless it is 0, a backlog turn is queued or running.
   std::uint8_t backlog_channels_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_dispatch_suspended_ ABSL_GUARDED_BY(mutex_) = false;  // By store_peer_incarnation.
   bool is_sending_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_shutting_down_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<const std::function<bool()>*> wakeup_conditions_
@@ -262,6 +268,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   std::optional<Address> address_ ABSL_GUARDED_BY(mutex_);
   bool is_address_configured_ ABSL_GUARDED_BY(mutex_) = false;
   bool may_connect_ ABSL_GUARDED_BY(mutex_) = false;
+  Incarnation last_stored_incarnation_ ABSL_GUARDED_BY(mutex_);  // Its write may be pending.
   std::uint64_t stalled_handshake_count_ ABSL_GUARDED_BY(mutex_) = 0;
   MapEpoch wakeup_epoch_ ABSL_GUARDED_BY(mutex_);  // The MapEpochSource wakes the link when it reaches this.
   std::condition_variable_any waiter_condition_;

@@ -197,6 +197,25 @@ void PeerLink::set_active_connection(session::ConnectionId id) {
   active_->closes_gracefully = false;
   if (shard_.is_standby_active()) ++stalled_handshake_count_;
   runtime_->handle_session_opened(get_name());
+  if (get_certificate_name(get_name()) == get_name()) store_peer_incarnation();
+}
+
+void PeerLink::store_peer_incarnation() {
+  const Incarnation incarnation = peer_.get_known_incarnation();
+  if (std::exchange(last_stored_incarnation_, incarnation) == incarnation) return;
+  const auto resume = [weak_link = weak_from_this(), incarnation] {
+    if (const auto link = weak_link.lock()) link->resume_dispatch(incarnation);
+  };
+  is_dispatch_suspended_ =
+      runtime_->get_peer_incarnation_file().store_incarnation(get_name(), incarnation, resume);
+  if (is_dispatch_suspended_)
+    shard_.schedule_task(Clock::now() + PeerIncarnationFile::kMaxDispatchDelay, resume);
+}
+
+void PeerLink::resume_dispatch(Incarnation stored_incarnation) {
+  const PeerLock lock(mutex_);
+  if (stored_incarnation == last_stored_incarnation_ && std::exchange(is_dispatch_suspended_, false))
+    finish_update();
 }
 
 void PeerLink::handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) {

@@ -97,6 +97,7 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
     SEQLINK_RETURN_IF_ERROR(address);
     listen_port_ = address->port;
   }
+  SEQLINK_RETURN_IF_ERROR(load_peer_incarnations());
   run_maintenance();
   if (handlers_.on_start) handlers_.on_start(messenger);
   // The threads of a peer group start with their first link.
@@ -183,6 +184,7 @@ void Runtime::finish_shutdown() {
   const MutexLock shutdown_lock(shutdown_mutex_);
   if (connector_) connector_->stop_thread();
   disk_worker_.stop_threads();
+  peer_incarnation_file_.close_file();
   for (const DrivenShard& entry : shards_) {
     if (entry.threads) entry.threads->join_threads();
   }

@@ -15,6 +15,7 @@
 #include "messenger/map_epoch_source.h"
 #include "messenger/peer_directory.h"
 #include "messenger/peer_group_state.h"
+#include "messenger/peer_incarnation_file.h"
 #include "messenger/peer_link.h"
 #include "messenger/peer_resolver.h"
 #include "messenger/shard_threads.h"
@@ -91,6 +92,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   }
   [[nodiscard]] MapEpochSource& get_map_epoch_source() { return map_epoch_source_; }
   [[nodiscard]] session::ProbeResults& get_probe_results() { return probe_results_; }
+  [[nodiscard]] PeerIncarnationFile& get_peer_incarnation_file() { return peer_incarnation_file_; }
   [[nodiscard]] UnfinishedSessions& get_unfinished_sessions() { return unfinished_sessions_; }
 
  private:
@@ -145,6 +147,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] Result<void> handle_accepted(transport::EstablishedConnection established);
   [[nodiscard]] Result<Incarnation> take_incarnation(Incarnation floor, bool keeps_unopened_sessions = false)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(identity_mutex_);
+  [[nodiscard]] Result<void> load_peer_incarnations();
   void replace_superseded_identity(Incarnation own, Incarnation reported, bool is_reported_by_client);
   void apply_identity(std::optional<session::Identity> identity, ResetReason reason,
                       bool keeps_unopened_sessions = false);
@@ -177,6 +180,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   Mutex shutdown_mutex_;     // Held while the threads are joined.
   Mutex identity_mutex_;     // Orders new identities, with their disk writes. Before table_mutex_.
   IncarnationFile incarnation_file_ ABSL_GUARDED_BY(identity_mutex_);
+  PeerIncarnationFile peer_incarnation_file_;
 
   mutable Mutex table_mutex_;  // Before a PeerLink's mutex.
   session::Identity identity_ ABSL_GUARDED_BY(table_mutex_);

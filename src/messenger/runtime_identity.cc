@@ -19,6 +19,21 @@ Incarnation Runtime::get_incarnation() const {
   return identity_.incarnation;
 }
 
+// A daemon that joins manually learns the incarnations from the map first, and consensus fences a monitor's
+// peers.
+Result<void> Runtime::load_peer_incarnations() {
+  if (config_.is_client || config_.data_directory.empty() || config_.join_policy != JoinPolicy::first_session)
+    return {};
+  const auto incarnations = peer_incarnation_file_.open_file(
+      config_.data_directory, [this](const std::filesystem::path& path, std::string contents) {
+        const MutexLock identity_lock(identity_mutex_);
+        return incarnation_file_.write_contents(path, std::move(contents));
+      });
+  SEQLINK_RETURN_IF_ERROR(incarnations);
+  for (const auto& [name, incarnation] : *incarnations) update_peer(name, {.incarnation = incarnation});
+  return {};
+}
+
 bool Runtime::may_connect_to(std::string_view peer_name) const {
   if (is_incarnation_ended_) return false;
   return has_joined_ || config_.join_policy == JoinPolicy::first_session ||

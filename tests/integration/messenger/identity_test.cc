@@ -3,7 +3,9 @@
 
 #include <thread>
 
+#include "common/file.h"
 #include "integration/messenger/fixture.h"
+#include "messenger/peer_incarnation_file.h"
 
 namespace seqlink::test {
 namespace {
@@ -40,9 +42,7 @@ TEST_F(IdentityProvenLimitTest, ServerThatHasJoinedThroughANewDaemonLocksOutItsE
                           "the earlier client is locked out");
 }
 
-using IdentityKnownIssueTest = MessengerTest;
-
-TEST_F(IdentityKnownIssueTest, RestartedReceiverRefusesAnIncarnationBelowOneThatItHasServed) {
+TEST_F(IdentityTest, RestartedReceiverRefusesAnIncarnationBelowOneThatItHasServed) {
   const TestNode old_process(make_config(1));
   {
     MessengerConfig config = make_config(1);
@@ -60,7 +60,70 @@ TEST_F(IdentityKnownIssueTest, RestartedReceiverRefusesAnIncarnationBelowOneThat
   ASSERT_TRUE(wait_until([&] { return session.is_reset() || restarted_receiver.get_delivery_count() > 0; }));
   const auto old_message_count = std::ranges::count(restarted_receiver.get_deliveries(), old_incarnation,
                                                     &DeliveryRecord::peer_incarnation);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(old_message_count, 0), "old_message_count");
+  EXPECT_EQ(old_message_count, 0);
+}
+
+// Runs the peers' file on a writer that the test controls.
+TEST_F(IdentityTest, ChangesDuringAWriteShareTheNextWrite) {
+  Gate gate;
+  std::vector<std::string> written_contents;
+  std::atomic<int> callback_count = 0;
+  detail::PeerIncarnationFile file;
+  ASSERT_TRUE(file.open_file(environment.directory, [&](const auto&, std::string contents) {
+    gate.wait_for_open();
+    written_contents.push_back(std::move(contents));
+    return Result<void>{};
+  }));
+  const auto count_callback = [&] { ++callback_count; };
+  EXPECT_TRUE(file.store_incarnation("daemon.1", {5}, count_callback));
+  EXPECT_TRUE(gate.wait_for_arrival());
+  EXPECT_TRUE(file.store_incarnation("daemon.1", {6}, count_callback));
+  EXPECT_TRUE(file.store_incarnation("daemon.2", {7}, count_callback));
+  EXPECT_EQ(callback_count, 0);
+  gate.open();
+  EXPECT_TRUE(wait_until([&] { return callback_count == 3; }));
+  EXPECT_FALSE(file.store_incarnation("daemon.2", {7}, count_callback));
+  file.close_file();
+  EXPECT_THAT(written_contents,
+              testing::ElementsAre("seqlink-peer-incarnations 1\ndaemon.1 5\n",
+                                   "seqlink-peer-incarnations 1\ndaemon.1 6\ndaemon.2 7\n"));
+}
+
+TEST_F(IdentityTest, PeersIncarnationIsStoredBeforeItsFirstDispatch) {
+  const std::filesystem::path path = make_config(2).data_directory / "peer-incarnations";
+  TimePoint start_time;
+  const TestNode receiver(make_config(2), {.on_message = [&](Delivery& delivery) {
+                            const std::string contents = read_file(path).value_or("");
+                            if (Clock::now() - start_time >= detail::PeerIncarnationFile::kMaxDispatchDelay)
+                              return;
+                            EXPECT_THAT(contents,
+                                        testing::HasSubstr(std::to_string(delivery.peer_incarnation.value)));
+                          }});
+  for (const int index : {1, 3, 1, 3}) {
+    const TestNode sender(make_config(index));
+    start_time = Clock::now();
+    establish_session(sender, receiver);
+  }
+}
+
+TEST_F(IdentityTest, SessionsOpenIfThePeersIncarnationsCannotBeStored) {
+  const TestNode receiver(make_config(2));
+  std::filesystem::create_directories(make_config(2).data_directory / "peer-incarnations/entry");
+  establish_session(TestNode(make_config(1)), receiver);
+  EXPECT_EQ(receiver.get_delivery_count(), 1U);
+}
+
+TEST_F(IdentityTest, DamagedLinesOfThePeersIncarnationsAreIgnored) {
+  const Incarnation known_incarnation{std::uint64_t{1} << 60};
+  ASSERT_TRUE(write_file_atomically(
+      make_config(2).data_directory / "peer-incarnations",
+      "seqlink-peer-incarnations 1\n\ndaemon.3\n- -\ndaemon.3 18446744073709551615\ndaemon.1 " +
+          std::to_string(known_incarnation.value) + "\n"));
+  const TestNode receiver(make_config(2));
+  establish_session(TestNode(make_config(3)), receiver);
+  const TestNode sender(make_config(1));
+  sender.connect_to(receiver);
+  EXPECT_TRUE(wait_until([&] { return sender->get_incarnation() > known_incarnation; }));
 }
 
 // The parameter is the client's name, which decides the side that controls the handshake.
