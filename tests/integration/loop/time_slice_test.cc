@@ -8,8 +8,11 @@ TEST(TimeSliceTest, BusySessionsShareALoopByChannelWeight) {
   const TestEnvironment environment;
   MessengerConfig config = environment.make_config("daemon.0");
   config.channel_weights[1] = 4;
+  std::atomic<int> connection_count = 0;
   // Each handler takes exactly one time slice.
-  const TestNode receiver(config, {.on_message = [](Delivery&) { std::this_thread::sleep_for(600us); }});
+  const TestNode receiver(
+      config, {.on_message = [](Delivery&) { std::this_thread::sleep_for(600us); },
+               .on_connection_change = [&](const Session&, const ConnectionChange&) { ++connection_count; }});
   const std::array senders{TestNode(environment.make_config("daemon.1")),
                            TestNode(environment.make_config("daemon.2"))};
   std::array<Session, 2> sessions;
@@ -20,6 +23,8 @@ TEST(TimeSliceTest, BusySessionsShareALoopByChannelWeight) {
     send_messages(sending, 0, kMessageCount, 16, channel);
     ASSERT_TRUE(wait_until(
         [&] { return sessions[channel].get_status().inbox_bytes == sending.get_status().queued_bytes; }));
+    // A new peer's events wait until its incarnation is stored.
+    ASSERT_TRUE(wait_until([&] { return connection_count > channel; }));
   }
 
   receiver->schedule_task({}, [&] {
