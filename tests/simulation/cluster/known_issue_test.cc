@@ -21,6 +21,23 @@ TEST_P(DetectorKnownIssueTest, CrashOfTheOnlyDaemonIsDetectedWithinASecond) {
   expect_late_crash_detection();
 }
 
+// See journal/bug-736-lagging-monitor-relays-verdicts-late.md.
+TEST_P(DetectorKnownIssueTest, EpochReachesTheDaemonsOfALaggingMonitorWithinASecond) {
+  start_cluster();
+  MonitorGroup& monitors = world->get_monitors();
+  std::size_t index = 1;
+  while (world->get_process(index).list_monitors().at(0) == monitors.get_leader()) ++index;
+  const DaemonProcess& process = world->get_process(index);
+  const TimePoint resume_time = world->get_environment().get_time() + 10s;
+  monitors.get_monitor(process.list_monitors().at(0)).apply_resume_time = resume_time;
+  world->send_admin_request(map::proto::AdminRequest::RETIRE, {0});
+  ASSERT_TRUE(wait_until_state(0, DaemonState::retired));
+  const MapEpoch epoch = world->get_map().get_epoch();
+  const auto has_epoch = [&] { return process.get_map().get_epoch() >= epoch; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world->run_until(has_epoch, 1s)), "has_epoch");
+  EXPECT_TRUE(world->run_until(has_epoch, 5s));
+}
+
 using DetectorProvenLimitTest = DetectorKnownIssueTest;
 
 // A running daemon whose connections were reset gives the same evidence until TCP repeats a lost SYN.

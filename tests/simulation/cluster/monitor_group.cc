@@ -178,7 +178,7 @@ void MonitorGroup::follow_leader(SimulatedMonitor& monitor) {
   }
   monitor.leader_contact_time = now;
   monitor.service->set_leader(monitors_[*leader_]->name, term_, now);
-  if (!environment_.can_send(monitor.machine, *leader_)) return;
+  if (!environment_.can_send(monitor.machine, *leader_) || now < monitor.apply_resume_time) return;
   while (monitor.applied_count < log_.size() && environment_.draw_index(4) != 0) apply_next_command(monitor);
 }
 

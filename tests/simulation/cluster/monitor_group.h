@@ -54,6 +54,7 @@ struct SimulatedMonitor final : map::MapHost {
   TimePoint detector_resume_time;
   Store store;
   std::size_t applied_count = 0;
+  TimePoint apply_resume_time;  // Until then it applies nothing, and still answers.
   TimePoint leader_contact_time;
   bool is_dropping_proposals = false;
   std::map<std::string, std::shared_ptr<MonitorSession>> sessions;
