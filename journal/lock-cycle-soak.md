@@ -110,5 +110,5 @@ So the shards are not the cause. The 260 KiB came in a step while another run sh
 The remainder is 0.1 KiB a second, as in 0.4.0. jemalloc's profiler, with a sample for every 512 bytes, attributed 0.06 KiB a second to the recorder's `HandleState` of each session.
 In 250 s without block caches, the library's sites that grew most were queued payloads, ring slots and threads' send buffers, which rose and fell with the load. A leak of a few bytes for each connection would be below that resolution.
 
-The soak therefore still fails, and its check and limits are unchanged. `PayloadKnownIssueTest` has the expected failure. A fix would let a thread store only as many blocks of a class as it has allocated.
-It was not tried, because it adds a counter to the path of every message, whose speed had already been measured for the release. Allocating the payload pool on another thread would only hide the effect from this benchmark.
+In 0.5.0 the soak therefore failed, and its check and limits are unchanged. [The later fix](bug-743-block-cache-fills.md) lets a thread store only as many blocks of a class as it has allocated.
+It was not tried then, because it adds a counter to the path of every message, whose speed had already been measured for the release. Allocating the payload pool on another thread would only hide the effect from this benchmark.

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <bitset>
 #include <optional>
 #include <utility>
 
@@ -29,7 +28,7 @@ constexpr std::size_t kMaxThreadCacheBytes = std::size_t{2} << 20;
 // Above this total no block is cached, so idle threads cannot take the whole heap from the busy ones.
 constexpr std::size_t kMaxCachingHeapBytes = kMaxHeapBlockBytes / 4 * 3;
 // A cache is emptied if it has not fallen to kMaxUnusedBytes during this many stores. Otherwise it would keep
-// the largest burst of each size, and the surplus of a thread that frees more blocks than it allocates.
+// the largest burst of each size, however long ago that was.
 constexpr std::uint32_t kStoresPerInterval = 1U << 15;
 constexpr std::size_t kMaxUnusedBytes = std::size_t{128} << 10;
 constexpr int kLog2ClassesPerDoubling = 3;
@@ -66,15 +65,19 @@ class ThreadCache {
   // Returns null if the class has no block.
   [[nodiscard]] void* take_block(SizeClass size_class) {
     if (size_class.index >= kClassCount) return nullptr;
-    if (lists_[size_class.index] != nullptr) return pop_block(lists_[size_class.index]);
-    if (is_registered_ || register_for_thread_exit()) allocated_classes_[size_class.index] = true;
+    BlockList& list = lists_[size_class.index];
+    if (list.head != nullptr) {
+      ++list.storable_count;
+      return pop_block(list.head);
+    }
+    if (is_registered_ || register_for_thread_exit()) ++list.storable_count;
     // The cache is full of sizes that the thread no longer uses.
     if (cached_bytes_ + size_class.block_bytes > kMaxThreadCacheBytes) delete_blocks();
     return nullptr;
   }
 
   [[nodiscard]] bool try_store_block(void* block, SizeClass size_class) {
-    if (size_class.index >= kClassCount || !allocated_classes_[size_class.index] ||
+    if (size_class.index >= kClassCount || lists_[size_class.index].storable_count == 0 ||
         cached_bytes_ + size_class.block_bytes > kMaxThreadCacheBytes ||
         get_heap_block_bytes() > kMaxCachingHeapBytes) {
       return false;
@@ -82,7 +85,8 @@ class ThreadCache {
     if (!is_memory_reserve_complete()) return false;  // Other threads may be waiting for this block.
     if (++store_count_ % kStoresPerInterval == 0) [[unlikely]]
       end_interval();
-    FreeBlock*& head = lists_[size_class.index];
+    auto& [head, storable_count] = lists_[size_class.index];
+    --storable_count;
     head = new (block) FreeBlock{head, size_class.block_bytes};
     ASAN_POISON_MEMORY_REGION(head + 1, head->size - sizeof(FreeBlock));
     cached_bytes_ += size_class.block_bytes;
@@ -96,6 +100,12 @@ class ThreadCache {
   };
   static_assert(sizeof(FreeBlock) <= get_size_class(1).block_bytes);
 
+  struct BlockList {
+    FreeBlock* head = nullptr;
+    // Allocated by this thread, less stored. So a thread that mostly frees other threads' blocks caches few.
+    std::size_t storable_count = 0;
+  };
+
   FreeBlock* pop_block(FreeBlock*& head) {
     ASAN_UNPOISON_MEMORY_REGION(head, head->size);
     cached_bytes_ -= head->size;
@@ -105,9 +115,9 @@ class ThreadCache {
   }
 
   void delete_blocks() {
-    for (FreeBlock*& head : lists_) {
-      while (head != nullptr) {
-        FreeBlock* block = pop_block(head);
+    for (BlockList& list : lists_) {
+      while (list.head != nullptr) {
+        FreeBlock* block = pop_block(list.head);
         delete_block(block, block->size);
       }
     }
@@ -137,11 +147,10 @@ class ThreadCache {
   }
 
   bool is_registered_ = false;
-  std::bitset<kClassCount> allocated_classes_;  // A thread that only frees a size does not cache it.
   std::uint32_t store_count_ = 0;
   std::size_t cached_bytes_ = 0;
   std::size_t min_cached_bytes_ = 0;  // In this interval.
-  std::array<FreeBlock*, kClassCount> lists_{};
+  std::array<BlockList, kClassCount> lists_{};
 };
 
 constinit thread_local ThreadCache thread_cache;

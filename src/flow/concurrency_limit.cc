@@ -10,7 +10,13 @@ using namespace std::chrono_literals;
 
 // The worker stays busy while the dispatch thread waits up to half as long for a CPU.
 constexpr Duration kTargetDelay = 8ms;
+// A stall is a gap of over twice the usual time for a request, within these bounds.
 constexpr Duration kStallTimeout = 100ms;
+constexpr Duration kMaxStallTimeout = 2s;
+// While the worker's rate is unknown or understated, a stall adds the limit once in this time.
+constexpr Duration kMaxStallGrowthInterval = 250ms;
+// A worker with a FIFO queue needs half of the stall's duration for the added requests.
+constexpr int kStallsPerTrial = 8;
 constexpr int kMinReleaseCount = 32;
 // A worker that slows down during a halving looks parallel too. So a new base expires soon, and lasts longer
 // each time that it is found again. To measure it halves the throughput for one sample.
@@ -18,12 +24,18 @@ constexpr int kMinSamplesPerBase = 2;
 constexpr int kMaxSamplesPerBase = 200;
 constexpr int kBaseGrowthFactor = 3;
 
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
 }  // namespace
 
 void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
   now = std::max(now, released_at_);  // Threads read the clock before they take the owner's lock.
   const Duration gap = now - std::exchange(released_at_, now);
-  doubles_at_ = now + kStallTimeout;
+  end_stall(position.request_count, now);
+  const auto ticket_count = static_cast<Duration::rep>(
+      position.released_ticket - std::exchange(released_ticket_, position.released_ticket));
+  if (position.has_waiter && ticket_count > 0)
+    ticket_interval_ += (std::min(gap / ticket_count, kMaxStallTimeout) - ticket_interval_) / 4;
   if (has_sample()) {
     ++sample_.release_count;
     sample_.duration += gap;
@@ -43,8 +55,25 @@ void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
     sample_ = {.ticket = position.last_ticket + 1, .starts_with_ticket = position.has_waiter};
 }
 
+void ConcurrencyLimit::end_stall(std::uint64_t request_count, TimePoint now) {
+  // A FIFO worker also finishes a few added requests at once.
+  if (const Stall stall = std::exchange(stall_, {}); stall.added_count >= kMinLimit) {
+    trial_count_ = static_cast<std::uint64_t>(stall.added_count);
+    trial_ends_at_ = now + stall.duration / kStallsPerTrial;
+  }
+  if (now <= trial_ends_at_ && request_count <= limit_) limit_ += std::exchange(trial_count_, 0);
+}
+
 void ConcurrencyLimit::finish_sample() {
   const Sample sample = std::exchange(sample_, {});
+  if (sample.has_waiter) {
+    // Releases that reach this class in one batch take no time.
+    const Duration busy_time =
+        std::max(sample.duration - sample.max_gap,
+                 kTargetDelay / 2 * sample.release_count / static_cast<Duration::rep>(limit_)) +
+        Duration(1);
+    releases_per_second_ = static_cast<double>(sample.release_count - 1) / to_seconds(busy_time);
+  }
   // Overtaken requests are released without having counted, so Little's law understates a parallel worker's
   // delay after a halving.
   const Duration mean_delay =
@@ -75,10 +104,15 @@ void ConcurrencyLimit::finish_sample() {
   }
 }
 
-void ConcurrencyLimit::handle_tick(std::uint64_t request_count, TimePoint now) {
-  if (now < doubles_at_) return;
-  limit_ = std::max(limit_, 2 * request_count);
-  doubles_at_ = now + kStallTimeout / 4;  // Each waiting session reports the same tick.
+void ConcurrencyLimit::handle_tick(TimePoint now) {
+  const Duration stall_timeout = std::clamp(2 * ticket_interval_, kStallTimeout, kMaxStallTimeout);
+  if (now < released_at_ + stall_timeout || now <= ticked_at_) return;
+  // The first tick can follow a long idle time.
+  const Duration elapsed = std::min(now - std::exchange(ticked_at_, now), kStallTimeout);
+  const double requests_per_second =
+      std::max(releases_per_second_ / 2, static_cast<double>(limit_) / to_seconds(kMaxStallGrowthInterval));
+  stall_.added_count += requests_per_second * to_seconds(elapsed);
+  stall_.duration += elapsed;
 }
 
 }  // namespace seqlink::flow

@@ -5,6 +5,10 @@
 // without waiters the mean delay by Little's law. Above the target, the limit halves. If that does not
 // shorten the next sample, the requests ran in parallel and were no queue: that delay becomes the base of the
 // target, and the limit returns. A gap without any release, such as a group commit, counts as base too.
+//
+// A worker that releases nothing may be blocked, or may need more requests. So a stall admits further ones,
+// but only as many as that worker needs half of the stall's duration for. They raise the limit itself only if
+// the worker then finishes them much faster, which shows that they were no queue.
 #pragma once
 
 #include <cstdint>
@@ -27,11 +31,12 @@ class ConcurrencyLimit {
 
   // A worker has released a request. While has_sample() is false, calls may be left out.
   void record_release(const Position& position, TimePoint now);
-  // Called while requests wait. A worker may need more requests before it releases any, so a stall raises the
-  // limit without bound.
-  void handle_tick(std::uint64_t request_count, TimePoint now);
+  // Called while requests wait.
+  void handle_tick(TimePoint now);
 
-  [[nodiscard]] std::uint64_t get_limit() const { return limit_; }
+  [[nodiscard]] std::uint64_t get_limit() const {
+    return limit_ + static_cast<std::uint64_t>(stall_.added_count);
+  }
   [[nodiscard]] bool has_sample() const { return sample_.ticket != 0; }
 
  private:
@@ -46,6 +51,12 @@ class ConcurrencyLimit {
     bool has_waiter = false;
   };
 
+  struct Stall {
+    double added_count = 0;  // To the limit.
+    Duration duration{};
+  };
+
+  void end_stall(std::uint64_t request_count, TimePoint now);
   void finish_sample();
 
   std::uint64_t limit_ = kInitialLimit;
@@ -56,7 +67,14 @@ class ConcurrencyLimit {
   int samples_per_base_ = 0;
   int remaining_base_sample_count_ = 0;
   TimePoint released_at_;
-  TimePoint doubles_at_;
+  double releases_per_second_ = 0;  // In the last sample with a waiter, without its longest gap.
+  Duration ticket_interval_{};  // The moving average of the time in which released_ticket advances by one.
+  std::uint64_t released_ticket_ = 0;
+  TimePoint ticked_at_;
+  Stall stall_;
+  // The last stall's added_count, which joins the limit if the requests fit in it again by that time.
+  std::uint64_t trial_count_ = 0;
+  TimePoint trial_ends_at_;
 };
 
 }  // namespace seqlink::flow

@@ -137,7 +137,7 @@ void RequestScheduler::Client::handle_tick(TimePoint now) {
   const MutexLock lock(scheduler_.mutex_);
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     if ((queued_channels_ >> channel & 1U) == 0) continue;
-    scheduler_.queues_[channel].limit.handle_tick(scheduler_.counters_[channel].count_requests(), now);
+    scheduler_.queues_[channel].limit.handle_tick(now);
     scheduler_.serve_waiters(channel);
   }
 }

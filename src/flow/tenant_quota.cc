@@ -28,7 +28,11 @@ TenantQuota::Limit TenantQuota::try_charge_request(Channel channel, std::size_t 
   const MutexLock lock(mutex_);
   Usage& usage = usages_[channel];
   const auto position = std::ranges::find(usage.waiters, waiter);
-  if (const Limit limit = find_reached_limit(usage); limit != Limit::none) {
+  Limit limit = find_reached_limit(usage);
+  // The session that has released a request retries at once, and would always precede the one that it woke.
+  if (limit == Limit::none && waiter != nullptr && position != usage.waiters.begin())
+    limit = Limit::earlier_waiter;
+  if (limit != Limit::none) {
     if (waiter != nullptr && position == usage.waiters.end()) usage.waiters.push_back(waiter);
     return limit;
   }

@@ -23,7 +23,8 @@ class TenantQuota {
  public:
   class Charge;
 
-  enum class Limit : std::uint8_t { none, max_requests, max_request_bytes };
+  // Only a request with a waiter can get `earlier_waiter`.
+  enum class Limit : std::uint8_t { none, max_requests, max_request_bytes, earlier_waiter };
 
   void set_limits(const TenantLimits& limits);
   [[nodiscard]] TenantLimits get_limits() const;
@@ -31,10 +32,11 @@ class TenantQuota {
   [[nodiscard]] bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }
 
   // Sets `charge`, or returns the limit that is reached. A `waiter` then gets a wakeup when it should retry.
+  // Waiters take turns, each with one request.
   [[nodiscard]] Limit try_charge_request(Channel channel, std::size_t bytes, WakeupHandler* waiter,
                                          Charge& charge);
   void cancel_wait(Channel channel, WakeupHandler& waiter);
-  // Such as "max_requests (16)". Precondition: `limit` is not none.
+  // Such as "max_requests (16)". Precondition: `limit` names a field of TenantLimits.
   [[nodiscard]] std::string describe_limit(Limit limit) const;
 
  private:

@@ -132,6 +132,7 @@ void FlowController::exempt_request(SessionState& session, Channel channel, Sequ
   if (stall_time < flow::kProbeTimeout || session.reset_reason) return;
   ReceiveChannel& receiver = context_.use_channel(session, channel).receiver;
   const std::size_t cost = receiver.exempt_request(sequence);
+  if (cost > 0) release_ticket(channel, receiver.take_ticket(sequence), ReleasedBy::handler);
   // Under overload, a shorter stall is no reason to admit more.
   if (stall_time >= flow::kStallTimeout) receiver.get_account().add_stalled_bytes(cost);
   update_receiver(receiver);

@@ -32,6 +32,10 @@ class HeldMessages {
   [[nodiscard]] std::uint64_t get_ticket(SequenceNumber sequence) {
     return get_entry(find_entry(sequence)).ticket;
   }
+  // The same, and the message then has none.
+  [[nodiscard]] std::uint64_t take_ticket(SequenceNumber sequence) {
+    return std::exchange(get_entry(find_entry(sequence)).ticket, 0);
+  }
   // Returns the message's cost.
   std::uint32_t release_message(SequenceNumber sequence, ReleasedBy released_by);
 

@@ -203,7 +203,12 @@ void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
   if (revocation != Revocation::none && !connections_.has_active_connection())
     flow_.discard_partial_messages();
   flow_.sample_delays(now);
+  // A dead client's messages would use its tenant's limits until session_timeout. One that returns replays
+  // them.
+  const bool is_gone = !connections_.has_active_connection() &&
+                       liveness_.get_condition().unanswered_time >= flow::kStuckTimeout;
   for (ChannelState& channel : context_.session->channels) {
+    if (is_gone && channel.receiver.is_blocking_tenant()) channel.receiver.rewind_to_dispatched();
     flow_.handle_channel_tick(channel, elapsed, now);
     calls_.end_blocking_calls(channel, liveness_.get_condition().unanswered_time);
     flow_.update_availability(channel);

@@ -42,6 +42,11 @@ class ReceiveChannel {
   // Whether a plain message waits for the tenant's limits. If so, a wakeup follows, and then admit_messages.
   [[nodiscard]] bool is_waiting_for_tenant() const { return unadmitted_count_ > 0; }
   void admit_messages();
+  // Whether messages that cannot be dispatched count toward the tenant's limits, or wait for them.
+  [[nodiscard]] bool is_blocking_tenant() const {
+    const flow::Tenant* tenant = account_.get_tenant();
+    return tenant != nullptr && tenant->quota.is_limited() && !entries_.empty() && !can_dispatch();
+  }
 
   // The active connection. A function that fails changes nothing. Callers check the message limits first.
 
@@ -115,6 +120,7 @@ class ReceiveChannel {
   SequenceNumber take_message(Message& message, std::uint64_t ticket = 0, TenantVerdict* verdict = nullptr);
   // Precondition: the message is dispatched and not released.
   [[nodiscard]] std::uint64_t get_ticket(SequenceNumber sequence) { return held_.get_ticket(sequence); }
+  [[nodiscard]] std::uint64_t take_ticket(SequenceNumber sequence) { return held_.take_ticket(sequence); }
   // Whether the next message may add to a worker's queue, and so may have to wait. After a reset, the plain
   // messages that have arrived are all dispatched. Precondition: get_undispatched_count() > 0.
   [[nodiscard]] bool is_work_next() const {

@@ -456,7 +456,9 @@ class LoadProcess final : public SocketOwner {
 
   void submit_to_worker(const HeldRequest& request) {
     const LoadOptions& options = cluster.options_;
-    if (get_certificate_name(request.link->peer.get_name()) == cluster.hung_tenant_name_) return;
+    if (get_certificate_name(request.link->peer.get_name()) == cluster.hung_tenant_name_)
+      return request.link->peer.exempt_request(*request.session, request.channel, request.sequence,
+                                               cluster.hung_stall_time_);
     if (options.worker_kind == WorkerKind::parallel) {
       const Duration time =
           options.worker_time * 3 / 4 + cluster.scheduler_.draw_duration(options.worker_time / 2);

@@ -90,7 +90,11 @@ class LoadCluster {
   void kill_client(std::size_t process_index);
   void set_tenant_limits(std::size_t process_index, TenantLimitTable table);
   // No worker finishes a request of that tenant.
-  void hang_requests(std::string tenant_name) { hung_tenant_name_ = std::move(tenant_name); }
+  // Each waits for a peer with `stall_time`, unless that is 0.
+  void hang_requests(std::string tenant_name, Duration stall_time = {}) {
+    hung_tenant_name_ = std::move(tenant_name);
+    hung_stall_time_ = stall_time;
+  }
   // The process's sources run on threads of their own, which wait for no CPU.
   void enable_sender_threads(std::size_t process_index);
 
@@ -117,6 +121,7 @@ class LoadCluster {
   std::vector<std::unique_ptr<LoadProcess>> processes_;
   std::map<std::size_t, LoadResults> results_;
   std::string hung_tenant_name_;
+  Duration hung_stall_time_{};
   TimePoint workers_blocked_until_;
   std::set<std::string> ended_tenant_names_;  // A client of each was killed, or has closed its sessions.
   std::size_t busy_process_count_ = 0;

@@ -82,9 +82,56 @@ TEST(TenantIsolationTest, QuietTenantIsIsolatedWithoutAStall) {
 }
 
 // Bug 696.
-TEST(TenantIsolationKnownIssueTest, QuietTenantIsIsolatedAgainAfterAStallOfTheWorker) {
-  const std::int64_t p99_ms = measure_quiet_p99_after_stall(700ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxQuietP99Ms), "p99_ms");
+TEST(TenantIsolationTest, QuietTenantIsIsolatedAgainAfterAStallOfTheWorker) {
+  for (const Duration stall_duration : {700ms, 2000ms})
+    EXPECT_LE(measure_quiet_p99_after_stall(stall_duration), kMaxQuietP99Ms) << stall_duration / 1ms << " ms";
+}
+
+// Each request takes 200 ms, which is longer than a stall of a fast worker.
+std::int64_t measure_quiet_p99_before_slow_worker(Duration warmup) {
+  constexpr std::size_t kNoisyCount = 30;
+  LoadOptions options = make_options(kNoisyCount);
+  options.worker_time = 200ms;
+  LoadCluster cluster(1, options);
+  add_quiet_source(cluster, {.pattern = LoadPattern::worker_call, .concurrency = 1});
+  cluster.run_for(1s);
+  add_noisy_sources(cluster, kNoisyCount,
+                    {.pattern = LoadPattern::worker_call, .concurrency = 64, .payload_bytes = 100});
+  run_warmup(cluster, warmup);
+  return measure_quiet_p99_ms(cluster, 60s);
+}
+
+// The limit varies between its minimum and twice that, and a call also waits for itself.
+constexpr std::int64_t kMaxSlowWorkerP99Ms = 3 * flow::ConcurrencyLimit::kMinLimit * 200;
+
+TEST(TenantIsolationTest, SlowWorkerGetsAShortQueue) {
+  EXPECT_LE(measure_quiet_p99_before_slow_worker(120s), kMaxSlowWorkerP99Ms);
+}
+
+// The limit starts at ConcurrencyLimit::kInitialLimit, and each halving needs a pass through the queue.
+TEST(TenantIsolationKnownIssueTest, SlowWorkerGetsAShortQueueFromTheStart) {
+  const std::int64_t p99_ms = measure_quiet_p99_before_slow_worker(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxSlowWorkerP99Ms), "p99_ms");
+}
+
+// 6,400 requests are outstanding at a worker for 1,000 a second, which then finishes no more of them.
+std::size_t count_dispatched_hung_requests(Duration stall_time, Duration duration) {
+  constexpr std::size_t kNoisyCount = 100;
+  LoadCluster cluster(1, make_options(kNoisyCount));
+  add_noisy_sources(cluster, kNoisyCount,
+                    {.pattern = LoadPattern::worker_call, .concurrency = 64, .payload_bytes = 100});
+  cluster.run_for(3s);
+  cluster.hang_requests("client.noisy", stall_time);
+  cluster.run_for(duration);
+  return cluster.get_tenant_status(0, "client.noisy").dispatched_count;
+}
+
+TEST(TenantIsolationTest, WorkerThatWaitsForMoreRequestsGetsThem) {
+  EXPECT_EQ(count_dispatched_hung_requests({}, 15s), 6400);
+}
+
+TEST(TenantIsolationTest, RequestsThatWaitForAStalledPeerAreNotLimited) {
+  EXPECT_EQ(count_dispatched_hung_requests(flow::kProbeTimeout, 100ms), 6400);
 }
 
 // The noisy session has 10 s of the worker's time in the inbox.
@@ -148,9 +195,8 @@ TEST(TenantIsolationTest, ClosedClientsKeepNoneOfMaxRequests) {
 }
 
 // Bug 698.
-TEST(TenantIsolationKnownIssueTest, KilledClientsKeepNoneOfMaxRequests) {
-  const std::size_t rejected_count = count_rejections_of_successor(&LoadCluster::kill_client);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rejected_count, 0), "rejected_count");
+TEST(TenantIsolationTest, KilledClientsKeepNoneOfMaxRequests) {
+  EXPECT_EQ(count_rejections_of_successor(&LoadCluster::kill_client), 0);
 }
 
 // One session of a tenant sends 36 s of the worker's time at once, and another sends two messages a second.
@@ -177,9 +223,8 @@ TEST(TenantIsolationTest, SessionsOfATenantTakeTurnsWithoutALimit) {
 }
 
 // Bug 699.
-TEST(TenantIsolationKnownIssueTest, SessionsOfATenantTakeTurnsAtMaxRequests) {
-  const std::int64_t p99_ms = measure_wait_of_second_session_ms({.max_requests = 16});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, 6000), "p99_ms");
+TEST(TenantIsolationTest, SessionsOfATenantTakeTurnsAtMaxRequests) {
+  EXPECT_LE(measure_wait_of_second_session_ms({.max_requests = 16}), 6000);
 }
 
 // The limits and sizes are 1/64 of the defaults.
@@ -249,9 +294,8 @@ TEST(TenantIsolationKnownIssueTest, SuspendedTenantsLeaveMemoryForAnother) {
 }
 
 // Bug 700.
-TEST(TenantIsolationKnownIssueTest, KilledClientsOfSuspendedTenantsLeaveMemoryForAnother) {
-  const bool is_served = is_call_served_beside_limited_tenants(0, /*kills_clients=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+TEST(TenantIsolationTest, KilledClientsOfSuspendedTenantsLeaveMemoryForAnother) {
+  EXPECT_TRUE(is_call_served_beside_limited_tenants(0, /*kills_clients=*/true));
 }
 
 // Each session keeps 16 calls outstanding, and the handler answers one in 1 ms.

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -61,7 +60,7 @@ TEST(PayloadTest, ThreadFreesTheCachedBlocksOfABurstWhileItUsesOthers) {
 }
 
 // As happens to a thread that closes sessions with received messages. See journal/lock-cycle-soak.md.
-TEST(PayloadKnownIssueTest, ThreadThatAllocatedASizeOnceDoesNotAccumulateBlocksOfOtherThreads) {
+TEST(PayloadTest, ThreadThatAllocatedASizeOnceDoesNotAccumulateBlocksOfOtherThreads) {
   constexpr std::size_t kPayloadBytes = std::size_t{64} << 10;
   const std::size_t initial_bytes = get_heap_block_bytes();
   std::vector<PayloadBuffer> buffers;
@@ -74,8 +73,7 @@ TEST(PayloadKnownIssueTest, ThreadThatAllocatedASizeOnceDoesNotAccumulateBlocksO
     buffers.clear();
     retained_bytes = get_heap_block_bytes() - initial_bytes;
   }).join();
-  EXPECT_LE(retained_bytes, 2 << 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(retained_bytes, 4 * kPayloadBytes), "retained_bytes");
+  EXPECT_LE(retained_bytes, 4 * kPayloadBytes);
 }
 
 TEST(PayloadTest, EveryRangeOfAGatheredPayloadHasTheBytesOfItsSegments) {
