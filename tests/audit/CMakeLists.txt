@@ -13,6 +13,7 @@ seqlink_add_executable(audit_store_client SOURCES client/store_client_main.cc cl
                        LIBRARIES seqlink::client nlohmann_json::nlohmann_json)
 
 seqlink_add_pytest(test_audit_checks.py unit)
+seqlink_add_pytest(test_control_checks.py unit)
 seqlink_add_pytest(test_fencing_checks.py unit)
 # Only the release preset selects this label. A sanitizer's own memory would exceed the audit's limit.
 seqlink_add_pytest(test_short_audit.py audit)

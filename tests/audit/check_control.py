@@ -170,15 +170,13 @@ def check_events(history: History, final_state: Event) -> Iterator[Violation]:
             is_set = event.get("is_applied") and event["value"]
             if is_set and actors.get(("map_value", event["key"], event["epoch"])) != process.name:
                 yield Violation("missing_event", f"{process}: {event}")
-    # A daemon can boot before the first leader has started the log: docs/operating/events.md.
-    first_epoch, last_epoch = next(row[-1] for row in rows if row[-1]), max(row[-1] for row in rows)
     for (_, old), (epoch, new) in pairwise(replay_map_history(history).items()):
         changes = [
             ("daemon", name) for name, entry in new["daemons"].items() if entry != old["daemons"].get(name)
         ]
         changes += [("blocklist", name) for name in old["blocklist"].keys() ^ new["blocklist"].keys()]
         for kind, name in changes:
-            if first_epoch <= epoch <= last_epoch and (kind, name, epoch) not in actors:
+            if (kind, name, epoch) not in actors:
                 yield Violation("missing_event", f"{kind} {name} changed in epoch {epoch}: {old} to {new}")
 
 

@@ -11,6 +11,7 @@ import check_resets
 import check_store
 from check_calls import check_calls
 from check_control import check_control, measure_flag_delays
+from check_dumps import check_dumps
 from check_execution import check_execution, count_observations, get_longest_sampling_gap
 from check_fencing import check_fences, check_locks
 from check_pipe import check_pipe_transfers
@@ -62,6 +63,7 @@ HISTORY_CHECKS = (
     check_locks,
     check_fences,
     check_control,
+    check_dumps,
     check_execution,
 )
 PRINTED_VIOLATIONS_PER_CHECK = 4

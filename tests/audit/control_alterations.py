@@ -111,6 +111,11 @@ def lose_daemon_events(history: History) -> None:
         event["events"] = [row for row in event["events"] if row[1] != "daemon" or row[3] != "down"]
 
 
+def lose_first_events(history: History) -> None:
+    for event in history.find_events("final_state", "event_list"):
+        event["events"] = [row for row in event["events"] if row[1] != "daemon" or row[-1] > 2]
+
+
 def refuse_stored_value(history: History) -> None:
     entries = find_event(history, "quota_keys", lambda event: event.get("entries"))["entries"]
     find_event(history, "quota_put").update(value=next(iter(entries.values()))[1], error="resource_exhausted")
@@ -158,6 +163,7 @@ CONTROL_ALTERATIONS: list[tuple[str, Alteration]] = [
     ("event_log_rewritten", lambda history: find_event(history, "event_list")["events"].pop(0)),
     ("missing_event", update_event("map_write", is_value_set, key="other")),
     ("missing_event", lose_daemon_events),
+    ("missing_event", lose_first_events),
     ("quota_exceeded", update_event("quota_keys", is_success, entries={"quota/0": [1, "x" * 4000]})),
     ("quota_exceeded", update_event("quota_leases", bool, count=4)),
     ("refused_put_applied", refuse_stored_value),

@@ -345,8 +345,8 @@ def observe(client: seqlink.MonitorClient) -> None:
             if count % 30 == 0:
                 write_event("event_list", **read_events(client))
     time.sleep(LEASE_TTL_S + 3)
-    events = read_events(client)
     read_history(client, epoch)
+    events = read_events(client)  # After the history, so the list covers each recorded epoch.
     write_event(
         "final_state",
         **events,

@@ -121,6 +121,8 @@ class StoreDump:
     digest: str
     entries: dict[int, StoreRecord]
     version: int  # The index that a client's results give for this state.
+    # The version and the value of each key outside `key/`, as control_client.py records them.
+    other_entries: dict[str, list[Any]] = field(default_factory=dict)
 
 
 @dataclass

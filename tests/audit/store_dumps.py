@@ -8,17 +8,14 @@ from deployment import Deployment
 from history import CORRUPT_VALUE_ID, GET, StoreDump, StoreRecord
 
 FIRST_KEY_NUMBER = 1_000_000
-# The keys of the fencing and control scenarios, which have their own checks.
-OTHER_PREFIXES = (b"lock/", b"data/", b"done/", b"lease/", b"quota/")
 
 
-def parse_entry(key_hex: str, version: str, value_hex: str) -> StoreRecord:
-    value = bytes.fromhex(value_hex.strip("-"))
+def parse_entry(key: str, version: int, value: bytes) -> StoreRecord:
     is_intact = value and value == value[:8] * (len(value) // 8)
     return StoreRecord(
         GET,
-        key_index=int(bytes.fromhex(key_hex).partition(b"/")[2]) - FIRST_KEY_NUMBER,
-        version=int(version),
+        key_index=int(key.removeprefix("key/")) - FIRST_KEY_NUMBER,
+        version=version,
         value_id=int.from_bytes(value[:8], "little") if is_intact else CORRUPT_VALUE_ID,
         value_bytes=len(value),
     )
@@ -34,12 +31,16 @@ def dump_store(deployment: Deployment, name: str, directory: Path, is_final: boo
             deployment.history.failures.append(f"dump of {directory} failed: {result.stderr}")
         return
     fields = {row[0]: row[-1] for row in rows}
-    key_rows = [row[2:] for row in rows if row[:2] == ["entry", "kv"]]
-    entries = [parse_entry(*row) for row in key_rows if not bytes.fromhex(row[0]).startswith(OTHER_PREFIXES)]
-    by_key = {entry.key_index: entry for entry in entries}
     label = f"{name}/{directory.name}"
     applied_index, version = int(fields["applied_index"]), int(fields["version"])
-    dump = StoreDump(label, time.monotonic_ns(), is_final, applied_index, fields["digest"], by_key, version)
+    dump = StoreDump(label, time.monotonic_ns(), is_final, applied_index, fields["digest"], {}, version)
+    for key_hex, key_version, value_hex in (row[2:] for row in rows if row[:2] == ["entry", "kv"]):
+        key, value = bytes.fromhex(key_hex).decode(), bytes.fromhex(value_hex.strip("-"))
+        if key.startswith("key/"):
+            entry = parse_entry(key, int(key_version), value)
+            dump.entries[entry.key_index] = entry
+        else:
+            dump.other_entries[key] = [int(key_version), value.decode(errors="backslashreplace")]
     deployment.history.dumps.append(dump)
 
 

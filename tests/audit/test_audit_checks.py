@@ -51,6 +51,7 @@ from history import (
     StoreRecord,
     TrafficRecord,
 )
+from test_control_checks import DUMP_ALTERATIONS
 from test_fencing_checks import FENCING_ALTERATIONS
 
 SENDER, RECEIVER, RESTARTED_SENDER, CLIENT = 1, 2, 3, 4
@@ -719,5 +720,5 @@ def test_every_check_has_an_alteration() -> None:
     check_names = set(re.findall(r'(?:Violation\(\s*|check = )"(\w+)"', source))
     altered_names = {name for name, _ in ALTERATIONS + REPLICATION_ALTERATIONS}
     altered_names |= {name for name, _ in FENCING_ALTERATIONS}
-    altered_names |= {name for name, _ in CONTROL_ALTERATIONS}
+    altered_names |= {name for name, _ in CONTROL_ALTERATIONS + DUMP_ALTERATIONS}
     assert check_names | {"send_queue_limit", "inbox_limit"} == altered_names

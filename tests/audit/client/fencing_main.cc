@@ -49,15 +49,14 @@ class Daemon {
  private:
   void run_worker(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
-    // The queue of fenced requests can outlast the timeout of a shutdown, so a stop abandons it.
-    while (has_request_.wait(lock, stop_token, [this] { return !requests_.empty(); }) &&
-           !stop_token.stop_requested()) {
+    while (has_request_.wait(lock, stop_token, [this] { return !requests_.empty(); })) {
       // The newest first, so that a new holder's write overtakes those of its predecessor.
       const auto [request, fields] = std::move(requests_.back());
       requests_.pop_back();
       lock.unlock();
       write_event(request.is_fenced() ? "fenced_request" : "applied_request", fields);
-      std::this_thread::sleep_for(20ms);
+      // With the delay, the queue of fenced requests could outlast the timeout of a shutdown.
+      if (!stop_token.stop_requested()) std::this_thread::sleep_for(20ms);
       std::ignore = request.reply({.channel = 1});
       request.confirm();
       lock.lock();
