@@ -102,7 +102,56 @@ std::vector<SurvivingLatency> measure_fault(const History& history, const Livene
   return streams;
 }
 
+// The time from which no fault excuses a wait of the operations of `record`. Empty if they may have had no
+// verdict or no peer to fail over to, or if their source is a target. The record does not name its peers, so
+// every fault of that time counts.
+std::optional<std::int64_t> find_failover_us(const History& history, const LivenessSummary& liveness,
+                                             const LatencyRecord& record) {
+  const std::int64_t first_start_us = history.get_start_us() + to_microseconds(record.second);
+  const std::int64_t last_start_us = first_start_us + to_microseconds(1);
+  std::int64_t failover_us = last_start_us;
+  std::size_t target_count = 0;
+  for (std::size_t index = 0; index < history.faults.size(); ++index) {
+    const Fault& fault = history.faults[index];
+    const FaultRecovery& recovery = liveness.recoveries[index];
+    const Interval interval = get_interval(fault);
+    if (fault.daemons.empty() || interval.start_us > failover_us + std::int64_t{kLatencyLimitNs / 1000})
+      continue;
+    const std::int64_t recovery_us = interval.end_us + std::min(recovery.duration_us, kMaxRecoveryUs);
+    if (recovery_us < first_start_us && !fault.ends_process()) continue;
+    if (!recovery.detection.unresponsive_us || std::ranges::count(fault.daemons, record.source) > 0)
+      return std::nullopt;
+    target_count += fault.daemons.size();
+    failover_us = std::max(failover_us, interval.start_us + *recovery.detection.unresponsive_us);
+    // The verdict ends with the fault, so a later operation can wait for the target's recovery.
+    if (interval.end_us < failover_us) failover_us = std::max(failover_us, recovery_us);
+  }
+  if (target_count == 0 || target_count > history.run.spare_peer_counts[record.traffic_index])
+    return std::nullopt;
+  return failover_us;
+}
+
 }  // namespace
+
+void check_failover_latency(const History& history, const LivenessSummary& liveness, Findings& findings) {
+  for (const auto& records : index_records(history)) {
+    for (const LatencyRecord* record : records) {
+      if (record->is_healthy != 0 || record->max_ns < kLatencyLimitNs ||
+          record->traffic_index >= history.run.spare_peer_counts.size())
+        continue;
+      const std::optional<std::int64_t> failover_us = find_failover_us(history, liveness, *record);
+      if (!failover_us) continue;
+      const auto excused_us =
+          static_cast<std::uint64_t>(*failover_us - history.get_start_us() - to_microseconds(record->second));
+      const std::uint64_t count = count_slow_operations(*record, excused_us * 1000 + kLatencyLimitNs);
+      findings.add_violation(Violation::slow_operation, count,
+                             "{} operations of {}, which daemon {} scheduled in second {}, ended over {} ms "
+                             "after the verdict to fail over",
+                             count, history.run.traffic_names[record->traffic_index], record->source,
+                             record->second, kLatencyLimitNs / 1'000'000);
+    }
+  }
+}
 
 void add_fault_latencies(const History& history, const LivenessSummary& liveness, Report& report) {
   const RecordsBySecond records = index_records(history);

@@ -6,6 +6,10 @@
 
 namespace seqlink::check {
 
+// Reports a slow_operation for each operation that involved a fault's target, could fail over, and ended more
+// than kLatencyLimitNs after the verdict. check_operation_latency covers those between healthy daemons.
+void check_failover_latency(const History& history, const LivenessSummary& liveness, Findings& findings);
+
 // Adds the surviving_* keys to each element of report["faults"].
 void add_fault_latencies(const History& history, const LivenessSummary& liveness, Report& report);
 

@@ -14,8 +14,9 @@ namespace seqlink::check {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunManifest, version, workload, transport, security, rate_scale, seed,
                                    daemon_count, session_count, monitor_count, send_queue_limit_bytes,
-                                   inbox_limit_bytes, traffic_names, has_monitor_traffic, start_unix_s,
-                                   duration_s, host_index, core_count, local_daemons, local_monitors)
+                                   inbox_limit_bytes, traffic_names, spare_peer_counts, has_monitor_traffic,
+                                   start_unix_s, duration_s, host_index, core_count, local_daemons,
+                                   local_monitors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, fault_index, kind, at_s, start_unix_s, end_unix_s, daemons,
                                    monitors, first_side)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureRecord, host_index, descriptions, times_unix_s)
@@ -62,6 +63,7 @@ Result<T> read_json(const fs::path& path) {
     auto value = nlohmann::json::parse(*text);
     if (value.at("format_version") == 1) upgrade_from_format_1(value);
     if (value.at("format_version") == 2) upgrade_from_format_2(value);
+    value.emplace("spare_peer_counts", nlohmann::json::array());
     if (value.at("format_version") == kFormatVersion) return value.get<T>();
     return make_error(ErrorCode::corrupt_data,
                       fmt::format("{}: format_version is not 1 to {}", path.string(), kFormatVersion));

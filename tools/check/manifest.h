@@ -28,6 +28,9 @@ struct RunManifest {
   std::uint64_t send_queue_limit_bytes = 0;
   std::uint64_t inbox_limit_bytes = 0;
   std::vector<std::string> traffic_names;  // In the order of Recorder::record_operation's traffic_index.
+  // By traffic_index: how many daemons can fail while each request still has a peer to fail over to. It is 0
+  // without `failover`, and absent from the histories of releases up to 0.5.0.
+  std::vector<std::uint32_t> spare_peer_counts;
   bool has_monitor_traffic = false;
   double start_unix_s = 0;  // Start of the measured interval.
   double duration_s = 0;

@@ -128,6 +128,7 @@ Result<Report> build_report(const std::vector<std::filesystem::path>& history_di
   const std::uint64_t checked_count = check_streams(*history, findings);
   const LivenessSummary liveness = check_liveness(*history, findings);
   check_operation_latency(*history, liveness, findings);
+  check_failover_latency(*history, liveness, findings);
   auto monitor = check_monitors(*history, findings);
   SEQLINK_RETURN_IF_ERROR(monitor);
 

@@ -62,16 +62,6 @@ std::vector<bool> find_external_fault_seconds(const History& history, const Live
   });
 }
 
-// Refused operations, which are recorded with a nominal latency, do not count.
-std::uint64_t count_slow_operations(const LatencyRecord& record, std::uint64_t min_latency_ns) {
-  std::uint64_t count = 0;
-  for (std::size_t index = 0; index < record.counts.size(); ++index) {
-    if ((record.counts.size() + index) << (record.octave - LatencyRecord::kBucketBits) >= min_latency_ns)
-      count += record.counts[index];
-  }
-  return count - std::min<std::uint64_t>(count, record.refused_count);
-}
-
 struct TrafficHistograms {
   LatencyHistogram all;
   LatencyHistogram healthy;
@@ -202,9 +192,17 @@ double LatencyHistogram::compute_percentile_ms(double fraction) const {
   return 0;
 }
 
+std::uint64_t count_slow_operations(const LatencyRecord& record, std::uint64_t min_latency_ns) {
+  std::uint64_t count = 0;
+  for (std::size_t index = 0; index < record.counts.size(); ++index) {
+    if ((record.counts.size() + index) << (record.octave - LatencyRecord::kBucketBits) >= min_latency_ns)
+      count += record.counts[index];
+  }
+  return count - std::min<std::uint64_t>(count, record.refused_count);
+}
+
 void check_operation_latency(const History& history, const LivenessSummary& liveness, Findings& findings) {
   constexpr std::uint64_t kSecondNs = 1'000'000'000;
-  constexpr std::uint64_t kLatencyLimitNs = 5 * kSecondNs;
   const std::vector<bool> has_external_fault = find_external_fault_seconds(history, liveness);
   for (const auto& processes : history.daemons) {
     for (const ProcessHistory& process : processes) {

@@ -45,6 +45,11 @@ class LatencyHistogram {
 // Rounds to three decimal places.
 [[nodiscard]] double round_figure(double value);
 
+inline constexpr std::uint64_t kLatencyLimitNs = 5'000'000'000;
+
+// Refused operations, which are recorded with a nominal latency, do not count.
+[[nodiscard]] std::uint64_t count_slow_operations(const LatencyRecord& record, std::uint64_t min_latency_ns);
+
 // P3 for whole operations: a session can confirm messages all the time while its queue is many seconds long.
 void check_operation_latency(const History& history, const LivenessSummary& liveness, Findings& findings);
 

@@ -109,6 +109,7 @@ TEST_F(BenchTest, ClientWriteFailsOverFromAKilledReplicaAndOtherwiseFails) {
       run_for_report(prepare_command(3, 3, std::string(kClientWrites) + format_fault("kill", "daemons")))
           .at("traffic");
   EXPECT_EQ(traffic.at("failing_over").at("reset"), 0);
+  EXPECT_EQ(traffic.at("failing_over").at("refused"), 0);
   EXPECT_GT(traffic.at("waiting").at("reset"), 0);
 }
 
@@ -118,6 +119,7 @@ TEST_F(BenchTest, ClientWriteFailsOverFromAReplicaWhoseSessionIsReset) {
           prepare_command(2, 0, std::string(kClientWrites) + format_fault("restart", "daemons", 0.5)))
           .at("traffic");
   EXPECT_EQ(traffic.at("failing_over").at("reset"), 0);
+  EXPECT_EQ(traffic.at("failing_over").at("refused"), 0);
   EXPECT_GT(traffic.at("waiting").at("reset"), 0);
 }
 

@@ -123,6 +123,46 @@ TEST_F(VerdictTest, LatencyAfterTheVerdictCoversTheRestOfTheFault) {
   EXPECT_EQ(fault["surviving_p99_ms_by_second"]["writes"].dump(), "[[6,40.0],[7,2.0],[14,3.0],[15,20.0]]");
 }
 
+// Daemon 0 pauses from second 5 to 45, and the last peer has the verdict at second 8.
+class FailoverLatencyTest : public VerdictTest {
+ protected:
+  FailoverLatencyTest() {
+    manifest.spare_peer_counts = {2};
+    add_fault("pause", 5, 40, {0});
+    record_verdict(0, {1, 2, 3}, 8, 45);
+  }
+
+  void record_write(double scheduled_s, double latency_s, std::uint32_t source = 1) {
+    recorders[source]->record_operation({.source = source,
+                                         .scheduled_time = to_duration(scheduled_s),
+                                         .latency = to_duration(latency_s),
+                                         .is_healthy = false});
+  }
+};
+
+TEST_F(FailoverLatencyTest, WriteThatEndsOverFiveSecondsAfterTheVerdictIsAViolation) {
+  record_write(5, 7.9);
+  record_write(5, 8.5);
+  record_write(20.9, 4.9);
+  record_write(20, 6.5);
+  record_write(5, 40, /*source=*/0);
+  expect_violations({{"slow_operation", 2}});
+}
+
+TEST_F(FailoverLatencyTest, LaterFaultExcusesAWriteUntilItsOwnVerdict) {
+  add_fault("pause", 12, 30, {3});
+  record_verdict(3, {1, 2}, 15, 42);
+  record_write(5, 14.9);
+  record_write(5, 16);
+  expect_violations({{"slow_operation", 1}});
+}
+
+TEST_F(FailoverLatencyTest, WriteWithoutASparePeerMayWaitForTheTarget) {
+  manifest.spare_peer_counts = {0};
+  record_write(5, 40);
+  EXPECT_EQ(get_violations(finish_and_report()), ViolationCounts());
+}
+
 TEST_F(VerdictTest, AfterTheLossOfALinkTheSideWithoutVerdictsSurvives) {
   add_fault("partition", 5, 20, {0, 1, 2}, /*first_side=*/{0, 1});
   for (const std::uint32_t subject : {0, 1}) record_verdict(subject, {2, 3}, 12, 25);

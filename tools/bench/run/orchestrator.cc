@@ -88,6 +88,12 @@ CpuTicks read_cpu_ticks() {
   return {std::reduce(fields.begin(), fields.end()), fields[3] + fields[4]};
 }
 
+std::uint32_t count_spare_peers(const ClusterSpec& cluster, const TrafficSpec& traffic) {
+  if (!traffic.has_failover || traffic.target_count < cluster.daemon_count) return 0;
+  const std::uint32_t min_peer_count = cluster.peers_per_daemon - 1;  // See Topology.
+  return min_peer_count - std::min(min_peer_count, std::max(traffic.fanout, traffic.replica_count));
+}
+
 check::RunManifest make_manifest(const RunConfig& config, TimePoint start_time) {
   const Workload& workload = config.workload;
   const char* security = config.security == Security::crc ? "crc" : "encrypted";
@@ -110,7 +116,10 @@ check::RunManifest make_manifest(const RunConfig& config, TimePoint start_time) 
       .local_daemons = list_local_indexes(config.placement.daemons),
       .local_monitors = list_local_indexes(config.placement.monitors),
   };
-  for (const TrafficSpec& traffic : workload.traffic) manifest.traffic_names.push_back(traffic.name);
+  for (const TrafficSpec& traffic : workload.traffic) {
+    manifest.traffic_names.push_back(traffic.name);
+    manifest.spare_peer_counts.push_back(count_spare_peers(workload.cluster, traffic));
+  }
   for (const ProcessPlacement& daemon : config.placement.daemons)
     manifest.core_count += daemon.pinned_cores.size();
   return manifest;
