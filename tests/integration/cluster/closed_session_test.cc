@@ -1,4 +1,6 @@
 // Sessions that the application closes before any of their timeouts.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "integration/cluster/member_fixture.h"
@@ -7,6 +9,7 @@ namespace seqlink::test {
 namespace {
 
 using ClosedSessionTest = ClusterMemberTest;
+using ClosedSessionKnownIssueTest = ClusterMemberTest;
 
 // The daemons share a host, so no neighbor probes their addresses.
 TEST_F(ClosedSessionTest, OneUnconfirmedMessageShowsABadPathAndNoGoodOne) {
@@ -17,8 +20,9 @@ TEST_F(ClosedSessionTest, OneUnconfirmedMessageShowsABadPathAndNoGoodOne) {
     if (index == 2) config.advertised_ip = "127.0.0.2";
     start_member(std::move(config));
   }
-  for (std::size_t index = 1; index < 3; ++index) {
+  for (std::size_t index = 0; index < 3; ++index)
     wait_until("the map", [&] { return observers[0]->member->find_daemon(make_name(index)).has_value(); });
+  for (std::size_t index = 1; index < 3; ++index) {
     const Session session = unwrap_result(get_messenger(0).open_session(make_name(index)));
     ASSERT_TRUE(session.send({.payload = Payload::adopt_string(std::string(50'000, 'x'))}));
     session.close();
@@ -110,6 +114,38 @@ TEST_F(ClosedSessionTest, PausedChannelStallsItsReceiverAlthoughEachSessionIsClo
     for (const Session& session : paused_sessions) session.resume_delivery(0);
   }
   send_until_state("up");
+}
+
+// The same, but the program keeps no handle, and would resume the channel by the peer's name.
+TEST_F(ClosedSessionKnownIssueTest, PausedChannelStallsItsReceiverAlthoughNoHandleIsKept) {
+  constexpr Duration kStallThreshold = std::chrono::seconds(3);
+  start_cluster({.monitor_count = 1, .daemon_count = 2});
+  start_member(load_config(0));
+  std::atomic<int> pause_count = 0;
+  const auto pause_channel = [&](Delivery& delivery) {
+    delivery.session.pause_delivery(0);
+    ++pause_count;
+  };
+  ClusterConfig config = load_config(1);
+  config.stall_threshold = kStallThreshold;
+  const auto receiver = unwrap_result(ClusterMember::create(config, {.on_message = pause_channel}, {}));
+  wait_until("the map", [&] { return observers[0]->member->find_daemon("daemon.1").has_value(); });
+  const auto send_and_close = [&] {
+    const Session session = unwrap_result(get_messenger(0).open_session("daemon.1"));
+    for (int index = 0; index < 2; ++index) std::ignore = session.send({});
+    if (!session.flush(std::chrono::milliseconds(500))) session.close();
+  };
+  wait_until("the first pause", [&] {
+    send_and_close();
+    return pause_count > 0;
+  });
+  const TimePoint end_time = Clock::now() + 3 * kStallThreshold;
+  while (Clock::now() < end_time) send_and_close();
+  wait_until("a pause of a later session", [&] {
+    send_and_close();
+    return pause_count > 1;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_display_state(get_daemon(1)), "stalled"), "stalled");
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ import tomllib
 
 import pytest
 import seqlink
+from known_issues import check_promise, proven_limit
 from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, wait_until
 from test_deployment import SEQLINK_MONITOR, init_cluster, read_usage_error, run_json, start_monitors
 
@@ -109,22 +110,27 @@ def test_revoked_daemon_loses_its_peer(process_group, tmp_path):
     wait_until(lambda: "daemon.0 is revoked" in replica.read_errors())
 
 
-def test_monitor_that_missed_a_revocation_refuses_the_certificate(process_group, tmp_path):
+# A copy of the directory from before the revocation stands for a monitor on another machine.
+@pytest.mark.parametrize("directory_name", ["cluster", pytest.param("earlier_copy", marks=proven_limit)])
+def test_monitor_that_missed_a_revocation_refuses_the_certificate(process_group, tmp_path, directory_name):
     cluster = init_cluster(tmp_path / "cluster", monitor_count=3)
     monitors = start_monitors(process_group, cluster)
     run_json(cluster, "status", "--wait=100")
     run_json(cluster, "cluster", "issue", "admin.1")
     monitors[2].kill_process()
+    for name in ("monitor.2", "admin.1"):
+        shutil.copytree(cluster / name, tmp_path / "earlier_copy" / name)
     certificate_path = cluster / "admin.1/credentials/admin.1.crt"
     run_json(cluster, "auth", "revoke-certificate", certificate_path, "--timeout=100")
     for monitor in monitors:
         monitor.kill_process()
-    process_group.start_program(SEQLINK_MONITOR, "run", "--config", cluster / "monitor.2/seqlink.toml")
-    command = [SEQLINK, "status", "--json", "--timeout=1", "--config", cluster / "admin.1/seqlink.toml"]
+    directory = tmp_path / directory_name
+    process_group.start_program(SEQLINK_MONITOR, "run", "--config", directory / "monitor.2/seqlink.toml")
+    command = [SEQLINK, "status", "--json", "--timeout=1", "--config", directory / "admin.1/seqlink.toml"]
 
     def is_refused():
         output = subprocess.run(command, capture_output=True, text=True).stdout
-        assert '"applied_index"' not in output, f"monitor.2 has answered: {output}"
+        check_promise('"applied_index"' not in output, f"monitor.2 has answered: {output}")
         return "revoked" in output
 
     wait_until(is_refused)

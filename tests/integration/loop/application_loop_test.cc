@@ -1,4 +1,6 @@
 // A messenger whose shards run in the application's loop.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "integration/loop/attached_loops.h"
@@ -45,6 +47,31 @@ TEST_F(ApplicationLoopTest, AttachedThreadCannotWaitForItsOwnShard) {
   EXPECT_EQ(get_error_code(session.flush(60s)), ErrorCode::called_in_handler);
   loops.reset();
   EXPECT_TRUE(session.send_wait(make_message(0), 60s));
+}
+
+// With its own threads, a messenger sends keepalives while a handler blocks.
+TEST(ApplicationLoopKnownIssueTest, ConnectionSurvivesABlockedHandler) {
+  const TestEnvironment environment;
+  MessengerConfig config = make_application_config(environment, 1);
+  MessengerConfig peer_config = environment.make_config("daemon.1");
+  config.connection_timeout = peer_config.connection_timeout = 1s;
+  const TestNode node(config);
+  AttachedLoops loops(node, 1);
+  const TestNode peer(peer_config);
+  const Session session = peer.connect_to(node);
+  ASSERT_TRUE(session.send(make_message(0)));
+  ASSERT_TRUE(loops.run_until([&] { return node.get_delivery_count() == 1; }));
+  std::optional<bool> is_connection_lost;
+  node->post_task([&] {
+    const std::uint64_t connection_count = session.get_status().connection.connection_count;
+    is_connection_lost = wait_until([&] {
+      const auto connection = session.get_status().connection;
+      return connection.state == ConnectionState::disconnected ||
+             connection.connection_count > connection_count;
+    });
+  });
+  ASSERT_TRUE(loops.run_until([&] { return is_connection_lost.has_value(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_connection_lost, false), "is_connection_lost");
 }
 
 TEST_F(ApplicationLoopTest, InvalidAttachmentsAndOptionsAreRefused) {

@@ -365,8 +365,7 @@ DisconnectedCounts cut_loaded_link(std::size_t uplink_bytes_per_second, Duration
   return counts;
 }
 
-// A session has seconds of this link's time in flight before it has enough messages for a sample. So on about
-// one seed in five, one or two of the 23 are reconnecting at any time.
+// AdmissionKeepsEverySessionConnected has the strict bound for the time before the cut.
 TEST(OverloadedLinkTest, AdmissionLetsSessionsReconnectWithin10Seconds) {
   std::size_t early_count = 0;
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
@@ -376,6 +375,17 @@ TEST(OverloadedLinkTest, AdmissionLetsSessionsReconnectWithin10Seconds) {
     EXPECT_EQ(counts.after_10_seconds, 0U) << "seed " << seed;
   }
   EXPECT_LE(early_count, 4U);
+}
+
+// A session has seconds of this link's time in flight before it has enough messages for a sample. So on some
+// seeds, one or two of the 23 are reconnecting although nothing has failed.
+TEST(OverloadedLinkKnownIssueTest, AdmissionKeepsEverySessionConnected) {
+  std::size_t disconnected_count = 0;
+  for (std::uint64_t seed = 1; seed <= 16 && disconnected_count == 0; ++seed) {
+    disconnected_count =
+        cut_loaded_link(kLinkBytesPerSecond / 3, MessengerConfig().target_queueing_delay, seed).before_cut;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disconnected_count, 0U), "disconnected_count");
 }
 
 // Bug 522. The load is about four times the link's capacity.

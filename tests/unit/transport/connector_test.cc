@@ -135,6 +135,17 @@ class ConnectorTest : public SetupTest {
     listen_address = unwrap_result(connector->replace_listener({ip, 0}));
   }
 
+  // `attempt` creates and starts the connector. It returns false, before it checks a result, if this process
+  // has stalled for so long that the result is undefined. One attempt must reach its checks.
+  void repeat_while_stalled(const std::function<bool()>& attempt) {
+    constexpr int kMaxAttemptCount = 10;
+    for (int count = 0; count < kMaxAttemptCount; ++count) {
+      if (attempt()) return;
+      connector->stop_thread();
+    }
+    FAIL() << "each of " << kMaxAttemptCount << " attempts has exceeded its time limit";
+  }
+
   // Each role gets kSlotCount slots, and twice as many connections may be without one.
   static constexpr int kSlotCount = 12;
   void create_connector_with_few_slots() {
@@ -509,16 +520,19 @@ TEST_F(ConnectorTest, DoesNotAnswerADialerThatIsAboutToTimeOut) {
 
 // The notice is due at 2 s, and useless after 3 s. A stall of this process in between changes that.
 TEST_F(ConnectorTest, ClientHelloThatStillWaitsGetsANoticeAndALongerTimeout) {
-  create_connector(4s);
-  const TimePoint start_time = Clock::now();
-  const int socket = queue_client_hello();
-  std::this_thread::sleep_for(2100ms);
-  unwrap_result(connector->start_thread());
-  wait_for_event(socket, POLLIN);
-  if (Clock::now() - start_time > 2900ms) GTEST_SKIP() << "the process was stalled";
-  EXPECT_TRUE(read_socket(socket).starts_with("seqqueue"));
-  wait_for_event(socket, POLLRDHUP);
-  EXPECT_GE(Clock::now() - start_time, 7s);
+  repeat_while_stalled([&] {
+    create_connector(4s);
+    const TimePoint start_time = Clock::now();
+    const int socket = queue_client_hello();
+    std::this_thread::sleep_for(2100ms);
+    unwrap_result(connector->start_thread());
+    wait_for_event(socket, POLLIN);
+    if (Clock::now() - start_time > 2900ms) return false;
+    EXPECT_TRUE(read_socket(socket).starts_with("seqqueue"));
+    wait_for_event(socket, POLLRDHUP);
+    EXPECT_GE(Clock::now() - start_time, 7s);
+    return true;
+  });
 }
 
 // The test accepts the connector's dial.
@@ -526,7 +540,8 @@ class SlowAcceptorTest : public ConnectorTest {
  protected:
   static constexpr Duration kTimeout = 2s;
 
-  void SetUp() override {
+  void accept_dial() {
+    result = {};
     create_connector(
         kTimeout, {.on_dialed = [this](EstablishedConnection dialed) { result.set_value(dialed.started_at); },
                    .on_dial_failed = [this](const std::string&, const Error&) { result.set_value({}); }});
@@ -545,27 +560,35 @@ class SlowAcceptorTest : public ConnectorTest {
 };
 
 TEST_F(SlowAcceptorTest, NoticeLetsADialOutlastItsTimeout) {
-  write_socket(acceptor->socket, "seqqueue");
-  if (Clock::now() - start_time > kTimeout / 2) GTEST_SKIP() << "the process was stalled";
-  std::this_thread::sleep_until(start_time + kTimeout + 100ms);
-  ASSERT_TRUE(acceptor->run_step());
-  const auto timeout_start = result.get_future().get();
-  if (!timeout_start && Clock::now() - start_time > kTimeout * 19 / 10)
-    GTEST_SKIP() << "the process was stalled";
-  EXPECT_TRUE(timeout_start);
+  repeat_while_stalled([&] {
+    accept_dial();
+    write_socket(acceptor->socket, "seqqueue");
+    if (Clock::now() - start_time > kTimeout / 2) return false;
+    std::this_thread::sleep_until(start_time + kTimeout + 100ms);
+    std::ignore = acceptor->run_step();  // If it fails, so does the dial.
+    const auto timeout_start = result.get_future().get();
+    if (!timeout_start && Clock::now() - start_time > kTimeout * 19 / 10) return false;
+    EXPECT_TRUE(timeout_start);
+    return true;
+  });
 }
 
 TEST_F(SlowAcceptorTest, DialAcceptsOnlyOneNotice) {
+  accept_dial();
   write_socket(acceptor->socket, "seqqueueseqqueueseqqueue");
   EXPECT_FALSE(result.get_future().get());
 }
 
 TEST_F(SlowAcceptorTest, LateAnswerRestartsTheTimeoutForTheSessionHandshake) {
-  std::this_thread::sleep_for(kTimeout / 2 + 50ms);
-  ASSERT_TRUE(acceptor->run_step());
-  const auto timeout_start = result.get_future().get();
-  if (!timeout_start && Clock::now() - start_time > kTimeout) GTEST_SKIP() << "the process was stalled";
-  EXPECT_GT(timeout_start, start_time + kTimeout / 2);
+  repeat_while_stalled([&] {
+    accept_dial();
+    std::this_thread::sleep_for(kTimeout / 2 + 50ms);
+    std::ignore = acceptor->run_step();  // If it fails, so does the dial.
+    const auto timeout_start = result.get_future().get();
+    if (!timeout_start && Clock::now() - start_time > kTimeout) return false;
+    EXPECT_GT(timeout_start, start_time + kTimeout / 2);
+    return true;
+  });
 }
 
 TEST_F(ConnectorTest, AnswersAResumptionBeforeEarlierCertificateHandshakes) {
