@@ -55,8 +55,8 @@ struct PeerGroup {
   // Must depend only on the name, and must not call the messenger. Empty: every peer.
   std::function<bool(std::string_view peer_name)> contains_peer;
   // A client counts until its session ends, any other peer permanently. A further client evicts the newest
-  // one of the certificate name with the most, if that has at least two more than its own. Others are
-  // refused.
+  // one of the certificate name with the most, if that has at least two more than its own. The counts are
+  // relative to TenantLimits::weight. Others are refused.
   std::size_t max_peer_count = std::numeric_limits<std::size_t>::max();
   std::optional<Duration> session_timeout;  // Replaces that of the MessengerConfig.
   // Messenger::create adds this group's queue limits to those that must fit in the process's memory limit.
@@ -144,7 +144,9 @@ struct MessengerConfig {
 
   // At least 10 ms each. A timeout above one year counts as one year.
   Duration handshake_timeout = std::chrono::seconds(5);
-  Duration connection_timeout = std::chrono::seconds(6);  // Keepalives are sent at a third of this.
+  // Keepalives are sent at a third of this while the peer waits for an answer, and at this interval
+  // otherwise.
+  Duration connection_timeout = std::chrono::seconds(6);
   Duration session_timeout = std::chrono::seconds(300);
 
   // A peer belongs to the first group that contains it. The remaining peers have the first dispatch thread.

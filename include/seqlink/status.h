@@ -23,7 +23,7 @@ enum class ResetReason {
   message_too_large,      // A message exceeds the receiver's maximum.
   shutdown,               // Messenger::shutdown.
   delivery_abandoned,     // The receiver dropped a DeferredConfirmation, or has no on_message.
-  evicted,                // The peer is a stuck client, and held memory that other sessions needed.
+  evicted,                // A stuck client held memory that others needed, or see PeerGroup::max_peer_count.
   fenced,                 // The peer has this client on its blocklist.
   peer_fenced,            // The peer is a client on the blocklist. Its undispatched messages are discarded.
   map_epoch_timeout,      // The receiver did not get the min_map_epoch of a message in time.

@@ -54,7 +54,7 @@ class FencedError(Error):
     """This client is on the blocklist. A call that was already sent may have taken effect."""
 
 class TimedOutError(Error, TimeoutError):
-    """The timeout expired. Only the request of Session.call may still take effect."""
+    """The timeout expired. The request of Session.call, or what flush waited for, may still take effect."""
 
 class InvalidArgumentError(Error, ValueError):
     """An argument is malformed or exceeds a limit."""
