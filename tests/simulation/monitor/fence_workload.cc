@@ -7,6 +7,18 @@
 
 namespace seqlink::monitor_simulation {
 
+// Only a deposed leader can miss a removal, so one fence is removed in each period with two leaders.
+std::optional<std::uint64_t> FenceWorkload::choose_removed_client(const Cluster& cluster) {
+  std::size_t leader_count = 0;
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) leader_count += cluster.is_leading(id) ? 1 : 0;
+  if (leader_count < 2) return removed_number_ = std::nullopt;
+  for (const auto& [number, version] : fence_versions_) {
+    if (!removed_number_ && !unanswered_fences_.contains(number) && !sent_removals_.contains(number))
+      removed_number_ = number;
+  }
+  return removed_number_;
+}
+
 void FenceWorkload::submit_requests(Cluster& cluster, std::uint64_t commit_version,
                                     const Sender& send_request) {
   Scheduler& random = cluster.scheduler;
@@ -14,18 +26,19 @@ void FenceWorkload::submit_requests(Cluster& cluster, std::uint64_t commit_versi
   if (const std::uint64_t count = cluster.checker.coverage.second_init_count;
       std::exchange(second_init_count_, count) != count) {
     fence_versions_.clear();
+    removed_number_.reset();
     sent_removals_.clear();
     confirmed_removals_.clear();
   }
   if (fence_versions_.contains(client_number_) && random.draw_chance(300)) ++client_number_;
   // Some go to an earlier client, whose entry must have survived every fault since.
-  const std::uint64_t number = random.draw_chance(200)
-                                   ? 1 + random.draw_below(static_cast<std::uint32_t>(client_number_))
-                                   : client_number_;
+  std::uint64_t number = random.draw_chance(200)
+                             ? 1 + random.draw_below(static_cast<std::uint32_t>(client_number_))
+                             : client_number_;
+  const std::optional<std::uint64_t> removed_number = choose_removed_client(cluster);
+  number = removed_number.value_or(number);
   const bool is_fence = !fence_versions_.contains(number) && random.draw_chance(300);
-  const bool is_removal = number % 3 == 1 && fence_versions_.contains(number) &&
-                          !unanswered_fences_.contains(number) && !confirmed_removals_.contains(number) &&
-                          requests_.size() % 4 == 0;
+  const bool is_removal = removed_number && !confirmed_removals_.contains(number);
   requests_.push_back(
       {number, is_fence, second_init_count_, is_removal, confirmed_removals_.contains(number)});
   if (is_fence) unanswered_fences_.insert(number);

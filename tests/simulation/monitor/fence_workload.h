@@ -32,6 +32,8 @@ class FenceWorkload {
     bool follows_removal = false;  // That was confirmed before it was sent.
   };
 
+  [[nodiscard]] std::optional<std::uint64_t> choose_removed_client(const Cluster& cluster);
+
   std::vector<SentRequest> requests_;  // By request number, from 1.
   // By client number: the commit version when its fence was first confirmed.
   std::map<std::uint64_t, std::uint64_t> fence_versions_;
@@ -39,6 +41,7 @@ class FenceWorkload {
   std::multiset<std::uint64_t> unanswered_fences_;
   std::set<std::uint64_t> sent_removals_;
   std::set<std::uint64_t> confirmed_removals_;
+  std::optional<std::uint64_t> removed_number_;
   std::uint64_t client_number_ = 1;
   std::uint64_t second_init_count_ = 0;
 };

@@ -106,15 +106,14 @@ class BurstSizerTest : public testing::Test {
   monitor::BurstSizer sizer;
 };
 
-// TCP's window has to grow with the bursts, which takes a further round trip for each.
+// TCP's window has shrunk between the bursts, so each large one takes a second round trip.
 TEST_F(BurstSizerTest, BurstsGrowOnALongPath) {
   constexpr Duration kRoundTrip = 150ms;
   TimePoint now{1h};
-  std::size_t window_bytes = 0;
+  constexpr std::size_t kWindowBytes = 64 << 10;
   for (std::size_t sent_bytes = 0; sent_bytes < kMaxValueBytes;) {
     const std::size_t burst_bytes = sizer.start_burst(now);
-    now += burst_bytes > window_bytes ? 2 * kRoundTrip : kRoundTrip;
-    window_bytes = std::max(window_bytes, burst_bytes);
+    now += burst_bytes > kWindowBytes ? 2 * kRoundTrip : kRoundTrip;
     sizer.finish_burst(burst_bytes, now);
     sent_bytes += burst_bytes;
     ASSERT_LT(now, TimePoint(1h + 10s)) << sent_bytes;
