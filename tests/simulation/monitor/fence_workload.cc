@@ -10,7 +10,8 @@ namespace seqlink::monitor_simulation {
 // Only a deposed leader can miss a removal, so one fence is removed in each period with two leaders.
 std::optional<std::uint64_t> FenceWorkload::choose_removed_client(const Cluster& cluster) {
   std::size_t leader_count = 0;
-  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) leader_count += cluster.is_leading(id) ? 1 : 0;
+  for (MonitorId id = 0; id < cluster.get_machine_count(); ++id)
+    leader_count += cluster.is_leading(id) ? 1 : 0;
   if (leader_count < 2) return removed_number_ = std::nullopt;
   for (const auto& [number, version] : fence_versions_) {
     if (!removed_number_ && !unanswered_fences_.contains(number) && !sent_removals_.contains(number))

@@ -1,0 +1,25 @@
+# A revoked monitor could have any key revoked
+
+A known issue of 0.5.0. It needed a monitor that had missed the revocation.
+
+## Cause
+
+That monitor took a peer's list of revoked keys for its own. It saved the list, gave it to its clients and passed it on, and the leader committed it.
+
+## Fix
+
+A peer's list is a report, like an administrator's. It refuses peers only at that monitor, and ends with the revocation of its sender. A leader commits it under the sender's keys.
+
+An administrator's signature on each revocation was considered and not built. Earlier revocations and clients of 0.5.0 have none, and it would not stop forged consensus messages.
+
+**Open:** the revoked monitor can report the informed monitors, which the uninformed one then refuses until it restarts. It can also send that monitor forged log entries, as any member can.
+A revocation among those is then in that monitor's store, and is passed on.
+
+## Test
+
+`LostRevocationTest.RevokedMonitorRevokesNobodyThroughAnIsolatedMonitor`, which was an expected failure. It now commits the monitor's revocation first, which its comment had only assumed.
+`RevokedMonitorKnownIssueTest` has the first open part.
+
+## Cost
+
+A monitor whose store lags no longer saves such keys or publishes them, so after a restart it needs a peer again.
