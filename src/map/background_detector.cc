@@ -18,6 +18,8 @@ struct BackgroundDetector::Detectors {
       if (const auto* timed = std::get_if<TimedStatus>(&input)) {
         failure_detector.record_status(*timed->status, timed->arrival_time);
         slow_detector.record_status(*timed->status, timed->arrival_time);
+      } else if (const auto* query = std::get_if<proto::CrashQuery>(&input)) {
+        failure_detector.record_refused_connect(*query);
       } else {
         const Result<MapChanges> changes = map.apply_update(std::get<proto::MapUpdate>(input));
         SEQLINK_ASSERT(changes, "{}", changes.error().message);
@@ -71,6 +73,7 @@ void BackgroundDetector::record_status(std::shared_ptr<const proto::DaemonStatus
 
 void BackgroundDetector::start_evaluation(TimePoint now) {
   queue_map_update();
+  if (auto query = std::exchange(*refused_query_, std::nullopt)) inputs_.emplace_back(std::move(*query));
   evaluation_ = std::make_shared<Evaluation>();
   host_.run_detector_task(
       [detectors = detectors_, inputs = std::exchange(inputs_, {}), evaluation = evaluation_, now] {
@@ -80,8 +83,22 @@ void BackgroundDetector::start_evaluation(TimePoint now) {
       [evaluation = evaluation_] { evaluation->is_done = true; });
 }
 
+// With several daemons, one firewall in front of the monitors could get all of them marked down like this.
+void BackgroundDetector::check_port_of_only_daemon(const proto::CrashQueries& queries) {
+  if (queries.queries_size() != 1 || !queries.queries(0).witnesses().empty() ||
+      std::ranges::count(map_.get_table().get_rows(), DaemonState::up, &DaemonRow::get_state) != 1)
+    return;
+  const proto::CrashQuery& query = queries.queries(0);
+  host_.check_daemon_port(map_.find_entry(query.name())->address,
+                          [refused_query = refused_query_, query](const Result<void>& result) {
+                            if (!result && result.error().code == ErrorCode::connection_refused)
+                              *refused_query = query;
+                          });
+}
+
 std::optional<DetectorResult> BackgroundDetector::poll_result() {
   if (!evaluation_ || !evaluation_->is_done) return std::nullopt;
+  check_port_of_only_daemon(evaluation_->result.crash_queries);
   return std::move(std::exchange(evaluation_, nullptr)->result);
 }
 

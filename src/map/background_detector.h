@@ -53,9 +53,10 @@ class BackgroundDetector {
     std::shared_ptr<const proto::DaemonStatus> status;
     TimePoint arrival_time;
   };
-  using Inputs = std::vector<std::variant<TimedStatus, proto::MapUpdate>>;
+  using Inputs = std::vector<std::variant<TimedStatus, proto::MapUpdate, proto::CrashQuery>>;
 
   void queue_map_update();
+  void check_port_of_only_daemon(const proto::CrashQueries& queries);
 
   const DaemonMap& map_;
   MapHost& host_;
@@ -63,6 +64,9 @@ class BackgroundDetector {
   Inputs inputs_;                         // For the next task.
   std::shared_ptr<Detectors> detectors_;  // Only the tasks use it.
   std::shared_ptr<Evaluation> evaluation_;
+  // The query whose connect has been refused. That result can also outlive this object.
+  std::shared_ptr<std::optional<proto::CrashQuery>> refused_query_ =
+      std::make_shared<std::optional<proto::CrashQuery>>();
 };
 
 }  // namespace seqlink::map

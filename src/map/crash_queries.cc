@@ -3,7 +3,7 @@
 //
 // Safety: a running daemon is marked down only if its monitor connection has closed, it has sent no status
 // for kCrashConfirmationTime, witnesses on several hosts find no process at its port, and none has contact
-// with it.
+// with it. The leader itself is the witness of a cluster's only daemon.
 #include <set>
 
 #include "map/failure_detector.h"
@@ -29,6 +29,12 @@ void FailureDetector::read_crash_reports(const proto::DaemonStatus& message, Dae
     CrashEvidence& evidence = observations_[*index].crash_evidence;
     if (report.query_id() == evidence.query_id) evidence.results[sender_index] = report.result();
   }
+}
+
+void FailureDetector::record_refused_connect(const proto::CrashQuery& query) {
+  const auto index = peer_keys_.find_index(get_peer_key(query.name()));
+  if (index && observations_[*index].crash_evidence.query_id == query.id())
+    observations_[*index].crash_evidence.has_refused_leader = true;
 }
 
 bool FailureDetector::await_crash_step(Duration time) {
@@ -93,6 +99,10 @@ std::optional<Verdict> FailureDetector::check_crash_reports(DaemonIndex index, c
   // A port that refused before the close proves nothing.
   if (observation.timers.unreachable_time) return std::nullopt;
 
+  if (evidence.has_refused_leader) {
+    return Verdict{observation.entry->name, map_.get_epoch(), DaemonState::down, StateCause::crash,
+                   "its connection has closed, and its port refuses the leader"};
+  }
   Blame blame{StateCause::crash, "find no process at its port"};
   for (const auto& [witness, result] : evidence.results) {
     // A listener that is short of CPU closes the connections that it has no time for.

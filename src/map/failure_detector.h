@@ -48,6 +48,9 @@ class FailureDetector {
   // Ignores the status of any process but the one in the map.
   void record_status(const proto::DaemonStatus& status, TimePoint now);
 
+  // The leader's own connect, for a query without witnesses, has been refused.
+  void record_refused_connect(const proto::CrashQuery& query);
+
   // Takes time linear in the number of daemons and reports.
   [[nodiscard]] std::vector<Verdict> evaluate_daemons(TimePoint now);
 
@@ -141,6 +144,7 @@ class FailureDetector {
     std::uint64_t query_id = 0;
     std::optional<Duration> query_time;                         // A value of clock_.
     std::map<DaemonIndex, proto::CrashReport::Result> results;  // By witness.
+    bool has_refused_leader = false;
 
     [[nodiscard]] bool has_result(proto::CrashReport::Result result) const {
       return std::ranges::any_of(results, [&](const auto& item) { return item.second == result; });

@@ -62,6 +62,11 @@ class MapHost {
     std::exchange(done, nullptr)();
   }
 
+  // Connects to a daemon's port. `done` may follow on the service's thread, with connection_refused if
+  // nothing listens there. It does not refer to the service.
+  virtual void check_daemon_port(const Address& /*address*/,
+                                 const std::function<void(Result<void>)>& /*done*/) {}
+
   // Since 1970, or 0 if the host has no wall clock.
   [[nodiscard]] virtual std::int64_t get_wall_time_us() const { return 0; }
   // On the leader, true from the moment that the revocation is proposed.

@@ -38,7 +38,7 @@ enum class Lane {
   provide,        // Reads the chunks of outgoing transfers.
   stage,          // Writes the chunks of an incoming transfer.
   maintenance,    // Flushes the store and deletes databases.
-  address_check,  // Dials the address of a learner.
+  address_check,  // Dials the address of a learner, or the port of a daemon.
 };
 inline constexpr std::size_t kLaneCount = 9;
 inline constexpr std::array kReadLanes = {Lane::read, Lane::second_read, Lane::third_read};
@@ -80,6 +80,9 @@ class Environment {
   // run_in_background does.
   virtual void check_monitor_address(const std::string& monitor_name, const std::string& address,
                                      std::function<void(Result<void>)> done) = 0;
+  // See map::MapHost::check_daemon_port.
+  virtual void check_daemon_port(const Address& /*address*/,
+                                 const std::function<void(Result<void>)>& /*done*/) {}
   // Discards what is queued for a monitor that is no member, and stops dialing it.
   virtual void close_monitor_session(const std::string& /*monitor_name*/) {}
 

@@ -176,6 +176,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   void run_detector_task(std::function<void()> work, std::function<void()> done) override {
     environment_.run_detector_task(std::move(work), std::move(done));
   }
+  void check_daemon_port(const Address& address, const std::function<void(Result<void>)>& done) override {
+    environment_.check_daemon_port(address, done);
+  }
   void propose_map_command(std::string command) override;
   void propose_map_change(std::string command, const map::proto::EventBatch& events) override;
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {

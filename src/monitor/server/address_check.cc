@@ -4,7 +4,9 @@
 
 #include "common/address.h"
 #include "common/result.h"
+#include "map/timing.h"
 #include "seqlink/messenger.h"
+#include "transport/socket.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -34,6 +36,17 @@ Result<void> check_monitor_address(const ServerConfig& config, const std::string
       return make_error(ErrorCode::unavailable, status.last_connection_error);
     if (Clock::now() >= deadline) return make_error(ErrorCode::timed_out, address + ": no answer");
   }
+}
+
+Result<void> check_port(const Address& address) {
+  const Result<FileDescriptor> socket = transport::start_connect("0.0.0.0", address);
+  SEQLINK_RETURN_IF_ERROR(socket);
+  const TimePoint deadline = Clock::now() + map::kCrashReportTime;
+  while (!transport::has_connect_ended(socket->get())) {
+    if (Clock::now() >= deadline) return make_error(ErrorCode::timed_out, to_string(address) + ": no answer");
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return transport::get_connect_result(socket->get());
 }
 
 }  // namespace seqlink::monitor

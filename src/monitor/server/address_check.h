@@ -1,4 +1,4 @@
-// Tests a monitor's address as a client would use it.
+// Tests the address of a monitor or a daemon as a client would use it.
 #pragma once
 
 #include "monitor/server/server_config.h"
@@ -9,5 +9,9 @@ namespace seqlink::monitor {
 // proves nothing, because the other side may have dialed it. Blocks for up to 3 s.
 [[nodiscard]] Result<void> check_monitor_address(const ServerConfig& config, const std::string& monitor_name,
                                                  const std::string& address);
+
+// Succeeds if a connect to `address` does, and fails with connection_refused if nothing listens there. Blocks
+// for up to map::kCrashReportTime.
+[[nodiscard]] Result<void> check_port(const Address& address);
 
 }  // namespace seqlink::monitor

@@ -454,6 +454,10 @@ class MessengerServer final : public Server, Environment {
         std::move(done));
   }
 
+  void check_daemon_port(const Address& address, const std::function<void(Result<void>)>& done) override {
+    run_task(Lane::address_check, [address] { return check_port(address); }, done);
+  }
+
   void close_monitor_session(const std::string& monitor_name) override {
     if (auto outbox = monitors_.extract(monitor_name)) outbox.mapped().get_session().close();
   }

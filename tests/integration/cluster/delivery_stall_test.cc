@@ -310,5 +310,18 @@ TEST_P(PauseOwnerTest, PausesThatAWorkerEndsInOrderAreNoStall) {
 
 INSTANTIATE_TEST_SUITE_P(Owners, PauseOwnerTest, testing::Bool());
 
+using PauseOwnerKnownIssueTest = DeliveryStallTest;
+
+// The application would resume by the peer's name. To the library, it equals one that forgets ended sessions.
+TEST_F(PauseOwnerKnownIssueTest, HungWorkerShowsAlthoughNoHandleOfAnEndedSessionExists) {
+  start_server([](Delivery& delivery) { delivery.session.pause_delivery(0); });
+  Duration stall{};
+  for (int index = 0; index < 4; ++index) {
+    close_blocked_session(2);
+    stall = std::max(stall, advance_time(5));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(stall, kStallThreshold), "kStallThreshold");
+}
+
 }  // namespace
 }  // namespace seqlink::test

@@ -57,6 +57,14 @@ def check_revoked_daemon_that_is_cut_from_the_monitor():
     poll_until(lambda: list_causes() == ["silence", "boot", "boot"])
 
 
+def check_crash_of_the_only_daemon():
+    network = Network(1, load_options=["--peers=0"])
+    start_daemons_without_peers(network, 1)
+    network.daemons[0].kill_process()
+    poll_until(lambda: list_states() == ["down"])
+    assert list_causes() == ["crash"]
+
+
 def check_only_daemon_whose_port_is_filtered():
     def run_status(*options: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run([SEQLINK, "status", *options], capture_output=True, text=True, check=False)

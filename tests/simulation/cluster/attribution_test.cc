@@ -162,6 +162,16 @@ TEST_P(ClusterScenarioTest, CrashIsDetectedWithinASecondWhileOneOrNoOtherHostIsU
   }
 }
 
+TEST_P(ClusterScenarioTest, CrashOfTheOnlyDaemonIsDetectedWithinASecondAndALostConnectionIsNone) {
+  start_cluster({.host_count = 1, .daemons_per_host = 1});
+  world->abort_connections(0);
+  world->pause_daemon(0, 2s);
+  world->run_for(10s);
+  EXPECT_EQ(count_mark_downs(), 0);
+  world->kill_daemon(0);
+  EXPECT_TRUE(wait_until_state(0, DaemonState::down, 1s));
+}
+
 TEST_P(ClusterScenarioTest, DaemonsThatWaitLongForACpuStayUpAndADeadOneDoesNot) {
   start_cluster({.host_count = 5, .daemons_per_host = 3});
   // The waits grow, as in a cold start. In the last 50 s, those of host 0 exceed every timeout.

@@ -97,6 +97,11 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] bool can_open_connection(std::size_t peer_index, bool is_client_address) const;
   // The daemons for which a message has waited long for a dial, or whose address fails the leader's inquiry.
   [[nodiscard]] std::vector<std::size_t> list_undialable_daemons() const;
+  // Whether `address` is on its host, which refuses a connect there.
+  [[nodiscard]] bool is_port_refusing(const Address& address) const {
+    return address.ip == get_address().ip && has_power(slot_.index) && !slot_.has_port_proxy &&
+           !has_listener(slot_.index, address.port);
+  }
   [[nodiscard]] bool is_observing(std::size_t peer_index) const { return peers_[peer_index].is_observed; }
   [[nodiscard]] bool has_reached_network(bool is_client_network) const {
     return reached_kinds_.contains(is_client_network ? AddressKind::client : AddressKind::peer);

@@ -16,11 +16,6 @@ class DetectorKnownIssueTest : public ClusterScenarioTest {
   }
 };
 
-TEST_P(DetectorKnownIssueTest, CrashOfTheOnlyDaemonIsDetectedWithinASecond) {
-  start_cluster({.host_count = 1, .daemons_per_host = 1});
-  expect_late_crash_detection();
-}
-
 // See journal/bug-736-lagging-monitor-relays-verdicts-late.md.
 TEST_P(DetectorKnownIssueTest, EpochReachesTheDaemonsOfALaggingMonitorWithinASecond) {
   start_cluster();

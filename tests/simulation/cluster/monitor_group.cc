@@ -69,6 +69,11 @@ void SimulatedMonitor::run_detector_task(std::function<void()> work, std::functi
   detector_tasks.push_back(std::move(done));
 }
 
+void SimulatedMonitor::check_daemon_port(const Address& address,
+                                         const std::function<void(Result<void>)>& done) {
+  if (group.is_port_refusing(machine, address)) done(make_error(ErrorCode::connection_refused, "refused"));
+}
+
 void SimulatedMonitor::check_connection(MonitorSession& session) {
   const TimePoint now = group.environment_.get_time();
   const bool has_received_close =

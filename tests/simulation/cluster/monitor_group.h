@@ -40,6 +40,7 @@ struct SimulatedMonitor final : map::MapHost {
   void propose_map_command(std::string command) override;
   [[nodiscard]] std::int64_t get_wall_time_us() const override;
   void run_detector_task(std::function<void()> work, std::function<void()> done) override;
+  void check_daemon_port(const Address& address, const std::function<void(Result<void>)>& done) override;
   // Reports a connection that the daemon's side has closed, or that has timed out.
   void check_connection(MonitorSession& session);
   [[nodiscard]] bool is_running() const { return service != nullptr && pause_count == 0; }
@@ -85,6 +86,8 @@ class MonitorGroup {
   [[nodiscard]] std::size_t get_monitor_message_count() const { return monitor_message_count_; }
   // The urgent reports and queries of probes, which the previous count omits.
   [[nodiscard]] std::size_t get_probe_message_count() const { return probe_message_count_; }
+
+  std::function<bool(Machine monitor, const Address& address)> is_port_refusing;
 
  private:
   friend struct SimulatedMonitor;

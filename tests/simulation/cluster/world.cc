@@ -30,6 +30,12 @@ World::World(std::uint64_t seed, const Topology& topology)
       records_(topology.host_count * topology.daemons_per_host),
       monitors_(environment_, topology.monitor_count) {
   if (std::getenv("SEQLINK_LOG") == nullptr) set_log_level(LogLevel::off);
+  monitors_.is_port_refusing = [this](Machine monitor, const Address& address) {
+    return std::ranges::any_of(slots_, [&](const DaemonSlot& slot) {
+      return environment_.can_connect(monitor, slot.machine) && !slot.processes.empty() &&
+             slot.processes.back()->is_port_refusing(address);
+    });
+  };
   for (std::size_t index = 0; index < records_.size(); ++index) {
     const std::size_t host_index = index / topology.daemons_per_host;
     slots_.push_back({.index = index,
