@@ -7,8 +7,11 @@ messenger waited for the callback.
 
 **Fix, in part.** A `MonitorClient` never holds a buffer of the application, so its messenger skips the wait.
 
-**Open.** A messenger of the application still waits for the callbacks of the others, and the guide says so. To tell them apart, each `send` would have to
-mark its payloads and their segments, and each messenger would need its own queue. That cost was not measured.
+**Second fix (K18).** Each `send` marks its wrapped payloads and their segments with the messenger's `ReleaseOwner`, and each messenger has its own queue and
+thread. A shutdown waits for its own queue and for that of the process. The latter takes the callbacks of payloads that no messenger or several have sent, or whose
+messenger has shut down. So some shutdown still waits for every callback. A process that has never wrapped a buffer pays one load for each send.
+
+**Open.** Every shutdown still waits for the callback of a payload that was never sent. Nothing says whose it is, and a program may free what it uses after any shutdown.
 
 Three cheaper fixes were considered, and none was built:
 
@@ -20,4 +23,4 @@ Three cheaper fixes were considered, and none was built:
 
 With any fix, a thread that holds the callback's lock still deadlocks in the shutdown of the messenger that has sent the payload. So the rule to release that lock first would stay.
 
-**Tests.** `IsolationTest.ClientEndsWhileAReleaseCallbackOfTheProcessIsBlocked`, and the expected failure `CallerBufferKnownIssueTest`.
+**Tests.** `IsolationTest.ClientEndsWhileAReleaseCallbackOfTheProcessIsBlocked`, `CallerBufferTest.ShutdownWaitsForItsOwnCallbacksAndNotForThoseOfAnotherMessenger`, and the expected failure `CallerBufferKnownIssueTest`.

@@ -38,7 +38,8 @@ class Payload {
   //
   // `on_release` runs with no library lock held: as a handler on the dispatch thread that has read the
   // confirmation, or else on the thread `seqlink-release`. So the thread that sends or destroys a payload may
-  // hold a lock that `on_release` takes. Messenger::shutdown waits for the callbacks that are due.
+  // hold a lock that `on_release` takes. Messenger::shutdown waits for the callbacks that are due, except for
+  // those of payloads that only another running messenger has sent.
   [[nodiscard]] static Payload wrap_buffer(std::span<const std::byte> bytes, ReleaseCallback on_release);
 
   // The concatenation of `segments`, which is sent without joining them. The receiver gets contiguous bytes.
@@ -63,6 +64,7 @@ class Payload {
 
  private:
   friend class PayloadBuffer;
+  friend class ReleaseOwner;
   struct SegmentList;
 
   static constexpr std::size_t kGatheredFlag =
@@ -70,11 +72,12 @@ class Payload {
 
   Payload(std::shared_ptr<const std::byte> data, std::size_t size) : data_(std::move(data)), size_(size) {}
 
-  // These four need is_gathered().
+  // These five need is_gathered().
   [[nodiscard]] const SegmentList& get_segment_list() const;
   [[nodiscard]] Payload slice_segments(std::size_t offset, std::size_t size) const;
   void copy_segments_to(std::size_t offset, std::span<std::byte> destination) const;
   [[nodiscard]] const std::byte* join_segments() const;
+  void visit_segments(const std::function<void(const Payload&)>& visit) const;
 
   std::shared_ptr<const std::byte> data_;
   std::size_t size_ = 0;

@@ -43,6 +43,10 @@ const Payload::SegmentList& Payload::get_segment_list() const {
   return *reinterpret_cast<const SegmentList*>(data_.get());
 }
 
+void Payload::visit_segments(const std::function<void(const Payload&)>& visit) const {
+  for (const SegmentList::Segment& segment : get_segment_list().segments) visit(segment.payload);
+}
+
 Payload Payload::gather_segments(std::span<const Payload> segments) {
   auto list = std::allocate_shared<SegmentList>(RecyclingAllocator<SegmentList>());
   list->segments.reserve(segments.size());

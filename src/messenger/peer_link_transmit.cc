@@ -20,6 +20,7 @@ static_assert(kLoopRecordsPerSend <= kMaxRecordsPerSend);
 
 SendResult PeerLink::send_message(SessionHandle& session, const Message& message,
                                   std::optional<TimePoint> deadline, session::Retry retry) {
+  runtime_->get_release_owner().mark_message(message);
   SequenceNumber sequence;
   if (try_submit(session, &message,
                  [&](SubmissionQueue& queue) { sequence = queue.submit_message(message); }))

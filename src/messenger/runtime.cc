@@ -8,7 +8,6 @@
 #include "common/incarnation.h"
 #include "common/log.h"
 #include "common/payload_memory.h"
-#include "common/release_queue.h"
 #include "messenger/shutdown_wait.h"
 #include "messenger/visit_links.h"
 #include "wire/fence_refusal.h"
@@ -130,7 +129,7 @@ Result<void> Runtime::add_shard() {
 void Runtime::run_maintenance() {
   report_allocation_failures();
   resume_log();
-  resume_release_queue();
+  release_owner_.resume_queues();
   resolver_.resume_lookups();
   {
     const MutexLock lock(table_mutex_);
@@ -169,7 +168,8 @@ bool Runtime::shutdown() {
   for (const DrivenShard& entry : shards_) entry.shard->request_stop();
   if (wait.would_deadlock()) return false;
   finish_shutdown();
-  if (!skips_release_wait_) flush_release_queue();
+  release_owner_.close_queue();
+  if (!skips_release_wait_) release_owner_.flush_queues();
   return true;
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/fork.h"
+#include "common/release_queue.h"
 #include "messenger/application_driver.h"
 #include "messenger/incarnation_file.h"
 #include "messenger/map_epoch_source.h"
@@ -90,6 +91,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   [[nodiscard]] ApplicationDriver& get_application_driver(std::size_t shard_index) {
     return *shards_[shard_index].application_driver;
   }
+  [[nodiscard]] const ReleaseOwner& get_release_owner() const { return release_owner_; }
   [[nodiscard]] MapEpochSource& get_map_epoch_source() { return map_epoch_source_; }
   [[nodiscard]] session::ProbeResults& get_probe_results() { return probe_results_; }
   [[nodiscard]] PeerIncarnationFile& get_peer_incarnation_file() { return peer_incarnation_file_; }
@@ -154,6 +156,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
 
   const MessengerConfig config_;
   const ForkDetector fork_detector_;
+  const ReleaseOwner release_owner_;
   const TimePoint start_time_ = Clock::now();
   Messenger* messenger_ = nullptr;
   Handlers handlers_;                                    // Cleared by shutdown, after the threads have ended.

@@ -165,8 +165,35 @@ TEST_F(CallerBufferTest, ShutdownReleasesQueuedBuffersWhileHandlesRemain) {
   EXPECT_EQ(release_count, 3U);
 }
 
+TEST_F(CallerBufferTest, ShutdownWaitsForItsOwnCallbacksAndNotForThoseOfAnotherMessenger) {
+  const auto first = unwrap_result(Messenger::create(environment.make_config("first"), {}));
+  const auto second = unwrap_result(Messenger::create(environment.make_config("second"), {}));
+  Gate gate;
+  std::atomic<bool> has_blocked_callback_ended = false;
+  {
+    const Payload segment = Payload::wrap_buffer(std::as_bytes(std::span("bytes")), [&] {
+      gate.wait_for_open();
+      has_blocked_callback_ended = true;
+    });
+    const Session session = unwrap_result(first->open_session("absent"));
+    ASSERT_TRUE(session.call({Payload::gather_segments(std::array{segment, segment})}, kTestTimeout,
+                             [](CallResult&) {}));
+    session.close();
+  }
+  ASSERT_TRUE(gate.wait_for_arrival());
+
+  ASSERT_TRUE(unwrap_result(second->open_session("absent")).send(make_wrapped_message(0, 10'000)));
+  std::ignore = make_wrapped_message(1, 10'000);  // It has no owner.
+  second->shutdown();
+  EXPECT_EQ(release_count, 2U);
+  EXPECT_FALSE(has_blocked_callback_ended);
+  gate.open();
+  first->shutdown();
+  EXPECT_TRUE(has_blocked_callback_ended);
+}
+
 // See journal/bug-471-shutdown-waits-for-foreign-release-callbacks.md.
-TEST(CallerBufferKnownIssueTest, ShutdownDoesNotWaitForTheCallbackOfAnotherMessengersBuffer) {
+TEST(CallerBufferKnownIssueTest, ShutdownDoesNotWaitForTheCallbackOfABufferThatWasNeverSent) {
   const TestEnvironment environment;
   const auto messenger = unwrap_result(Messenger::create(environment.make_config("sender"), {}));
   std::promise<void> unblock_callback;
