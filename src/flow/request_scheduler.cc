@@ -11,9 +11,13 @@ std::uint64_t RequestScheduler::Counters::count_requests() const {
   return std::min(last_ticket - released, held_count.load());
 }
 
-std::uint64_t RequestScheduler::Counters::issue_ticket(TenantQueues::Queue& queue) {
+std::uint64_t RequestScheduler::Counters::issue_ticket() {
   ++held_count;
-  const std::uint64_t ticket = ++last_ticket;
+  return ++last_ticket;
+}
+
+std::uint64_t RequestScheduler::Counters::issue_ticket(TenantQueues::Queue& queue) {
+  const std::uint64_t ticket = issue_ticket();
   queue.last_ticket.store(ticket, std::memory_order_relaxed);
   return ticket;
 }
@@ -97,7 +101,8 @@ RequestScheduler::Client::~Client() {
 
 bool RequestScheduler::Client::try_acquire_turn(Channel channel, std::size_t request_bytes) {
   if ((queued_channels_ >> channel & 1U) != 0) return false;
-  if (granted_tickets_[channel] != 0 || scheduler_.has_room(channel)) return true;
+  if (granted_tickets_[channel] != 0 || !scheduler_.is_scheduled(channel) || scheduler_.has_room(channel))
+    return true;
   const MutexLock lock(scheduler_.mutex_);
   ChannelQueue& queue = scheduler_.queues_[channel];
   TenantQueues::Queue& tenant_queue = tenant_->second.queues[channel];

@@ -33,10 +33,14 @@ class RequestScheduler {
   void return_ticket(Channel channel);
 
   [[nodiscard]] bool has_waiter() const { return waiting_channels_ != 0; }
-  // Whether a request of any client may be dispatched without waiting.
-  [[nodiscard]] bool has_room(Channel channel) const {
-    return !is_scheduled(channel) ||
-           (!has_waiter(channel) && counters_[channel].count_requests() < counters_[channel].limit);
+
+  // An ended session has no Client, so it cannot wait. It gets only the room that no client waits for.
+  [[nodiscard]] bool has_room_for_ended_session(Channel channel) const {
+    return !is_scheduled(channel, /*ended_count=*/1) || has_room(channel);
+  }
+  // Returns 0 if the request needs no ticket.
+  [[nodiscard]] std::uint64_t take_ticket_for_ended_session(Channel channel) {
+    return is_scheduled(channel, /*ended_count=*/1) ? counters_[channel].issue_ticket() : 0;
   }
 
  private:
@@ -66,6 +70,7 @@ class RequestScheduler {
     std::atomic<bool> has_sample = false;
 
     [[nodiscard]] std::uint64_t count_requests() const;
+    [[nodiscard]] std::uint64_t issue_ticket();
     [[nodiscard]] std::uint64_t issue_ticket(TenantQueues::Queue& queue);
     [[nodiscard]] bool is_idle(const TenantQueues::Queue& queue) const {
       return queue.last_ticket <= released_ticket;
@@ -80,8 +85,11 @@ class RequestScheduler {
 
   [[nodiscard]] bool has_waiter(Channel channel) const { return (waiting_channels_ >> channel & 1U) != 0; }
   // One session alone is bounded by max_requests_in_progress.
-  [[nodiscard]] bool is_scheduled(Channel channel) const {
-    return counters_[channel].has_worker && client_count_ > 1;
+  [[nodiscard]] bool is_scheduled(Channel channel, std::size_t ended_count = 0) const {
+    return counters_[channel].has_worker && client_count_ + ended_count > 1;
+  }
+  [[nodiscard]] bool has_room(Channel channel) const {
+    return !has_waiter(channel) && counters_[channel].count_requests() < counters_[channel].limit;
   }
   // Returns whether update_limit must follow.
   [[nodiscard]] bool record_worker_release(Channel channel, std::uint64_t ticket);

@@ -213,8 +213,16 @@ void FlowController::handle_credit_request(const wire::CreditRequest& request, T
 
 bool FlowController::try_acquire_client_turn(const SessionState& session, const ChannelState& channel) const {
   if (!channel.receiver.is_work_next()) return true;
-  if (session.reset_reason) return context_.settings.request_scheduler->has_room(channel.index);
+  if (session.reset_reason)
+    return context_.settings.request_scheduler->has_room_for_ended_session(channel.index);
   return !tenant_client_ || tenant_client_->try_acquire_turn(channel.index, channel.receiver.get_next_cost());
+}
+
+std::uint64_t FlowController::take_ticket(const SessionState& session, const ChannelState& channel) {
+  if (!channel.receiver.is_work_next()) return 0;
+  if (session.reset_reason)
+    return context_.settings.request_scheduler->take_ticket_for_ended_session(channel.index);
+  return tenant_client_ ? tenant_client_->take_ticket(channel.index) : 0;
 }
 
 void FlowController::release_ticket(Channel channel, std::uint64_t ticket, ReleasedBy released_by) {

@@ -78,7 +78,8 @@ class FlowController {
     return !is_client_suspended() && is_gate_open(channel.index) &&
            try_acquire_turn(*context_.session, channel);
   }
-  // The part of may_dispatch that shares a worker among tenants. An ended session does not wait for it.
+  // The part of may_dispatch that shares a worker among tenants. An ended session does not wait for a turn:
+  // its sender's notice lists the messages that got none.
   [[nodiscard]] bool try_acquire_turn(const SessionState& session, const ChannelState& channel) const {
     return !context_.is_peer_client || try_acquire_client_turn(session, channel);
   }
@@ -87,16 +88,15 @@ class FlowController {
                               TenantVerdict& verdict) {
     if (gate_ticket_ != 0 && refused_deferral_channel_ == 0)
       context_.settings.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
-    const bool needs_ticket = tenant_client_ && !session.reset_reason && channel.receiver.is_work_next();
     const SequenceNumber sequence = channel.receiver.take_message(
-        message, needs_ticket ? tenant_client_->take_ticket(channel.index) : 0, &verdict);
+        message, context_.is_peer_client ? take_ticket(session, channel) : 0, &verdict);
     admission_.record_dispatch();
     return sequence;
   }
   void release_message(SessionState& session, Channel channel, SequenceNumber sequence,
                        ReleasedBy released_by) {
     ReceiveChannel& receiver = context_.use_channel(session, channel).receiver;
-    if (context_.is_peer_client) release_ticket(channel, receiver.get_ticket(sequence), released_by);
+    if (context_.is_peer_client) release_ticket(channel, receiver.take_ticket(sequence), released_by);
     receiver.release_message(sequence, released_by);
     if (!session.reset_reason) update_receiver(receiver);
   }
@@ -137,6 +137,7 @@ class FlowController {
     return !gate.is_closed(channel) || !gate.wait_if_closed(channel, gate_ticket_, context_.host);
   }
   [[nodiscard]] bool try_acquire_client_turn(const SessionState& session, const ChannelState& channel) const;
+  [[nodiscard]] std::uint64_t take_ticket(const SessionState& session, const ChannelState& channel);
   void release_ticket(Channel channel, std::uint64_t ticket, ReleasedBy released_by);
   [[nodiscard]] bool needs_tick() const;
   void probe_for_waiter(const SendChannel& sender);

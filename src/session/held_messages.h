@@ -28,11 +28,7 @@ class HeldMessages {
 
   // Returns the message's sequence number. Precondition: cost > 0.
   SequenceNumber add_message(std::uint32_t cost, CallTag tag, std::uint64_t ticket = 0);
-  // That of the flow::RequestScheduler. Precondition: the message is held.
-  [[nodiscard]] std::uint64_t get_ticket(SequenceNumber sequence) {
-    return get_entry(find_entry(sequence)).ticket;
-  }
-  // The same, and the message then has none.
+  // That of the flow::RequestScheduler. The message then has none. Precondition: it is held.
   [[nodiscard]] std::uint64_t take_ticket(SequenceNumber sequence) {
     return std::exchange(get_entry(find_entry(sequence)).ticket, 0);
   }

@@ -208,7 +208,9 @@ void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
   const bool is_gone = !connections_.has_active_connection() &&
                        liveness_.get_condition().unanswered_time >= flow::kStuckTimeout;
   for (ChannelState& channel : context_.session->channels) {
-    if (is_gone && channel.receiver.is_blocking_tenant()) channel.receiver.rewind_to_dispatched();
+    if (is_gone && channel.receiver.is_using_tenant_limits() &&
+        (!can_dispatch(channel) || flow_.is_client_suspended()))
+      channel.receiver.rewind_to_dispatched();
     flow_.handle_channel_tick(channel, elapsed, now);
     calls_.end_blocking_calls(channel, liveness_.get_condition().unanswered_time);
     flow_.update_availability(channel);

@@ -159,7 +159,7 @@ void ReceiveChannel::admit_messages() {
 }
 
 void ReceiveChannel::cancel_tenant_wait() {
-  if (std::exchange(unadmitted_count_, 0) > 0)
+  if (is_waiting_for_tenant() && !account_.is_closed())
     account_.get_tenant()->quota.cancel_wait(account_.get_channel(), *wakeup_handler_);
 }
 
@@ -305,6 +305,7 @@ void ReceiveChannel::set_paused(bool is_paused) {
 
 void ReceiveChannel::discard_undispatched() {
   has_blocked_message_ = is_blocked_by_pause();
+  unadmitted_count_ = 0;
   while (!entries_.empty()) {
     Message message;
     release_message(take_message(message));
@@ -319,6 +320,7 @@ void ReceiveChannel::discard_partial_message() {
 
 void ReceiveChannel::rewind_to_dispatched() {
   cancel_tenant_wait();
+  unadmitted_count_ = 0;
   discard_partial_message();
   while (!entries_.empty()) account_.remove_used_bytes(entries_.pop_front().cost, /*is_oldest=*/false);
   if (!is_paused_) dispatch_work_number_ = 0;
@@ -326,7 +328,7 @@ void ReceiveChannel::rewind_to_dispatched() {
 }
 
 void ReceiveChannel::close_channel() {
-  cancel_tenant_wait();
+  cancel_tenant_wait();  // The messages that have waited are never dispatched.
   discard_partial_message();
   account_.close_account();
 }

@@ -42,10 +42,10 @@ class ReceiveChannel {
   // Whether a plain message waits for the tenant's limits. If so, a wakeup follows, and then admit_messages.
   [[nodiscard]] bool is_waiting_for_tenant() const { return unadmitted_count_ > 0; }
   void admit_messages();
-  // Whether messages that cannot be dispatched count toward the tenant's limits, or wait for them.
-  [[nodiscard]] bool is_blocking_tenant() const {
+  // Whether undispatched messages count toward the tenant's limits, or wait for them.
+  [[nodiscard]] bool is_using_tenant_limits() const {
     const flow::Tenant* tenant = account_.get_tenant();
-    return tenant != nullptr && tenant->quota.is_limited() && !entries_.empty() && !can_dispatch();
+    return tenant != nullptr && tenant->quota.is_limited() && !entries_.empty();
   }
 
   // The active connection. A function that fails changes nothing. Callers check the message limits first.
@@ -119,13 +119,11 @@ class ReceiveChannel {
   // Precondition: can_dispatch(). Returns the sequence number of `message`.
   SequenceNumber take_message(Message& message, std::uint64_t ticket = 0, TenantVerdict* verdict = nullptr);
   // Precondition: the message is dispatched and not released.
-  [[nodiscard]] std::uint64_t get_ticket(SequenceNumber sequence) { return held_.get_ticket(sequence); }
   [[nodiscard]] std::uint64_t take_ticket(SequenceNumber sequence) { return held_.take_ticket(sequence); }
-  // Whether the next message may add to a worker's queue, and so may have to wait. After a reset, the plain
-  // messages that have arrived are all dispatched. Precondition: get_undispatched_count() > 0.
+  // Whether the next message may add to a worker's queue, and so may have to wait.
+  // Precondition: get_undispatched_count() > 0.
   [[nodiscard]] bool is_work_next() const {
-    const CallTag tag = entries_[0].message.call_tag;
-    return !is_reply_tag(tag) && !(account_.is_closed() && is_plain_tag(tag)) &&
+    return !is_reply_tag(entries_[0].message.call_tag) &&
            entries_[0].verdict.reached_limit == flow::TenantQuota::Limit::none;
   }
   // Precondition: get_undispatched_count() > 0.
@@ -196,8 +194,10 @@ class ReceiveChannel {
   [[nodiscard]] bool has_epoch_wait_expired() const {
     return epoch_wait_.has_expired(entries_[0].message, entries_[0].arrival_time);
   }
+  // After a reset, this limit keeps no plain message from its dispatch.
   [[nodiscard]] bool is_request_limited() const {
-    return held_.is_limit_reached() && is_work_next() && held_.is_request(entries_[0].message.call_tag);
+    return held_.is_limit_reached() && is_work_next() && held_.is_request(entries_[0].message.call_tag) &&
+           (!account_.is_closed() || is_call_next());
   }
   [[nodiscard]] std::size_t get_credit_factor() const { return account_.get_budget().get_credit_factor(); }
   // At most the cost of a maximum-size message, which is the room that the watermarks keep.

@@ -155,9 +155,20 @@ TEST(TenantIsolationTest, BacklogOfAnOpenSessionDelaysNoOtherTenant) {
 }
 
 // Bug 697.
-TEST(TenantIsolationKnownIssueTest, BacklogOfAClosedSessionDelaysNoOtherTenant) {
-  const std::int64_t p99_ms = measure_quiet_p99_beside_backlog(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxQuietP99Ms), "p99_ms");
+TEST(TenantIsolationTest, BacklogOfAClosedSessionDelaysNoOtherTenant) {
+  EXPECT_LE(measure_quiet_p99_beside_backlog(true), kMaxQuietP99Ms);
+}
+
+TEST(TenantIsolationTest, ClosedSessionDoesNotPassMaxRequests) {
+  LoadCluster cluster(1, make_options(1));
+  cluster.set_tenant_limits(0, {{"client.noisy", {.max_requests = 0}}});
+  add_noisy_sources(cluster, 1,
+                    {.pattern = LoadPattern::worker_message, .concurrency = 10, .operation_count = 10});
+  cluster.run_for(1s);
+  ASSERT_GT(cluster.get_tenant_status(0, "client.noisy").waiting_count, 0);
+  cluster.close_client_sessions(2);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.take_results(kNoisyStream).waits.size(), 0);
 }
 
 // Two processes in turn keep max_requests large reads outstanding, and end. A third then keeps as many
