@@ -9,7 +9,8 @@ messenger waited for the callback.
 
 **Second fix (K18).** Each `send` marks its wrapped payloads and their segments with the messenger's `ReleaseOwner`, and each messenger has its own queue and
 thread. A shutdown waits for its own queue and for that of the process. The latter takes the callbacks of payloads that no messenger or several have sent, or whose
-messenger has shut down. So some shutdown still waits for every callback. A process that has never wrapped a buffer pays one load for each send.
+messenger has shut down. So some shutdown still waits for every callback. The mark takes 0.6 ns for each send in a process that has never wrapped a buffer.
+In another one, it takes 6 ns, or 8 ns for a wrapped payload (one run of a loop with warm caches).
 
 **Open.** Every shutdown still waits for the callback of a payload that was never sent. Nothing says whose it is, and a program may free what it uses after any shutdown.
 
