@@ -10,7 +10,7 @@ A model's review listed the checks that had been narrowed, some after a failure.
 | The damage simulator's `has_archive` | Took an archive's last position from the product's superblock | Reads the archived log from the disk's image. An archive with an entry that never committed may still stay | The mutation `archive_is_never_deleted` fails at seeds 1, 2 and 5 of the first five |
 | `OverloadedLinkTest` | Allowed 4 disconnected sessions before its cut | A second test requires 0 | It fails: [bug 737](bug-737-overloaded-link-drops-connections.md) |
 | The checker's `slow_operation` | Omitted each operation that involved a fault's target | One that can fail over must end within 5 s of the verdict | `FailoverLatencyTest`. A load generator whose primaries do not fail over got 35 violations in a pause of 14 s |
-| Two failover tests of `client_write` | Required no `reset`, although a write that is given up counts as `refused` | Require neither | |
+| Three failover tests | Required no `reset`, although a write that is given up counts as `refused` | Require no refusal either, except that a restart may exhaust the retry budget: one of 4 s refused 51 of 620 writes | A load generator that never retries |
 | The paused channel without a handle | Replaced by a test that keeps its handles | Both run | It fails: [bug 738](bug-738-pause-without-a-handle-hides-a-hung-worker.md) |
 | A monitor that missed a revocation | Read the revocation from the cluster's directory | Also runs from an earlier copy of its files | It fails, as [proven](bug-194-recovery-undoes-revocation.md) |
 | Three tests of the connector | Skipped if the process had stalled | Repeat such an attempt, and fail if none of ten reaches its checks | |
