@@ -112,21 +112,41 @@ const MonitorStatus* find_most_recent_log(const std::vector<MonitorStatus>& moni
   return source;
 }
 
-// Whether a monitor could apply the log of `source` to its own store. One that is behind its log, or is
-// waiting for a sync, could not.
-bool has_store_for_log(const std::vector<MonitorStatus>& monitors, const MonitorStatus& source) {
-  return std::ranges::any_of(monitors, [&source](const MonitorStatus& monitor) {
-    return &monitor != &source && is_reachable(monitor) && monitor.is_disk_initialized &&
-           !monitor.is_store_behind_log && monitor.state != "syncing" &&
-           monitor.last_log_index >= source.log_base_index;
-  });
+// The voters by which the monitors judge a recovery. If none reports them, every monitor counts.
+std::vector<std::string> list_voter_names(const std::vector<MonitorStatus>& monitors) {
+  const MonitorStatus* source = find_most_recent_log(monitors);
+  if (source != nullptr && !source->voter_names.empty()) return source->voter_names;
+  std::vector<std::string> names;
+  std::ranges::transform(monitors, std::back_inserter(names), &MonitorStatus::name);
+  return names;
 }
 
-// Whether its log has a committed entry that its own store has failed to apply, and no intact store answers.
+// Whether `monitor` could apply the log of `source` to its own store. One that is behind its log, or is
+// waiting for a sync, could not.
+bool can_apply_log(const MonitorStatus& monitor, const MonitorStatus& source) {
+  return &monitor != &source && is_reachable(monitor) && monitor.is_disk_initialized &&
+         !monitor.is_store_behind_log && monitor.state != "syncing" &&
+         monitor.last_log_index >= source.log_base_index;
+}
+
+// Whether a majority could join the log of `source` without a copy of that monitor's store.
+bool has_store_for_log(const std::vector<MonitorStatus>& monitors, const MonitorStatus& source) {
+  std::size_t damaged_count = 0;
+  for (const MonitorStatus& monitor : monitors) {
+    if (!can_apply_log(monitor, source)) continue;
+    if (!monitor.has_unreadable_record) return true;
+    ++damaged_count;
+  }
+  // No monitor can copy those stores, so they and the source must be the majority.
+  return (damaged_count > 0 || !source.is_store_behind_log) &&
+         2 * (damaged_count + 1) > list_voter_names(monitors).size();
+}
+
+// Whether its log has a committed entry that its own store has failed to apply, and no other store can help.
 bool has_unappliable_entry(const std::vector<MonitorStatus>& monitors, const MonitorStatus& monitor) {
-  const auto may_apply_entry = [](const MonitorStatus& other) {
+  const auto may_apply_entry = [&monitor](const MonitorStatus& other) {
     return is_reachable(other) && other.is_disk_initialized && !other.is_store_behind_log &&
-           !other.has_unreadable_record;
+           (!other.has_unreadable_record || other.applied_index >= monitor.commit_index);
   };
   return is_reachable(monitor) && monitor.has_unreadable_record && !monitor.is_store_behind_log &&
          monitor.applied_index < monitor.commit_index && std::ranges::none_of(monitors, may_apply_entry);
@@ -167,22 +187,17 @@ Result<void> check_source_is_usable(const std::vector<MonitorStatus>& monitors, 
                                 source.name));
 }
 
-// The voters by which the monitors judge a recovery. If none reports them, every monitor counts.
-std::vector<std::string> list_voter_names(const std::vector<MonitorStatus>& monitors) {
-  const MonitorStatus* source = find_most_recent_log(monitors);
-  if (source != nullptr && !source->voter_names.empty()) return source->voter_names;
-  std::vector<std::string> names;
-  std::ranges::transform(monitors, std::back_inserter(names), &MonitorStatus::name);
-  return names;
-}
-
 bool has_monitor_waiting_for_disks(const std::vector<MonitorStatus>& monitors) {
   const std::vector<std::string> voter_names = list_voter_names(monitors);
   return std::ranges::any_of(monitors, [&](const MonitorStatus& monitor) {
-    if (monitor.state != "recovering") return false;
+    const bool is_listed_voter = std::ranges::count(voter_names, monitor.name) > 0;
+    // An empty disk takes itself for a nonmember until it learns of a committed list that includes it.
+    if (monitor.state != "recovering" &&
+        !(monitor.state == "nonmember" && is_listed_voter && !monitor.is_disk_initialized))
+      return false;
     // With one or two voters, a majority needs this monitor's own disk, which it does not list.
     const bool lacks_own_disk = counts_as_empty(monitor) && monitor.sync_provider.empty() &&
-                                voter_names.size() <= 2 && std::ranges::count(voter_names, monitor.name) > 0;
+                                voter_names.size() <= 2 && is_listed_voter;
     return lacks_own_disk || !monitor.waiting_for.empty() || monitor.needs_list_confirmation;
   });
 }

@@ -83,6 +83,13 @@ TEST_P(MonitorSeedTest, AdviceOfStatusIsSafeAndEndsTheOutage) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, MonitorSeedTest, testing::Range<std::uint64_t>(0, 8));
 
+// Bug 732. Damaged stores that are no majority, and an empty disk that takes itself for a nonmember.
+TEST(MonitorAdviceTest, AdviceEndsRareOutages) {
+  set_log_level(LogLevel::error);
+  for (const std::uint64_t seed : {797, 1036, 3571, 5028, 5991, 6696})
+    EXPECT_EQ(run_advice_schedule(seed).violation, "") << seed;
+}
+
 TEST(MonitorFenceTest, NoWriteFollowsTheFenceOfItsClient) {
   constexpr std::uint64_t kSeedCount = 80;
   Coverage total;
