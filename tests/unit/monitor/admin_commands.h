@@ -24,11 +24,13 @@ inline void change_member(NodeCluster& cluster, std::size_t leader_id,
   cluster.run_for(std::chrono::seconds(2));
 }
 
-// Precondition: no earlier recovery.
-inline void force_recovery(NodeCluster& cluster, const std::vector<std::size_t>& ids) {
+// Precondition: `number` is above that of every earlier recovery.
+inline void force_recovery(NodeCluster& cluster, const std::vector<std::size_t>& ids,
+                           std::uint64_t number = 1) {
   client::proto::MembershipRequest command;
   command.set_operation(client::proto::MembershipRequest::RECOVER);
-  command.mutable_recovery_scope()->set_history_id(7);
+  command.mutable_recovery_scope()->set_history_id(number);
+  command.mutable_recovery_scope()->set_highest_term((number - 1) * consensus::kTermsPerHistory);
   command.mutable_recovery_scope()->set_deadline_us(INT64_MAX);
   for (const std::size_t id : ids) command.add_reachable_names(NodeCluster::get_name(id));
   for (const std::size_t id : ids) execute_membership_request(cluster, id, command);

@@ -447,6 +447,25 @@ TEST_F(DamagedRecordTest, KnownIssueMonitorWithAnUnconfirmedWriteRejoinsAfterARe
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_node(leader).get_status().state(), "follower"), "failed");
 }
 
+TEST(RecoveryKnownIssueTest, MonitorOfAnEarlierRecoveryFencesNoMemberOfALaterOne) {
+  NodeCluster cluster;
+  const auto recover_beside_empty_disk = [&](std::size_t source_id, std::uint64_t number) {
+    cluster.stop_monitor(1 - source_id);
+    cluster.start_monitor(source_id);
+    cluster.start_monitor(2, MemoryDiskImage{});
+    cluster.run_for(3s);
+    force_recovery(cluster, {source_id, 2}, number);
+    cluster.wait_for_convergence();
+  };
+  cluster.stop_monitor(0);
+  // Only monitor.1 learns these generations of monitor.2.
+  for (const std::uint64_t number : {1, 2}) recover_beside_empty_disk(1, number);
+  recover_beside_empty_disk(0, 3);
+  cluster.start_monitor(1);
+  cluster.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.get_node(2).is_stopped()), "is_stopped");
+}
+
 TEST_F(OnlyMonitorDamageTest, ReinstateGivesUpOnlyTheWriteThatCannotBeApplied) {
   ASSERT_TRUE(execute_at_leader(make_write(1, "key2", "confirmed")).is_applied());
   // The damage appears between the write's trial and its apply.
