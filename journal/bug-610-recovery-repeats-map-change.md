@@ -11,11 +11,12 @@ The history's first command repeats the changes of the last epoch, because the l
 `MapStore` treats such an epoch as renumbered. A retry gets the new epoch, and a page of the history has one command with all of the changes, deletions included.
 No stored record changes.
 
-The change's event still names the old epoch, and a subscriber that has seen it gets the records again with their new one.
+The first version left the old epoch in the change's event, which the testers' recorded history then showed as an event without a change. A list of events now names the new epoch.
+A subscriber that has seen the old epoch still gets the records again with their new one.
 
 ## Test
 
-`AdminRetryTest.ChangeThatForcedRecoveriesHaveRenumberedHasOneEpoch`.
+`AdminRetryTest.ChangeThatForcedRecoveriesHaveRenumberedHasOneEpoch` and `EventLogTest.EventNamesTheEpochToWhichRecoveriesHaveMovedItsChange`.
 
 ## Cost
 

@@ -33,7 +33,7 @@ std::uint64_t compute_digest(std::string_view command) {
   return std::max<std::uint64_t>(digest, 1);
 }
 
-std::string make_skip_key(MapEpoch epoch) { return fmt::format("skip/{:020}", epoch.value); }
+std::string make_skip_key(MapEpoch epoch) { return fmt::format("{}{:020}", kSkipKeyPrefix, epoch.value); }
 
 // Whether `update` starts a history, and moves the changes of its base_epoch there. See make_history_command.
 bool renumbers_base_epoch(const proto::MapUpdate& update) {
@@ -77,6 +77,12 @@ ClusterRecord make_first_cluster_record(const DaemonMap& map, MapEpoch epoch, In
 }
 
 }  // namespace
+
+std::optional<std::pair<MapEpoch, MapEpoch>> find_renumbering(std::string_view command) {
+  const auto body = decode_map_message(command);
+  if (!body || !renumbers_base_epoch(body->update())) return std::nullopt;
+  return std::pair{MapEpoch{body->update().base_epoch()}, MapEpoch{body->update().epoch()}};
+}
 
 std::string make_epoch_key(MapEpoch epoch) { return fmt::format("{}{:020}", kEpochKeyPrefix, epoch.value); }
 

@@ -27,6 +27,12 @@ namespace seqlink::map {
 inline constexpr std::uint64_t kRetainedEpochCount = kMapHistoryEpochCount;
 inline constexpr std::string_view kEpochKeyPrefix = "epoch/";
 
+// The value of each key with this prefix is the command that started a history.
+inline constexpr std::string_view kSkipKeyPrefix = "skip/";
+
+// The epoch whose changes such a command has moved, and the one that has them now.
+[[nodiscard]] std::optional<std::pair<MapEpoch, MapEpoch>> find_renumbering(std::string_view command);
+
 // The last stored key with kEpochKeyPrefix is that of the current epoch.
 [[nodiscard]] std::string make_epoch_key(MapEpoch epoch);
 

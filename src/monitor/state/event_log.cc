@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/result.h"
+#include "map/map_store.h"
 #include "monitor/storage/encoding.h"
 #include "seqlink/events.h"
 
@@ -115,6 +116,17 @@ bool matches_kind_and_subject(const client::proto::ListEvents& request, std::str
          std::any_of(event->hosts().begin(), event->hosts().end(), is_requested);
 }
 
+// Names the epoch to which forced recoveries have moved the event's change. `renumberings` is by the old
+// epoch.
+void renumber_map_epoch(const std::map<MapEpoch, MapEpoch>& renumberings, std::string& encoded) {
+  std::optional<Event> event = renumberings.empty() ? std::nullopt : parse_proto<Event>(encoded);
+  if (!event || !renumberings.contains({event->map_epoch()})) return;
+  for (const auto& [old_epoch, new_epoch] : renumberings) {
+    if (event->map_epoch() == old_epoch.value) event->set_map_epoch(new_epoch.value);
+  }
+  encoded = event->SerializeAsString();
+}
+
 }  // namespace
 
 std::string encode_event_batch(map::proto::EventBatch batch, consensus::WallTime time) {
@@ -156,6 +168,13 @@ Result<void> execute_list_events(const Snapshot& snapshot, const client::proto::
   };
   SEQLINK_RETURN_IF_ERROR(scan_prefix(snapshot, Family::event, kQueuePrefix, "", add_queue));
 
+  std::map<MapEpoch, MapEpoch> renumberings;
+  const auto add_renumbering = [&](std::string_view, std::string_view command) {
+    if (const auto renumbering = map::find_renumbering(command)) renumberings.insert(*renumbering);
+    return true;
+  };
+  SEQLINK_RETURN_IF_ERROR(scan_prefix(snapshot, Family::map, map::kSkipKeyPrefix, "", add_renumbering));
+
   std::size_t scanned_bytes = 0;
   std::size_t page_bytes = 0;
   // The leaders' clocks can differ, so the times are not sorted.
@@ -168,7 +187,7 @@ Result<void> execute_list_events(const Snapshot& snapshot, const client::proto::
       map::proto::EventPage::Item& item = *page.add_items();
       item.set_number(number);
       item.set_time_us(time_us);
-      item.mutable_event()->assign(stored);
+      renumber_map_epoch(renumberings, item.mutable_event()->assign(stored));
       page_bytes += kEventOverheadBytes + stored.size();
     }
     if (scanned_bytes >= kMaxScannedBytes || page_bytes >= kMaxPageBytes) page.set_next_after_number(number);

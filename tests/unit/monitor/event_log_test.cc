@@ -76,6 +76,26 @@ TEST_F(EventLogTest, NumbersAfterAForcedRecoveryExceedThoseThatWereGivenUp) {
   EXPECT_THAT(list_changes(request), ElementsAre("1900000000000000"));
 }
 
+TEST_F(EventLogTest, EventNamesTheEpochToWhichRecoveriesHaveMovedItsChange) {
+  Event event = map::make_event(EventKind::map_value, "set");
+  event.set_map_epoch(7);
+  append_batch(make_batch(event));
+  StoreTransaction transaction = require_value(StoreTransaction::begin(*store));
+  for (const auto& [base_epoch, epoch] : std::map<std::uint64_t, std::uint64_t>{{7, 1000}, {1000, 2000}}) {
+    map::proto::MapMessage command;
+    command.mutable_update()->set_base_epoch(base_epoch);
+    command.mutable_update()->set_epoch(epoch);
+    command.mutable_update()->add_value_records(map::encode_value_record({"key", "value", {epoch}}));
+    require_value(transaction.write_value(Family::map, fmt::format("skip/{:020}", epoch),
+                                          std::string(map::encode_map_message(command).payload.get_text())));
+  }
+  require_value(std::move(transaction).commit());
+  client::proto::Response response;
+  require_value(execute_list_events(*store->create_snapshot(), {}, response));
+  const EventPage page = parse_proto<EventPage>(response.event_page()).value();
+  EXPECT_EQ(parse_proto<Event>(page.items(0).event()).value().map_epoch(), 2000);
+}
+
 TEST_F(EventLogTest, SubjectMatchesTheHostOfADaemonAndTheNameOfAFencedClient) {
   EventBatch batch;
   map::EpochChanges changes;
