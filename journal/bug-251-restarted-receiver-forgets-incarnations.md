@@ -25,3 +25,7 @@ a failed write and a damaged file. None hangs the disk.
 
 **Cost.** The first dispatch of each new incarnation waits for one atomic file replacement, or two if one is in progress. A reconnect, a client, a monitor and a `ClusterMember` do not.
 The file has one line for each name that the server has ever met.
+
+**Other tests.** Two tests assumed that nothing follows a handshake. `TimeSliceTest.BusySessionsShareALoopByChannelWeight` now waits until both links can dispatch. `ForkTest.ChildHoldsNoDescriptorAndCannotAffectTheParent` waits for
+the end of the writes, because a child inherits the descriptors of a write in progress. Those hold no lock. Registering them would make `fork` and each new socket wait for the disk.
+The messenger's, the event loops' and the caller buffers' integration tests also passed once with each write delayed by 0.25 s.

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "build_paths.h"
+#include "common/file.h"
 #include "integration/messenger/fixture.h"
 #include "support/messenger/forked_child.h"
 
@@ -9,6 +10,12 @@ namespace seqlink::test {
 namespace {
 
 using ForkTest = MessengerTest;
+
+bool has_thread(const std::string& name) {
+  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"), [&](const auto& entry) {
+    return read_file(entry.path() / "comm").value_or("") == name + '\n';
+  });
+}
 
 TEST_F(ForkTest, ChildHoldsNoDescriptorAndCannotAffectTheParent) {
   const auto initial_descriptors = list_descriptor_targets();
@@ -46,6 +53,12 @@ TEST_F(ForkTest, ChildHoldsNoDescriptorAndCannotAffectTheParent) {
     sender.reset();
     receiver.reset();
   };
+
+  // A child inherits the descriptors of a file write in progress, which hold no lock and no connection.
+  for (const int index : {1, 2}) {
+    ASSERT_TRUE(wait_until([&] { return exists(make_config(index).data_directory / "peer-incarnations"); }));
+  }
+  ASSERT_TRUE(wait_until([] { return !has_thread("seqlink-store"); }));
 
   // Other threads hold the library's mutexes during some of the forks.
   BackgroundSender background_sender(session, 1);
