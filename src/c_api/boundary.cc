@@ -137,6 +137,7 @@ const char* seqlink_get_status_name(seqlink_status status) {
 }
 
 const char* seqlink_get_error_message() {
+  if (!thread_local_guard.try_prepare_thread()) return "no memory for the thread's thread-local storage";
   if (last_error.function_name != nullptr)
     set_error_message(last_error.function_name, to_string(last_error.code));
   return last_error.message.data();

@@ -11,6 +11,7 @@
 #include <stdexcept>
 #include <vector>
 
+#include "common/thread_local_guard.h"
 #include "seqlink/seqlink.h"
 #include "seqlink/types.h"
 
@@ -20,6 +21,12 @@ namespace seqlink::c_api {
 inline constinit thread_local bool is_dispatching = false;
 // Set permanently once a thread has attached a loop or closed a context, and so can run a shard.
 inline constinit thread_local bool is_application_thread = false;
+
+inline const ThreadLocalGuard thread_local_guard;
+
+// For a function that has no status, and can use a thread_local variable. It must not wait for memory,
+// because it may free some.
+inline void prepare_thread() { std::ignore = thread_local_guard.try_prepare_thread(); }
 
 // Ends a function of the C API with `error`. Only run_function catches it.
 [[noreturn]] void throw_error(Error error);
@@ -48,6 +55,7 @@ seqlink_status record_result(const char* function_name, const Expected<T, E>& re
 // Runs the body of a function of the C API, which returns void or an Expected.
 template <typename Body>
 seqlink_status run_function(const char* function_name, const Body& body) noexcept {
+  if (!thread_local_guard.try_prepare_thread()) return SEQLINK_RESOURCE_EXHAUSTED;
   try {
     if constexpr (std::is_void_v<decltype(body())>) {
       body();

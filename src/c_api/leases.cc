@@ -108,7 +108,10 @@ seqlink_status seqlink_wait_for_lease_loss(seqlink_context* context, const seqli
   });
 }
 
-void seqlink_free_lease(seqlink_lease* lease) { delete lease; }
+void seqlink_free_lease(seqlink_lease* lease) {
+  prepare_thread();
+  delete lease;
+}
 
 seqlink_status seqlink_acquire_lock(seqlink_context* context, seqlink_bytes key, seqlink_bytes value,
                                     uint64_t ttl_ms, uint64_t timeout_ms, seqlink_lock_callback callback,
@@ -147,7 +150,10 @@ seqlink_status seqlink_wait_for_lock_loss(seqlink_context* context, const seqlin
   });
 }
 
-void seqlink_free_lock(seqlink_lock* lock) { delete lock; }
+void seqlink_free_lock(seqlink_lock* lock) {
+  prepare_thread();
+  delete lock;
+}
 
 seqlink_status seqlink_wait_for_leader(seqlink_context* context, seqlink_bytes key, uint64_t after_token,
                                        uint64_t timeout_ms, seqlink_store_callback callback, void* user_data,

@@ -241,10 +241,14 @@ seqlink_status seqlink_gather_segments(const seqlink_payload* const* segments, s
 }
 
 seqlink_payload* seqlink_clone_payload(const seqlink_payload* payload) {
+  prepare_thread();
   return payload == nullptr ? nullptr : create_handle(*to_object(payload));
 }
 
-void seqlink_free_payload(seqlink_payload* payload) { delete to_object(payload); }
+void seqlink_free_payload(seqlink_payload* payload) {
+  prepare_thread();
+  delete to_object(payload);
+}
 
 seqlink_status seqlink_open_session(seqlink_context* context, const char* peer_name,
                                     seqlink_session** session) {
@@ -256,12 +260,17 @@ seqlink_status seqlink_open_session(seqlink_context* context, const char* peer_n
 }
 
 seqlink_session* seqlink_clone_session(const seqlink_session* session) {
+  prepare_thread();
   return session == nullptr ? nullptr : create_handle(*to_object(session));
 }
 
-void seqlink_free_session(seqlink_session* session) { delete to_object(session); }
+void seqlink_free_session(seqlink_session* session) {
+  prepare_thread();
+  delete to_object(session);
+}
 
 void seqlink_close_session(const seqlink_session* session) {
+  prepare_thread();
   if (session != nullptr) to_object(session)->close();
 }
 
@@ -290,6 +299,7 @@ seqlink_status seqlink_copy_session_status(const seqlink_session* session, seqli
 }
 
 void seqlink_free_session_status(seqlink_session_status* status) {
+  prepare_thread();
   delete static_cast<SessionStatusView*>(status);
 }
 
@@ -304,6 +314,7 @@ seqlink_status seqlink_copy_peer_client_id(const seqlink_session* session, char*
 }
 
 bool seqlink_is_fenced(const seqlink_session* session) {
+  prepare_thread();
   return session != nullptr && to_object(session)->is_fenced();
 }
 
@@ -327,9 +338,15 @@ seqlink_status seqlink_start_call(const seqlink_session* session, const seqlink_
   });
 }
 
-bool seqlink_cancel_call(const seqlink_call* call) { return call != nullptr && to_object(call)->cancel(); }
+bool seqlink_cancel_call(const seqlink_call* call) {
+  prepare_thread();
+  return call != nullptr && to_object(call)->cancel();
+}
 
-void seqlink_free_call(seqlink_call* call) { delete to_object(call); }
+void seqlink_free_call(seqlink_call* call) {
+  prepare_thread();
+  delete to_object(call);
+}
 
 seqlink_status seqlink_run_send_batch(void (*function)(void* user_data), void* user_data) {
   return run_function(__func__, [&] {
@@ -343,6 +360,7 @@ seqlink_status seqlink_flush_session(const seqlink_session* session, uint64_t ti
 }
 
 void seqlink_request_confirmation(const seqlink_session* session) {
+  prepare_thread();
   if (session != nullptr) to_object(session)->request_confirmation();
 }
 
@@ -369,6 +387,7 @@ seqlink_status seqlink_set_delivery_paused(const seqlink_session* session, uint3
 }
 
 seqlink_retry_budget* seqlink_create_retry_budget(double retries_per_request, double min_retries_per_second) {
+  prepare_thread();
   return new seqlink_retry_budget(retries_per_request, min_retries_per_second);
 }
 

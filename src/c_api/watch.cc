@@ -101,6 +101,7 @@ seqlink_status seqlink_watch_prefix(seqlink_context* context, seqlink_bytes pref
 }
 
 void seqlink_free_watch(seqlink_watch* watch) {
+  prepare_thread();
   if (watch != nullptr) watch->reader->end_watch();
   delete watch;
 }

@@ -4,8 +4,9 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 import seqlink
-from processes import TIMEOUT_SECONDS
+from processes import BUILD_DIRECTORY, TIMEOUT_SECONDS
 
 MESSAGE_COUNT = 100
 RECEIVER_SOURCE = f"""
@@ -61,6 +62,42 @@ threading.Thread(target=exhaust_memory_and_send).start()
 time.sleep(120)
 os._exit(1)
 """
+FIRST_C_CALL_SOURCE = """
+import ctypes, os, resource, sys, threading, time
+libc = ctypes.CDLL(None)
+libc.malloc.restype, libc.free.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
+libc.mallopt(-8, 1)  # M_ARENA_MAX, so that no thread keeps memory of its own.
+function = getattr(ctypes.CDLL(sys.argv[1]), sys.argv[2])
+
+def exhaust_memory_and_call():
+    sizes = [1 << shift for shift in range(20, 10, -1)] + list(range(1024, 0, -8))
+    data_bytes = int(open("/proc/self/statm").read().split()[5]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_DATA, (data_bytes + (32 << 20), resource.RLIM_INFINITY))
+    for size in sizes:
+        while libc.malloc(size):
+            pass
+    function(None, None)
+    os._exit(0)
+
+threading.Thread(target=exhaust_memory_and_call).start()
+time.sleep(120)
+os._exit(1)
+"""
+
+
+@pytest.mark.parametrize("function_name", ["seqlink_copy_session_status", "seqlink_get_error_message"])
+def test_first_call_of_a_thread_into_the_loaded_c_library_does_not_end_the_process(
+    function_name: str,
+) -> None:
+    command = [
+        sys.executable,
+        "-c",
+        FIRST_C_CALL_SOURCE,
+        str(BUILD_DIRECTORY / "lib/libseqlink.so"),
+        function_name,
+    ]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
 
 
 def test_first_call_of_a_thread_does_not_end_the_process() -> None:
