@@ -26,4 +26,4 @@ superseded, the old process still ran after 60 s, and the next write found no qu
 `ReplacementTest` covers the first and third rows of the table and the question to the leader. Its three tests failed with a check that always reconnects.
 
 A duplicate that cannot serve disconnects the voter at each of its attempts: for about 1 s if the quorum needs that voter, and otherwise for 30 s.
-`test_second_process_that_cannot_recover_leaves_the_voter_connected` is the expected failure.
+[Bug 740](bug-740-second-process-disconnects-a-needed-voter.md) has narrowed that.

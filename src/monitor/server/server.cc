@@ -32,6 +32,7 @@ constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(750);
 constexpr Duration kMaxReconnectDelay = std::chrono::seconds(16);
 // A voter that the quorum does not need leaves another process of its name this long to recover.
 constexpr Duration kSuccessorTimeout = std::chrono::seconds(30);
+constexpr Duration kPredecessorCheckInterval = std::chrono::seconds(2);
 // A transfer is bulk if it exceeds a padded probe in each direction.
 constexpr std::uint64_t kBulkBytes = 24 << 10;
 constexpr auto kBulkWindow = std::chrono::milliseconds(300);
@@ -167,6 +168,7 @@ class MessengerServer final : public Server, Environment {
         *messenger_, config_.process,
         {.on_credentials_change = store_credentials, .on_monitor_address_change = announce_addresses});
     schedule_tick();
+    if (!node_->get_replica().get_metadata().is_initialized) check_predecessor();
     SEQLINK_LOG(info, "{} of cluster {} listens on {}", config_.node.name, config_.node.cluster_id,
                 to_string(messenger_->get_listen_address()));
     return {};
@@ -324,6 +326,30 @@ class MessengerServer final : public Server, Environment {
     }
   }
 
+  // A session under this name supersedes any other process that has it, so this one dials no monitor until
+  // the check has passed. A monitor that dials this process has it as the member, and ends the wait.
+  void check_predecessor() {
+    is_waiting_for_predecessor_ = true;
+    const auto handle_result = [this](bool is_needed) {
+      is_waiting_for_predecessor_ = is_waiting_for_predecessor_ && is_needed;
+      if (!is_waiting_for_predecessor_) return;
+      if (!std::exchange(has_logged_predecessor_, true)) {
+        SEQLINK_LOG(
+            warning,
+            "another process votes as {}, and the quorum needs it; waiting until it stops or more voters run",
+            config_.node.name);
+      }
+      messenger_->schedule_task(Clock::now() + kPredecessorCheckInterval, [this] {
+        run_node_input([&] {
+          if (is_waiting_for_predecessor_) check_predecessor();
+        });
+      });
+    };
+    run_task(
+        Lane::address_check, [config = reloaded_config_] { return is_predecessor_needed(config); },
+        handle_result);
+  }
+
   // The other process may be one that can never serve, so only consensus decides which of them stays. This
   // one leaves it time to confirm its generation, and reconnects unless it has. A process that is still
   // waiting for a quorum waits longer each time, so that it does not keep a voter disconnected.
@@ -345,6 +371,7 @@ class MessengerServer final : public Server, Environment {
     // Returns whether the messenger has reconnected.
     const auto reconnect = [=, this, membership = node_->get_replica().get_membership()](
                                const ServerConfig& config) -> Result<bool> {
+      if (!supersession.generation && is_predecessor_needed(config)) return false;
       const SuccessorState state = supersession.generation
                                        ? check_successor(config, *supersession.generation, membership)
                                        : SuccessorState::impossible;
@@ -486,6 +513,7 @@ class MessengerServer final : public Server, Environment {
     // The node refuses a monitor that is not a member.
     if (is_monitor_peer(name)) {
       has_heard_monitor_ = true;
+      is_waiting_for_predecessor_ = false;
       sender_session_ = &session;
       node_->handle_monitor_message(name, message);
       sender_session_ = nullptr;
@@ -535,6 +563,7 @@ class MessengerServer final : public Server, Environment {
 
   Outbox* open_outbox(const std::string& monitor_name) {
     if (const auto found = monitors_.find(monitor_name); found != monitors_.end()) return &found->second;
+    if (is_waiting_for_predecessor_) return nullptr;
     Result<Session> session = messenger_->open_session(monitor_name);
     return session ? &monitors_.try_emplace(monitor_name, std::move(*session)).first->second : nullptr;
   }
@@ -651,6 +680,8 @@ class MessengerServer final : public Server, Environment {
   MemberAddresses members_;
   Duration reconnect_delay_ = kMinReconnectDelay;
   bool has_heard_monitor_ = false;
+  bool is_waiting_for_predecessor_ = false;
+  bool has_logged_predecessor_ = false;
   TimePoint next_transfer_poll_time_;
   TimePoint transfer_mark_time_;
   std::uint64_t transfer_mark_bytes_ = 0;

@@ -63,7 +63,23 @@ TEST_F(IdentityTest, RestartedReceiverRefusesAnIncarnationBelowOneThatItHasServe
   EXPECT_EQ(old_message_count, 0);
 }
 
-// Runs the peers' file on a writer that the test controls.
+// Only consensus knows which process of a monitor's name is current. See
+// journal/bug-741-client-accepts-older-monitor.md.
+TEST_F(IdentityProvenLimitTest, ClientRefusesAMonitorsIncarnationBelowOneThatItHasMet) {
+  MessengerConfig config = environment.make_config("monitor.1");
+  const TestNode old_process(config);
+  config.data_directory += ".second";
+  const TestNode new_process(config);
+  const TestNode client(environment.make_client_config("client.1"));
+  establish_session(client, new_process).close();
+  EXPECT_EQ(client.wait_for_reset().reason, ResetReason::local_close);
+  const Session session = client.connect_to(old_process);
+  send_messages(session, 0, 1);
+  ASSERT_TRUE(
+      wait_until([&] { return client->get_metrics().failed_handshakes >= 5 || is_connected(session); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_connected(session)) << "the old process", "the old process");
+}
+
 TEST_F(IdentityTest, ChangesDuringAWriteShareTheNextWrite) {
   Gate gate;
   std::vector<std::string> written_contents;

@@ -163,8 +163,9 @@ TEST_F(RecoverCommandTest, ExitStatus3MeansThatNoMonitorRecoversLater) {
   wipe_disk("monitor.0");
   for (const char* name : {"monitor.0", "monitor.1"}) start_process(name);
   wait_for_recovery_plan();
-  auto command = std::async(
-      std::launch::async, [this] { return run_seqlink({"monitor", "recover", "--yes", "--timeout", "2"}); });
+  auto command = std::async(std::launch::async, [this] {
+    return run_seqlink({"monitor", "recover", "--yes", "--timeout", "2"});
+  });
   std::this_thread::sleep_for(std::chrono::seconds(1));
   pause_process("monitor.1");
   const int exit_status = command.get().exit_status;
@@ -224,11 +225,12 @@ TEST_F(RecoverCommandTest, DuplicateThatCannotRecoverLeavesTheVoterConnected) {
   const deploy::ChildProcess duplicate = unwrap_result(deploy::ChildProcess::start_program(
       {deploy::get_sibling_program_path("seqlink-monitor"), "run", "--config", duplicate_path},
       get_temporary_directory() / "duplicate.log"));
-  wait_until("the duplicate backs off", [&] {
-    return read_file(get_temporary_directory() / "duplicate.log").value_or("").find("reconnecting in 12") !=
+  wait_until("the duplicate waits", [&] {
+    return read_file(get_temporary_directory() / "duplicate.log").value_or("").find("the quorum needs it") !=
            std::string::npos;
   });
   run_json({"kv", "put", "key", "value", "--timeout", "60"});
+  EXPECT_THAT(read_log("monitor.1"), testing::Not(testing::HasSubstr("another process runs")));
 }
 
 }  // namespace
