@@ -18,7 +18,7 @@ as it does without a reboot. The copy is written after the log, so it is never a
 
 **What remains.** The copy shows nothing if it is rolled back too, or if its directory is read-only, which the monitor logs once. After a kill or a power loss, it misses a rollback of only the last second.
 
-**Tests.** In `test_stale_disks.py`, `test_rolled_back_directory_is_stale_after_a_reboot` and `test_copy_of_a_running_monitor_is_stale_after_a_power_loss` fail with release 0.5.0.
+**Tests.** In `test_stale_disks.py`, `test_rolled_back_directory_is_stale_after_a_reboot` fails with release 0.5.0. `test_copy_of_a_running_monitor_is_stale_after_a_power_loss` covers the background write.
 Two more check that a current disk serves after reboots, and without a usable copy. The tests that need an undetected rollback now remove the copy too.
 
 **Cost.** One thread, and one `pwrite` and `fdatasync` of 32 bytes in each second that has a log write. Not measured. An intended rollback of every monitor now needs `seqlink monitor recover` after a reboot too.

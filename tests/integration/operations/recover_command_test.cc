@@ -163,9 +163,8 @@ TEST_F(RecoverCommandTest, ExitStatus3MeansThatNoMonitorRecoversLater) {
   wipe_disk("monitor.0");
   for (const char* name : {"monitor.0", "monitor.1"}) start_process(name);
   wait_for_recovery_plan();
-  auto command = std::async(std::launch::async, [this] {
-    return run_seqlink({"monitor", "recover", "--yes", "--timeout", "2"});
-  });
+  auto command = std::async(
+      std::launch::async, [this] { return run_seqlink({"monitor", "recover", "--yes", "--timeout", "2"}); });
   std::this_thread::sleep_for(std::chrono::seconds(1));
   pause_process("monitor.1");
   const int exit_status = command.get().exit_status;
