@@ -134,7 +134,7 @@ TEST_P(UnresponsiveTest, InitialTimeoutsOfIdleDaemonsDoNotDelayTheFlagForTheOnly
   world->start_all_daemons();
   world->run_for(10s);
   world->pause_daemon(1, 3s);
-  EXPECT_TRUE(wait_until_flag(1, true, session::ProbeTimeout::kInitialTimeout + 200ms));
+  EXPECT_TRUE(wait_until_flag(1, true, session::ProbeTimeout::kInitialTimeout));
 }
 
 TEST_P(UnresponsiveTest, ReportOfAClientFlagsOnlyADaemonThatFailsTheProbesOfOtherDaemons) {
