@@ -53,11 +53,14 @@ Giving every stalled daemon those 2.5 s failed `FlappingDaemonStaysFlaggedForLon
 After the fix of bug 672, a new leader flagged a small zone briefly in one seed. The first guess was that a greedy matching depends on the order of the reports. That is true, and the matching is
 now a maximum one, but the seed still failed. A neighbor's probe had added a bad path that no session uses. Those results now have their own list.
 
+With up to 100 hosts, 2,400 seeds passed, and then 5 of a further 4,400 failed. In four, a change of the leader flagged a daemon whose bad paths only its peers were stalled for, so the 2.5 s now
+also apply if the witness is stalled. The fifth is [bug 750](bug-750-zone-flag-ends-during-a-wide-cut.md), which is open.
+
 The sweep also restarts the leader only from 12 s after the cut. Before the cut shows as `stalled`, the loss of its monitor can still flag a daemon whose paths to two hosts are cut.
 
 ## Costs
 
-- A daemon that is stalled by cut paths and then fails is flagged after 2.5 s, not 150 ms.
+- A daemon that has had cut paths for a while and then fails can be flagged after 2.5 s, not 150 ms.
 - A link of which some paths work is no cut. The locator's rules for hosts apply to it.
 - If sessions are idle and some of a host's paths work, its mark-down waits until a third of them have timed out, which takes up to 26 s. It is `stalled` before that.
 - A daemon of release 0.5.0 counts its peers' hosts only up to 2, so bug 666 can affect it until its upgrade.

@@ -47,6 +47,10 @@ bool is_measured(Duration probe_timeout) {
   return probe_timeout > Duration::zero() && probe_timeout != session::ProbeTimeout::kInitialTimeout;
 }
 
+bool has_bad_paths(const MapEntry& entry) {
+  return entry.is_stalled && entry.stall_cause == StallCause::network;
+}
+
 bool may_be_flagged(const MapEntry& entry) { return is_available(entry) && entry.supports_flags; }
 
 }  // namespace
@@ -336,14 +340,13 @@ void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquir
       std::clamp(daemon.probe_timeout, median_timeout_, kMaxOwnTimeoutMultiple * median_timeout_);
   // Reports that have lasted while it answered, possibly an earlier leader, are no news. It may only be
   // changing its monitor.
-  const bool has_bad_paths =
-      daemon.entry->is_stalled && daemon.entry->stall_cause == StallCause::network &&
-      (inquiry.open_time < kReportLifetime || clock_ - inquiry.open_time >= kReportLifetime);
+  const bool may_be_old =
+      inquiry.open_time < kReportLifetime || clock_ - inquiry.open_time >= kReportLifetime;
   const auto get_answer_timeout = [&](const Daemon& witness) {
-    return std::max({has_bad_paths ? kReportCollectionTime : kMinAnswerTimeout,
-                     witness.probe_timeout / kProbeTimeoutDivisor,
-                     kAnswerDelayMultiple * witness.report.answer_delay,
-                     total_timeout - witness.probe_timeout});
+    const bool is_old = may_be_old && (has_bad_paths(*daemon.entry) || has_bad_paths(*witness.entry));
+    return std::max(
+        {is_old ? kReportCollectionTime : kMinAnswerTimeout, witness.probe_timeout / kProbeTimeoutDivisor,
+         kAnswerDelayMultiple * witness.report.answer_delay, total_timeout - witness.probe_timeout});
   };
   const std::vector<DaemonIndex> witnesses = list_witnesses([&](const Daemon& witness) {
     return witness.report.latest_query >= oldest_query &&

@@ -224,6 +224,15 @@ TEST_P(TopologySweepTest, VerdictsAboutAConstantCutAreMinimalAndStable) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, TopologySweepTest, testing::Range<std::uint64_t>(0, kShardCount));
 
+// A daemon whose bad paths its stalled peers explain loses its monitor.
+TEST(ConstantCutTest, ChangeOfTheLeaderFlagsNoDaemonForItsOldBadPaths) {
+  for (const std::uint64_t seed : {20857, 21438, 22442}) {
+    Environment random(~seed);
+    const Topology topology = draw_topology(random, 100);
+    EXPECT_EQ(CutRun(seed, topology, draw_cut(random, topology)).run_cut(), std::nullopt) << seed;
+  }
+}
+
 // Each host has one daemon.
 void expect_down_hosts(const Topology& topology, const Cut& cut, const Hosts& expected_hosts) {
   CutRun run(1, topology, cut);
