@@ -1,6 +1,7 @@
 #include "simulation/session/load_cluster.h"
 
 #include <cmath>
+#include <list>
 
 namespace seqlink::session::simulation {
 namespace {
@@ -462,7 +463,11 @@ class LoadProcess final : public SocketOwner {
     if (options.worker_kind == WorkerKind::parallel) {
       const Duration time =
           options.worker_time * 3 / 4 + cluster.scheduler_.draw_duration(options.worker_time / 2);
-      return cluster.scheduler_.schedule_step(time, [this, request] { finish_worker_request(request); });
+      const auto position = parallel_requests_.insert(parallel_requests_.end(), request);
+      return cluster.scheduler_.schedule_step(time, [this, position] {
+        finish_worker_request(*position);
+        parallel_requests_.erase(position);
+      });
     }
     ++queued_request_count_;
     start_worker();
@@ -505,6 +510,8 @@ class LoadProcess final : public SocketOwner {
   std::map<std::size_t, std::pair<HeldRequest, int>> writes_;  // By ID, with the count of replicas' replies.
   std::size_t last_write_id_ = 0;
   std::map<std::string, std::deque<HeldRequest>> worker_queues_;
+  // Not in the scheduler's steps, where their sessions would outlive the memory budgets.
+  std::list<HeldRequest> parallel_requests_;
   std::string served_tenant_;
   std::size_t queued_request_count_ = 0;  // Includes those of busy workers.
   std::size_t busy_worker_count_ = 0;
