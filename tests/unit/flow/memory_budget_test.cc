@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -158,6 +159,22 @@ INSTANTIATE_TEST_SUITE_P(ChannelMaxima, ThreeQuartersTest,
                          testing::Values(std::vector<std::size_t>{}, std::vector<std::size_t>{448 * kMiB},
                                          std::vector<std::size_t>{4 * kMiB, 448 * kMiB},
                                          std::vector<std::size_t>(4, 113 * kMiB)));
+
+using SendLimitKnownIssueTest = MemoryBudgetTest;
+
+TEST_F(SendLimitKnownIssueTest, HoldsBesideStuckPeers) {
+  MemoryBudget send_budget(kLimitBytes, 64 * kMiB, {}, BudgetKind::send);
+  std::deque<MemoryAccount> send_accounts;
+  const auto add_stuck_peer = [&](Channel channel, std::size_t bytes) {
+    std::ignore = try_add_message(send_accounts.emplace_back(send_budget, channel), bytes);
+    run_ticks(send_accounts.back(), stopped_peer, 1s);
+  };
+  for (std::size_t count = 1; count * kMiB < kLimitBytes / 4 * 3; ++count) add_stuck_peer(0, kMiB);
+  for (Channel channel = 0; channel < kChannelCount; ++channel)
+    add_stuck_peer(channel, get_max_message_cost(send_budget.get_limits(), channel));
+  const std::size_t peak_bytes = send_budget.get_peak_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(peak_bytes, kLimitBytes), "peak_bytes");
+}
 
 TEST_F(MemoryBudgetTest, FortyPeersThatStopWithFullWindowsOf16MiBMessagesLeaveRoomForMore) {
   const std::size_t cost = get_message_cost(16 * kMiB);
