@@ -14,4 +14,4 @@ That frees their memory too, which ends the part of [bug 700](open-overload-bugs
 
 **Cost.** After such an outage, those messages cross the network again, and count twice in the tenant's `messages_received`.
 
-**Tests.** `TenantIsolationTest.KilledClientsKeepNoneOfMaxRequests` and `KilledClientsOfSuspendedTenantsLeaveMemoryForAnother`.
+**Tests.** `TenantIsolationTest.KilledClientsKeepNoneOfMaxRequests` and `KilledClientsOfSuspendedTenantsLeaveMemoryForAnother`. `TenantLimitTest.ClientThatReturnsReplaysTheMessagesThatHadWaited` shows the replay.

@@ -125,6 +125,24 @@ TEST_F(TenantLimitTest, DisconnectedSessionDoesNotLockItsSuccessorOut) {
   EXPECT_EQ(server->list_tenants().at(0).session_count, 1);
 }
 
+TEST_F(TenantLimitTest, ClientThatReturnsReplaysTheMessagesThatHadWaited) {
+  ASSERT_TRUE(server->set_tenant_limits({{"*", {.max_requests = 2}}}));
+  const TestNode client(environment.make_client_config("client.a"));
+  std::optional<TcpRelay> relay(std::in_place, server->get_listen_address());
+  const Session session = client.connect_to("daemon.0", relay->get_address());
+  send_messages(session, 0, 10);
+  const std::vector<DeferredConfirmation> first_requests = requests.take_values(2);
+  ASSERT_TRUE(wait_until([&] { return server->list_tenants().at(0).waiting_count == 8; }));
+  relay.reset();
+  ASSERT_TRUE(wait_until([&] { return server->list_tenants().at(0).waiting_count == 0; }));
+
+  ASSERT_TRUE(server->set_tenant_limits({}));
+  std::ignore = client.connect_to("daemon.0", server->get_listen_address());
+  for (const DeferredConfirmation& request : first_requests) request.confirm();
+  for (const DeferredConfirmation& request : requests.take_values(8)) request.confirm();
+  EXPECT_TRUE(session.flush(kTestTimeout));
+}
+
 TEST_F(TenantLimitTest, InvalidTableChangesNothing) {
   ASSERT_TRUE(server->set_tenant_limits({{"client.a", {.weight = 5}}}));
   for (const TenantLimitTable& table : std::vector<TenantLimitTable>{{{"client.a", {.weight = 0}}},
