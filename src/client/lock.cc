@@ -274,12 +274,21 @@ Result<Lock> MonitorClient::acquire_lock(std::string key, std::string value, con
   while (true) {
     auto lease_state = Lease::State::create(state_->router, options.ttl, Lease::State::Purpose::lock);
     SEQLINK_RETURN_IF_ERROR(lease_state);
-    // A caller that polls a held lock must not cost two writes each time.
+    // A caller that polls must not queue behind others: it would cost two writes, and its key would make the
+    // next such caller fail too.
     if (options.timeout <= Duration::zero()) {
       const Result<GetResult> holder = wait.get_value(key);
       // Without a read grant, the write is refused too, and its error names the grant that a lock needs.
       if (!holder && holder.error().code != ErrorCode::permission_denied) SEQLINK_RETURN_IF_ERROR(holder);
       if (holder && holder->entry) SEQLINK_RETURN_IF_ERROR(wait.check_may_wait());
+      if (holder) {
+        const Result<ListPage> queue = wait.run_request<ListPage>([&](auto done) {
+          list_keys_async({.prefix = key + std::string(kWaiterInfix), .limit = 1, .keys_only = true},
+                          std::move(done));
+        });
+        SEQLINK_RETURN_IF_ERROR(queue);
+        if (!queue->entries.empty()) SEQLINK_RETURN_IF_ERROR(wait.check_may_wait());
+      }
     }
     Result<std::optional<Lock>> lock =
         LockWaiter(*this, wait, key, value, std::move(*lease_state)).wait_for_lock();

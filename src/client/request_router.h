@@ -253,6 +253,7 @@ class RequestRouter {
   std::weak_ptr<StreamListener> stream_listener_;
   bool is_target_leader_ = false;
   std::string last_leader_name_;  // The latest that a monitor has named or served for.
+  std::map<std::string, std::size_t> hedged_renewal_counts_;  // The pending ones, by monitor.
   std::size_t pending_revocation_count_ = 0;
   TimePoint last_revocation_time_;
   std::condition_variable has_revocation_ended_;

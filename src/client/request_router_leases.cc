@@ -10,8 +10,8 @@
 namespace seqlink::client {
 namespace {
 
-// A client with more late renewals is busy, so it has a session with the leader itself.
-constexpr std::size_t kMaxHedgedRenewalCount = 64;
+// Bounds what a client adds to an overload. It is for each monitor, so that a silent one blocks no other.
+constexpr std::size_t kMaxHedgedRenewalCount = 256;
 
 bool is_renewal_verdict(const Result<proto::Response>& response) {
   return response || response.error().code == ErrorCode::not_found ||
@@ -48,7 +48,7 @@ void RequestRouter::schedule_hedged_renewal(const std::shared_ptr<Renewal>& rene
   });
 }
 
-// It tries the leader itself first, and then each other monitor as a forwarder.
+// It tries the leader itself first, and then each other monitor as a forwarder. The target comes last.
 void RequestRouter::send_hedged_renewal(const std::shared_ptr<Renewal>& renewal) {
   schedule_hedged_renewal(renewal);
   proto::Request request = renewal->request;
@@ -57,22 +57,27 @@ void RequestRouter::send_hedged_renewal(const std::shared_ptr<Renewal>& renewal)
   std::vector<std::string> names;
   {
     const std::lock_guard lock(mutex_);
-    if (direct_requests_.size() >= kMaxHedgedRenewalCount) return;
     names = directory_.list_monitor_names();
     // The target has the first request, and the clients of a failed monitor must not all choose the same one.
     std::ranges::rotate(names, names.begin() + static_cast<unsigned char>(client_id_[3]) % std::ssize(names));
-    std::ranges::stable_partition(names, [&](const auto& name) { return name != selector_.get_target(); });
     std::ranges::stable_partition(names, [&](const auto& name) { return name == last_leader_name_; });
+    std::ranges::stable_partition(names, [&](const auto& name) { return name != selector_.get_target(); });
     std::erase_if(names, [&](const std::string& name) {
-      return directory_.find_conflict(name) || renewal->used_routes.contains({name, last_leader_name_});
+      return directory_.find_conflict(name) || renewal->used_routes.contains({name, last_leader_name_}) ||
+             hedged_renewal_counts_[name] >= kMaxHedgedRenewalCount;
     });
     if (names.empty()) return;
+    ++hedged_renewal_counts_[names.front()];
     renewal->used_routes.emplace(names.front(), last_leader_name_);
     if (names.front() != last_leader_name_) request.set_unreachable_leader(last_leader_name_);
   }
   send_to_monitor(names.front(), std::move(request),
                   std::min(renewal->deadline - Clock::now(), options_.request_timeout),
-                  [renewal](Result<proto::Response>&& response) {
+                  [this, renewal, name = names.front()](Result<proto::Response>&& response) {
+                    {
+                      const std::lock_guard lock(mutex_);
+                      --hedged_renewal_counts_[name];
+                    }
                     if (is_renewal_verdict(response)) renewal->complete_once(std::move(response));
                   });
 }

@@ -241,6 +241,46 @@ TEST_F(LockFaultTest, RenewalNeedsNeitherAProbeNorTheClientsOwnMonitor) {
   EXPECT_EQ(unwrap_result(get_client().list_leases()).size(), 1);
 }
 
+TEST_F(LockFaultTest, ManyLeasesAreRenewedThroughFollowersWhileTheLeaderIsUnreachable) {
+  start_cluster();
+  for (std::string leader; (leader = wait_for_leader()) != "monitor.0"; start_process(leader))
+    kill_process(leader);
+  std::atomic<bool> is_home = false;
+  std::atomic<bool> is_cut = false;
+  const auto drop_renewals = [&](const Request& request) {
+    if (request.has_transaction()) is_home = true;
+    return !is_cut || !request.has_renew_lease();
+  };
+  const MonitorProxy proxy(*this, "client.0", {.filter_request = drop_renewals});
+  std::unique_ptr<MonitorClient> client;
+  wait_until("a client that has chosen the proxy", [&] {
+    client = proxy.create_client();
+    unwrap_result(client->commit_transaction({.operations = {DeleteKey{kKey}}}));
+    return is_home.load();
+  });
+  constexpr Duration kTtl = 8s;
+  constexpr std::size_t kLeaseCount = 100;
+  std::vector<Lease> leases;
+  while (leases.size() < kLeaseCount) leases.push_back(unwrap_result(client->grant_lease(kTtl)));
+  is_cut = true;
+  std::this_thread::sleep_for(kTtl + 500ms);
+  EXPECT_EQ(unwrap_result(get_client().list_leases()).size(), kLeaseCount);
+}
+
+TEST_F(LockFaultTest, CallerWithoutATimeoutWritesNothingBehindAWaiter) {
+  start_cluster({.monitor_count = 1});
+  unwrap_result(get_client().put_value(std::string(kKey) + "#waiter/0", ""));
+  std::atomic<int> write_count = 0;
+  const auto count_writes = [&](const Request& request) {
+    if (request.has_transaction()) ++write_count;
+    return true;
+  };
+  const MonitorProxy proxy(*this, "client.0", {.filter_request = count_writes});
+  EXPECT_EQ(proxy.create_client()->acquire_lock(kKey, "", {.timeout = 0s}).error().code,
+            ErrorCode::timed_out);
+  EXPECT_EQ(write_count, 0);
+}
+
 TEST_F(LockFaultTest, CommandRenewsALeaseWithoutWaitingForResponses) {
   start_cluster({.monitor_count = 1});
   std::atomic<int> renewal_count = 0;
