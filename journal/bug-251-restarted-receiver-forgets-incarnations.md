@@ -24,7 +24,8 @@ A disk that has failed the write, or that needs over 0.5 s for it and is interru
 a failed write and a damaged file. None hangs the disk.
 
 **Cost.** The first dispatch of each new incarnation waits for one atomic file replacement, or two if one is in progress. A reconnect, a client, a monitor and a `ClusterMember` do not.
-The file has one line for each name that the server has ever met.
+In three alternating runs of 40 new Python senders, on three cores at a load average of 450, the median time from `open_session` to the first `receive` was 3.6, 6.2 and 4.3 ms with release 0.5.0,
+and 22.3, 11.5 and 11.4 ms with the fix. The maximum rose from 19 to 49 ms. The file has one line for each name that the server has ever met.
 
 **Other tests.** Two tests assumed that nothing follows a handshake. `TimeSliceTest.BusySessionsShareALoopByChannelWeight` now waits until both links can dispatch. `ForkTest.ChildHoldsNoDescriptorAndCannotAffectTheParent` waits for
 the end of the writes, because a child inherits the descriptors of a write in progress. Those hold no lock. Registering them would make `fork` and each new socket wait for the disk.
