@@ -1,6 +1,6 @@
 # Bug 750: the flags of a yielding zone can end during a wide cut
 
-**Found by** `TopologySweepTest`, with `SEQLINK_FIRST_SEED=21974`, `SEQLINK_SEED_COUNT=1` and `SEQLINK_MAX_HOST_COUNT=100`. It is one of 4,400 seeds.
+**Found by** `TopologySweepTest`, with `SEQLINK_FIRST_SEED=21974`, `SEQLINK_SEED_COUNT=1` and `SEQLINK_MAX_HOST_COUNT=100`. Seed 31754 has the same symptom, which makes 2 of 6,800 seeds.
 
 **Symptom.** Nine of 19 hosts lost the others, across three zone links, with about 3 idle peers for each daemon. One zone was flagged for its link, and a flag ended 20 s into the cut, just after the mark-down of a daemon of the other zone.
 

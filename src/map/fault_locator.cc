@@ -163,6 +163,8 @@ std::size_t FaultSearch::count_judged_hosts(const DaemonNode& daemon, const Path
   const std::size_t reported_count = list_peers_by_host(graph_, daemon, [&](const Path& path) {
                                        return kind.has_flag(path, kind.bad_flag | kind.good_flag);
                                      }).size();
+  // Every peer reports about a daemon that is down, and an idle one is late with a bad path.
+  if (!daemon.is_up()) return reported_count;
   // A frame shows that both directions work. A daemon with few peers may be observed by none of them.
   const bool has_good_path = std::ranges::any_of(daemon.paths, [&](const Path& path) {
     return graph_.daemons[path.peer].host != daemon.host &&
