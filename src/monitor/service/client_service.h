@@ -148,6 +148,7 @@ class ClientService final : ReadQueueHost {
     ClientKeys client_keys;
     client::proto::Request summary;  // The accessed keys and the proposal.
     TimePoint deadline;
+    bool has_turn = false;  // It is large, and its max_read_bytes already count in logged_read_bytes_.
   };
 
   using UnproposedWriteFilter = std::function<bool(const std::string& client_name, TimePoint deadline)>;
@@ -160,6 +161,7 @@ class ClientService final : ReadQueueHost {
   [[nodiscard]] std::size_t compute_max_read_bytes(const client::proto::Transaction& transaction) const;
   [[nodiscard]] bool needs_turn(const PendingWrite& write) const;
   void stage_write(StagedWrite staged);
+  void wait_for_turn(StagedWrite staged);
   void finish_staging(const StagedWrite& staged);
   [[nodiscard]] bool is_staged_write_allowed(StagedWrite& staged);
   void propose_staged_write(StagedWrite staged);
@@ -254,7 +256,7 @@ class ClientService final : ReadQueueHost {
   RequestQuota staging_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
   std::list<StagedWrite> staged_writes_;  // The large ones.
   RequestQuota turn_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
-  FairQueue<StagedWrite> turns_;  // The others, by max_read_bytes.
+  FairQueue<StagedWrite> turns_;  // By max_read_bytes. A large one passes through it once it is staged.
   // By the tenant that has recently exceeded its max_bytes: until when its writes need a trial.
   std::map<std::string, TimePoint, std::less<>> trial_end_times_;
   RequestQuota queue_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};

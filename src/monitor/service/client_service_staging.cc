@@ -42,17 +42,20 @@ void ClientService::stage_write(StagedWrite staged) {
         {ErrorCode::would_block, fmt::format("{} {} are pending", quota.get_request_count(),
                                              write.is_large ? "large writes" : "transactions that read")});
   }
-  if (!write.is_large) {
-    const std::string tenant_name(get_certificate_name(write.client_name));
-    const std::size_t cost = write.max_read_bytes;
-    return turns_.add_item(tenant_name, cost, std::move(staged));
-  }
+  if (!write.is_large) return wait_for_turn(std::move(staged));
   entry_sender_.start_staging(staged.command);
   staged_writes_.push_back(std::move(staged));
 }
 
+void ClientService::wait_for_turn(StagedWrite staged) {
+  const std::string tenant_name(get_certificate_name(staged.write.client_name));
+  const std::size_t cost = staged.write.max_read_bytes;
+  turns_.add_item(tenant_name, cost, std::move(staged));
+}
+
 void ClientService::finish_staging(const StagedWrite& staged) {
   const PendingWrite& write = staged.write;
+  if (staged.has_turn) logged_read_bytes_ -= write.max_read_bytes;
   (write.is_large ? staging_quota_ : turn_quota_).release_request(write.client_name, write.size_bytes);
   if (write.is_large) entry_sender_.finish_staging(staged.command);
 }
@@ -82,17 +85,34 @@ void ClientService::propose_staged_write(StagedWrite staged) {
   append_write(std::move(write), std::move(staged.command));
 }
 
+// A large write that reads is staged, then waits for its turn, and then waits behind the other large writes.
 void ClientService::propose_staged_writes() {
+  const auto is_on_majority = [this](const StagedWrite& staged) {
+    return entry_sender_.is_staged_on_majority(staged.command, replica_.get_membership());
+  };
+  for (auto next = staged_writes_.begin(); next != staged_writes_.end();) {
+    const auto staged = next++;
+    if (staged->write.max_read_bytes == 0 || staged->has_turn || !is_on_majority(*staged)) continue;
+    wait_for_turn(std::move(*staged));
+    staged_writes_.erase(staged);
+  }
+  while (!turns_.is_empty() && logged_read_bytes_ < kMaxLoggedReadBytes && has_applied_policy()) {
+    StagedWrite staged = turns_.take_next_item();
+    if (staged.write.is_large) {
+      staged.has_turn = true;
+      logged_read_bytes_ += staged.write.max_read_bytes;
+      staged_writes_.push_back(std::move(staged));
+    } else {
+      propose_staged_write(std::move(staged));
+    }
+  }
   for (auto next = staged_writes_.begin(); next != staged_writes_.end() && has_applied_policy() &&
                                            logged_large_write_bytes_ < kMaxLoggedLargeWriteBytes;) {
     const auto staged = next++;
-    if (staged->write.max_read_bytes > 0 && logged_read_bytes_ >= kMaxLoggedReadBytes) continue;
-    if (!entry_sender_.is_staged_on_majority(staged->command, replica_.get_membership())) continue;
+    if (!staged->has_turn && (staged->write.max_read_bytes > 0 || !is_on_majority(*staged))) continue;
     propose_staged_write(std::move(*staged));
     staged_writes_.erase(staged);
   }
-  while (!turns_.is_empty() && logged_read_bytes_ < kMaxLoggedReadBytes && has_applied_policy())
-    propose_staged_write(turns_.take_next_item());
 }
 
 void ClientService::drop_unproposed_writes(const UnproposedWriteFilter& is_dropped, const Error& error) {

@@ -1,4 +1,5 @@
 // What the leader keeps out of its log, how tenants take turns, and when it may refuse a request.
+#include "monitor/service/fair_queue.h"
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -164,6 +165,45 @@ TEST_F(AdmissionTest, PrefixDeletesOfOneTenantDelayAnotherByFewOfThem) {
       EXPECT_LE(response.index(), first_index + 6);
     }
   }
+}
+
+TEST_F(AdmissionTest, LargeTransactionsWithPrefixDeletesTakeTurnsToo) {
+  constexpr int kDeleteCount = 40;
+  const std::uint64_t first_index = call_leader(make_put("key")).index();
+  cluster.stalled_lanes.emplace(leader, Lane::apply);
+  for (int count = 0; count < kDeleteCount; ++count) {
+    Request request = make_transaction(Operation::DELETE_PREFIX, "client.a/directory/");
+    Operation& put = *request.mutable_transaction()->add_operations();
+    put.set_kind(Operation::PUT);
+    put.set_key("client.a/large");
+    put.set_value(std::string(20'000, 'v'));
+    cluster.submit_request(leader, request, kTenant);
+  }
+  cluster.run_for(500ms);
+  cluster.submit_request(leader, make_transaction(Operation::GET, "client.b/key"), kOtherTenant);
+  cluster.stalled_lanes.clear();
+  for (int count = 0; count <= kDeleteCount; ++count) {
+    const Response response = cluster.wait_for_response();
+    ASSERT_TRUE(response.is_applied());
+    if (response.request_number() == request_count) {
+      EXPECT_LE(response.index(), first_index + 6);
+    }
+  }
+}
+
+TEST(FairQueueTest, DroppedItemsCostTheirTenantNothing) {
+  constexpr int kDropped = -1;
+  FairQueue<int> queue;
+  for (int count = 0; count < 100; ++count) {
+    queue.add_item("busy", 1, 0);
+    queue.add_item("quiet", 64, kDropped);
+  }
+  queue.add_item("quiet", 1, 1);
+  EXPECT_EQ(queue.take_items_if([](int item) { return item == kDropped; }).size(), 100);
+  queue.add_item("quiet", 1, 2);
+  std::array<int, 4> items{};
+  for (int& item : items) item = queue.take_next_item();
+  EXPECT_EQ(items, (std::array{0, 1, 0, 2}));
 }
 
 TEST_F(AdmissionTest, TenantThatExceedsItsQuotaGetsOnlyItsAcceptedWritesIntoTheLog) {
