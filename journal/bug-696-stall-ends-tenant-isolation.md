@@ -22,6 +22,7 @@ and each later halving needed a pass through that queue.
 
 **Cost.** A worker that waits for many more requests gets them later. By calculation, 6,400 take 13 s at a measured rate of 1,000 a second, where ten doublings took 0.6 s. The same holds for requests that wait for a lock of the application.
 Other tenants are not affected, and the tenant's sessions take turns meanwhile.
+This fix also caused bug 756.
 
 **Open.** The limit starts at 128, which is 26 s of work for a worker that needs 200 ms for each request. `TenantIsolationKnownIssueTest.SlowWorkerGetsAShortQueueFromTheStart` is the expected failure.
 

@@ -31,7 +31,7 @@ double to_seconds(Duration duration) { return std::chrono::duration<double>(dura
 void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
   now = std::max(now, released_at_);  // Threads read the clock before they take the owner's lock.
   const Duration gap = now - std::exchange(released_at_, now);
-  end_stall(position.request_count, now);
+  end_stall(position, now);
   const auto ticket_count = static_cast<Duration::rep>(
       position.released_ticket - std::exchange(released_ticket_, position.released_ticket));
   if (position.has_waiter && ticket_count > 0)
@@ -49,19 +49,21 @@ void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
     drained_ticket_ = position.last_ticket;
     return;  // The next sample starts once the waiters have filled a higher limit.
   }
-  // After a halving, the next sample waits until the requests fit in the new limit.
+  // After a halving or a stall, the next sample waits until the requests fit in the limit. Otherwise its
+  // delay would include the wait for its ticket.
   const bool is_draining = position.request_count > limit_ && position.released_ticket < drained_ticket_;
   if (!is_draining && (position.has_waiter || position.request_count >= kMinLimit))
     sample_ = {.ticket = position.last_ticket + 1, .starts_with_ticket = position.has_waiter};
 }
 
-void ConcurrencyLimit::end_stall(std::uint64_t request_count, TimePoint now) {
+void ConcurrencyLimit::end_stall(const Position& position, TimePoint now) {
+  if (stall_.added_count >= 1) drained_ticket_ = position.last_ticket;
   // A FIFO worker also finishes a few added requests at once.
   if (const Stall stall = std::exchange(stall_, {}); stall.added_count >= kMinLimit) {
     trial_count_ = static_cast<std::uint64_t>(stall.added_count);
     trial_ends_at_ = now + stall.duration / kStallsPerTrial;
   }
-  if (now <= trial_ends_at_ && request_count <= limit_) limit_ += std::exchange(trial_count_, 0);
+  if (now <= trial_ends_at_ && position.request_count <= limit_) limit_ += std::exchange(trial_count_, 0);
 }
 
 void ConcurrencyLimit::finish_sample() {
@@ -85,7 +87,10 @@ void ConcurrencyLimit::finish_sample() {
   // While the limit grows and the delay stays, the base is right.
   if (remaining_base_sample_count_ > 0 && (!sample.has_waiter || delay > base_delay_ * 9 / 8))
     --remaining_base_sample_count_;
-  if (previous_delay > Duration::zero() && delay > previous_delay * 3 / 4 && sample.max_gap < delay * 2 / 3) {
+  // A blocked worker has a long gap and any delay. A parallel one has a long gap if its requests came in a
+  // burst, and the same delay as before.
+  const bool may_be_blocked = sample.max_gap >= delay * 2 / 3 && delay >= previous_delay * 5 / 4;
+  if (previous_delay > Duration::zero() && delay > previous_delay * 3 / 4 && !may_be_blocked) {
     base_delay_ = std::min(delay, previous_delay * 5 / 4);
     samples_per_base_ =
         std::clamp(kBaseGrowthFactor * samples_per_base_, kMinSamplesPerBase, kMaxSamplesPerBase);
@@ -97,6 +102,9 @@ void ConcurrencyLimit::finish_sample() {
   if (delay > target_delay) {
     limit_ = std::max(kMinLimit, std::min<std::uint64_t>(limit_, sample.total_delay / sample.duration) / 2);
     delay_before_halving_ = delay;
+  } else if (sample.has_waiter && std::max(base_delay_, sample.max_gap) >= kStallTimeout &&
+             delay <= std::max(base_delay_ * 9 / 8, sample.max_gap * 3 / 2)) {
+    limit_ *= 2;  // The requests are slow without a queue, and samples are too rare for a smaller factor.
   } else if (sample.has_waiter) {
     // The aim is below the target, so that noise does not halve the limit.
     const double factor = std::clamp(std::chrono::duration<double>(target_delay) * 0.9 / delay, 1.0, 2.0);

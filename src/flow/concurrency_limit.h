@@ -56,12 +56,12 @@ class ConcurrencyLimit {
     Duration duration{};
   };
 
-  void end_stall(std::uint64_t request_count, TimePoint now);
+  void end_stall(const Position& position, TimePoint now);
   void finish_sample();
 
   std::uint64_t limit_ = kInitialLimit;
   Sample sample_;
-  std::uint64_t drained_ticket_ = 0;  // The newest one at the end of the previous sample.
+  std::uint64_t drained_ticket_ = 0;  // The newest one at the end of the previous sample or stall.
   Duration delay_before_halving_{};   // 0 unless the previous sample has halved the limit.
   Duration base_delay_{};
   int samples_per_base_ = 0;

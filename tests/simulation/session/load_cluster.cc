@@ -461,8 +461,8 @@ class LoadProcess final : public SocketOwner {
       return request.link->peer.exempt_request(*request.session, request.channel, request.sequence,
                                                cluster.hung_stall_time_);
     if (options.worker_kind == WorkerKind::parallel) {
-      const Duration time =
-          options.worker_time * 3 / 4 + cluster.scheduler_.draw_duration(options.worker_time / 2);
+      const Duration range = options.worker_time * options.worker_time_range_percent / 100;
+      const Duration time = options.worker_time - range / 2 + cluster.scheduler_.draw_duration(range);
       const auto position = parallel_requests_.insert(parallel_requests_.end(), request);
       return cluster.scheduler_.schedule_step(time, [this, position] {
         finish_worker_request(*position);

@@ -28,8 +28,9 @@ struct LoadOptions {
   Duration record_cost = 40us;  // To write one, and to read one.
   Duration handler_cost = 40us;
   WorkerKind worker_kind = WorkerKind::fifo;
-  Duration worker_time = 1ms;    // For a request, or for a group commit. A parallel worker's varies by 50%.
-  std::size_t worker_count = 1;  // Of those that share a queue.
+  Duration worker_time = 1ms;          // For a request, or for a group commit.
+  std::size_t worker_count = 1;        // Of those that share a queue.
+  int worker_time_range_percent = 50;  // Of a parallel worker's worker_time.
   std::size_t limit_bytes = MessengerConfig().inbox_limit_bytes;
   Duration target_queueing_delay = MessengerConfig().target_queueing_delay;
 };

@@ -114,6 +114,34 @@ TEST(TenantIsolationKnownIssueTest, SlowWorkerGetsAShortQueueFromTheStart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxSlowWorkerP99Ms), "p99_ms");
 }
 
+// Bug 756.
+TEST(TenantIsolationTest, SlowParallelWorkerStaysBusy) {
+  constexpr std::size_t kSessionCount = 16;
+  constexpr std::size_t kConcurrency = 50;
+  constexpr int kRoundCount = 8;
+  for (const Duration worker_time : {500ms, 1000ms}) {
+    for (const int range_percent : {1, 20, 100}) {
+      LoadOptions options = make_options(kSessionCount);
+      options.worker_kind = WorkerKind::parallel;
+      options.worker_time = worker_time;
+      options.worker_time_range_percent = range_percent;
+      LoadCluster cluster(1, options);
+      // The scheduler limits a channel only after a worker's first release.
+      add_quiet_source(cluster,
+                       {.pattern = LoadPattern::worker_call, .concurrency = 1, .operation_count = 1});
+      cluster.run_for(2 * worker_time);
+      add_noisy_sources(
+          cluster, kSessionCount,
+          {.pattern = LoadPattern::worker_call, .concurrency = kConcurrency, .payload_bytes = 100});
+      run_warmup(cluster, kRoundCount * worker_time);
+      cluster.run_for(kRoundCount * worker_time);
+      EXPECT_GE(cluster.take_results(kNoisyStream).waits.size(),
+                kRoundCount * kSessionCount * kConcurrency * 3 / 4)
+          << worker_time / 1ms << " ms, range " << range_percent << "%";
+    }
+  }
+}
+
 // 6,400 requests are outstanding at a worker for 1,000 a second, which then finishes no more of them.
 std::size_t count_dispatched_hung_requests(Duration stall_time, Duration duration) {
   constexpr std::size_t kNoisyCount = 100;
