@@ -23,17 +23,27 @@ TenantQuota::Limit TenantQuota::find_reached_limit(const Usage& usage) const {
   return usage.request_bytes >= limits_.max_request_bytes ? Limit::max_request_bytes : Limit::none;
 }
 
+bool TenantQuota::has_spare_room(const Usage& usage, std::size_t bytes) const {
+  return usage.request_count + 1 < limits_.max_requests &&
+         usage.request_bytes + bytes < limits_.max_request_bytes;
+}
+
 TenantQuota::Limit TenantQuota::try_charge_request(Channel channel, std::size_t bytes, WakeupHandler* waiter,
                                                    Charge& charge) {
   const MutexLock lock(mutex_);
   Usage& usage = usages_[channel];
-  const auto position = std::ranges::find(usage.waiters, waiter);
+  const auto position = std::ranges::find(usage.waiters, waiter, &Waiter::handler);
   Limit limit = find_reached_limit(usage);
   // The session that has released a request retries at once, and would always precede the one that it woke.
-  if (limit == Limit::none && waiter != nullptr && position != usage.waiters.begin())
+  if (limit == Limit::none && waiter != nullptr && position != usage.waiters.begin() &&
+      !has_spare_room(usage, bytes))
     limit = Limit::earlier_waiter;
   if (limit != Limit::none) {
-    if (waiter != nullptr && position == usage.waiters.end()) usage.waiters.push_back(waiter);
+    if (position != usage.waiters.end()) {
+      *position = {waiter, bytes};
+    } else if (waiter != nullptr) {
+      usage.waiters.push_back({waiter, bytes});
+    }
     return limit;
   }
   if (position != usage.waiters.end()) usage.waiters.erase(position);
@@ -48,7 +58,7 @@ TenantQuota::Limit TenantQuota::try_charge_request(Channel channel, std::size_t 
 
 void TenantQuota::cancel_wait(Channel channel, WakeupHandler& waiter) {
   const MutexLock lock(mutex_);
-  std::erase(usages_[channel].waiters, &waiter);
+  std::erase_if(usages_[channel].waiters, [&](const Waiter& entry) { return entry.handler == &waiter; });
   wake_waiter(usages_[channel]);
 }
 
@@ -59,8 +69,12 @@ std::string TenantQuota::describe_limit(Limit limit) const {
 }
 
 void TenantQuota::wake_waiter(Usage& usage) {
-  if (!usage.waiters.empty() && find_reached_limit(usage) == Limit::none)
-    usage.waiters.front()->schedule_wakeup();
+  if (find_reached_limit(usage) != Limit::none) return;
+  const auto waiter = std::ranges::find(usage.waiters, false, &Waiter::is_woken);
+  if (waiter == usage.waiters.end()) return;
+  if (waiter != usage.waiters.begin() && !has_spare_room(usage, waiter->bytes)) return;
+  waiter->is_woken = true;
+  waiter->handler->schedule_wakeup();
 }
 
 void TenantQuota::release_request(Channel channel, std::size_t bytes) {

@@ -32,7 +32,9 @@ class TenantQuota {
   [[nodiscard]] bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }
 
   // Sets `charge`, or returns the limit that is reached. A `waiter` then gets a wakeup when it should retry.
-  // Waiters take turns, each with one request.
+  // The last room is reserved for the oldest waiter, so waiters take turns. A waiter whose loop is blocked
+  // may not retry for long, so it reserves no more than that. Waiters must also retry at their ticks, because
+  // the wakeup for further room can go to such a one.
   [[nodiscard]] Limit try_charge_request(Channel channel, std::size_t bytes, WakeupHandler* waiter,
                                          Charge& charge);
   void cancel_wait(Channel channel, WakeupHandler& waiter);
@@ -40,14 +42,23 @@ class TenantQuota {
   [[nodiscard]] std::string describe_limit(Limit limit) const;
 
  private:
+  struct Waiter {
+    WakeupHandler* handler = nullptr;
+    std::size_t bytes = 0;  // Of its request.
+    bool is_woken = false;  // Since its last attempt.
+  };
+
   struct Usage {
     std::uint64_t request_count = 0;
     std::uint64_t request_bytes = 0;
-    std::vector<WakeupHandler*> waiters;  // The oldest is first.
+    std::vector<Waiter> waiters;  // The oldest is first.
   };
 
   [[nodiscard]] Limit find_reached_limit(const Usage& usage) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Wakes only the first one, whose retry wakes the next if room remains.
+  // Whether room remains after a request of `bytes`. Precondition: no limit is reached.
+  [[nodiscard]] bool has_spare_room(const Usage& usage, std::size_t bytes) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Wakes at most one, whose retry wakes the next if room remains.
   void wake_waiter(Usage& usage) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void release_request(Channel channel, std::size_t bytes);
 
