@@ -21,7 +21,7 @@ suspends its dispatch until a background thread has replaced that file durably. 
 A disk that has failed the write, or that needs over 0.5 s for it and is interrupted by a crash, counts as an old one.
 
 **Tests.** `IdentityTest.RestartedReceiverRefusesAnIncarnationBelowOneThatItHasServed` was the expected failure. Four more tests in `identity_test.cc` cover the order of the write and the dispatch, the batching,
-a failed write and a damaged file. None hangs the disk.
+a failed write and a damaged file. The test of bug 759 hangs the disk.
 
 **Cost.** The first dispatch of each new incarnation waits for one atomic file replacement, or two if one is in progress. A reconnect, a client, a monitor and a `ClusterMember` do not.
 In three alternating runs of 40 new Python senders, on three cores at a load average of 450, the median time from `open_session` to the first `receive` was 3.6, 6.2 and 4.3 ms with release 0.5.0,

@@ -60,7 +60,8 @@ Result<IncarnationFile> IncarnationFile::open(const std::filesystem::path& direc
     return make_error(ErrorCode::already_exists,
                       fmt::format("data_directory {} is locked by another process", directory.string()));
   }
-  file.path_ = directory / "incarnation";
+  file.path_ = std::filesystem::absolute(directory / "incarnation", error);
+  if (error) return make_system_error("resolve data_directory " + directory.string(), error.value());
   const auto stored = read_incarnation(file.path_);
   SEQLINK_RETURN_IF_ERROR(stored);
   file.stored_ = *stored;

@@ -1,4 +1,4 @@
-// The data directory's lock and its stored incarnation. Not thread-safe.
+// The data directory's lock and its stored incarnation. Not thread-safe. A copy shares the lock.
 #pragma once
 
 #include <atomic>
@@ -24,6 +24,8 @@ class IncarnationFile {
   // outlive the file.
   void set_write_deadline(const std::atomic<TimePoint>& deadline) { write_deadline_ = &deadline; }
   [[nodiscard]] bool has_stored_incarnation() const { return stored_.value != 0; }
+  // Absolute, so that it stays valid if the process changes its working directory.
+  [[nodiscard]] std::filesystem::path get_directory() const { return path_.parent_path(); }
   void unlock_directory() { lock_.reset(); }
   // Replaces a file of the data directory durably, within the write deadline.
   [[nodiscard]] Result<void> write_contents(const std::filesystem::path& path, std::string contents) const;

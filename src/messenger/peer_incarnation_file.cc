@@ -95,6 +95,7 @@ void PeerIncarnationFile::close_file() {
   lock.unlock();
   writer_.stop_threads();
   write_changes();
+  write_file_ = nullptr;
 }
 
 }  // namespace seqlink::detail

@@ -30,7 +30,7 @@ class PeerIncarnationFile {
   // failed, unless close_file comes first. Does nothing unless the file is open.
   [[nodiscard]] bool store_incarnation(std::string_view peer_name, Incarnation incarnation,
                                        std::function<void()> on_written);
-  // Finishes the pending writes.
+  // Finishes the pending writes, and destroys the FileWriter.
   void close_file();
 
  private:

@@ -24,10 +24,15 @@ Incarnation Runtime::get_incarnation() const {
 Result<void> Runtime::load_peer_incarnations() {
   if (config_.is_client || config_.data_directory.empty() || config_.join_policy != JoinPolicy::first_session)
     return {};
+  // The writer has a copy, because a hung write under identity_mutex_ would keep a superseded process
+  // serving.
+  const IncarnationFile file = [this] {
+    const MutexLock identity_lock(identity_mutex_);
+    return incarnation_file_;
+  }();
   const auto incarnations = peer_incarnation_file_.open_file(
-      config_.data_directory, [this](const std::filesystem::path& path, std::string contents) {
-        const MutexLock identity_lock(identity_mutex_);
-        return incarnation_file_.write_contents(path, std::move(contents));
+      file.get_directory(), [file](const std::filesystem::path& path, std::string contents) {
+        return file.write_contents(path, std::move(contents));
       });
   SEQLINK_RETURN_IF_ERROR(incarnations);
   for (const auto& [name, incarnation] : *incarnations) update_peer(name, {.incarnation = incarnation});

@@ -35,5 +35,22 @@ TEST_F(BlockedDiskTest, ConnectorAnswersWhileASupersededProcessStoresTheIncarnat
   gate.open();
 }
 
+// Bug 759.
+TEST_F(BlockedDiskTest, ProcessIsSupersededWhileItStoresAPeersIncarnation) {
+  Gate gate;
+  std::atomic<bool> is_superseded = false;
+  const TestNode node(make_config(1), {.on_superseded = [&](Incarnation) { is_superseded = true; }});
+  establish_session(TestNode(make_config(2)), node);
+  // The restarted peer has stored the node's incarnation, so only the node writes.
+  const TestNode peer(make_config(2));
+  fsync_gate = &gate;
+  establish_session(peer, node);
+  EXPECT_TRUE(gate.wait_for_arrival());
+  establish_session(node, peer);
+  peer->update_peer(node->get_name(), {.incarnation = node->get_incarnation(), .is_retired = true});
+  EXPECT_TRUE(wait_until([&] { return is_superseded.load(); }));
+  gate.open();
+}
+
 }  // namespace
 }  // namespace seqlink::test

@@ -122,6 +122,21 @@ TEST_F(IdentityTest, PeersIncarnationIsStoredBeforeItsFirstDispatch) {
   }
 }
 
+TEST_F(IdentityTest, RelativeDataDirectoryStaysAfterAChangeOfTheWorkingDirectory) {
+  const std::filesystem::path working_directory = std::filesystem::current_path();
+  MessengerConfig config = make_config(2);
+  config.data_directory = "relative";
+  std::filesystem::current_path(environment.directory);
+  std::optional<TestNode> receiver(config);
+  std::filesystem::current_path(config.data_directory);
+  establish_session(TestNode(make_config(1)), *receiver);
+  EXPECT_TRUE((*receiver)->advance_incarnation());
+  receiver.reset();
+  std::filesystem::current_path(working_directory);
+  EXPECT_TRUE(std::filesystem::exists(environment.directory / "relative/peer-incarnations"));
+  EXPECT_FALSE(std::filesystem::exists(environment.directory / "relative/relative"));
+}
+
 TEST_F(IdentityTest, SessionsOpenIfThePeersIncarnationsCannotBeStored) {
   const TestNode receiver(make_config(2));
   std::filesystem::create_directories(make_config(2).data_directory / "peer-incarnations/entry");
