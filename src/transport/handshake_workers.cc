@@ -9,16 +9,10 @@ bool HandshakeWorkers::submit_job(std::function<void()> job, std::size_t waiting
   // The caller refills the queue between two jobs of its own, so this keeps every thread busy.
   constexpr std::size_t kQueuedJobsPerThread = 2;
   std::unique_lock lock(mutex_);
-  workers_.remove_if([](Worker& worker) {
-    if (worker.has_ended) worker.thread.join();
-    return worker.has_ended;
-  });
+  workers_.remove_if([](const Worker& worker) { return worker.has_ended; });
   if (workers_.size() < std::min(max_thread_count_, waiting_count / kWaitingJobsPerThread)) {
     Worker& worker = workers_.emplace_back();
-    if (auto thread = create_library_thread(thread_name_, [this, &worker] {
-          run_worker(worker);
-          release_openssl_thread_state();
-        })) {
+    if (auto thread = create_library_thread(thread_name_, [this, &worker] { run_worker(worker); })) {
       worker.thread = std::move(*thread);
     } else {
       workers_.pop_back();
@@ -42,16 +36,31 @@ void HandshakeWorkers::run_worker(Worker& worker) {
     std::exchange(job, nullptr)();
     lock.lock();
   }
-  worker.has_ended = true;
+  // An idle thread may have no later job that could join it and free its stack.
+  const bool is_idle = !is_stopping_;
+  if (is_idle) {
+    worker.thread.detach();
+    worker.has_ended = true;
+    ++detached_count_;
+  }
+  lock.unlock();
+  release_openssl_thread_state();
+  if (!is_idle) return;
+  lock.lock();
+  --detached_count_;
+  condition_.notify_all();  // With the lock, because stop_threads may precede the destructor.
 }
 
 void HandshakeWorkers::stop_threads() {
   {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     is_stopping_ = true;
+    condition_.notify_all();
+    condition_.wait(lock, [this] { return detached_count_ == 0; });
   }
-  condition_.notify_all();
-  for (Worker& worker : workers_) worker.thread.join();
+  for (Worker& worker : workers_) {
+    if (!worker.has_ended) worker.thread.join();
+  }
   workers_.clear();
   jobs_.clear();
 }

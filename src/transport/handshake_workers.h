@@ -33,7 +33,7 @@ class HandshakeWorkers {
  private:
   struct Worker {
     std::thread thread;
-    bool has_ended = false;
+    bool has_ended = false;  // The thread is then detached, and no longer uses this entry.
   };
 
   void run_worker(Worker& worker);
@@ -44,6 +44,7 @@ class HandshakeWorkers {
   std::condition_variable condition_;
   std::list<Worker> workers_;
   std::deque<std::function<void()>> jobs_;
+  std::size_t detached_count_ = 0;  // Of the threads that still release their OpenSSL state.
   bool is_stopping_ = false;
 };
 

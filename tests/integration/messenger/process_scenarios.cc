@@ -108,6 +108,21 @@ void exit_during_reconnects() {
   SEQLINK_ASSERT(wait_until([] { return pair->session.get_status().connection.connection_count > 2; }));
 }
 
+bool has_thread(std::string_view name) {
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    if (std::string task_name; std::ifstream(task.path() / "comm") >> task_name && task_name == name)
+      return true;
+  }
+  return false;
+}
+
+// ThreadSanitizer fails the exit if a thread has ended, and is neither joined nor detached.
+void exit_after_idle_threads_have_ended() {
+  static const ConnectedPair* const pair = new ConnectedPair;
+  SEQLINK_ASSERT(wait_until([] { return !has_thread("seqlink-peers"); }));
+  pair->send_and_flush(Payload::copy_from("last"));
+}
+
 // Each limit leaves space for more thread stacks, so each of the messenger's threads fails to start in turn.
 void create_at_thread_limit() {
   MessengerConfig config = make_config(create_certificate_authority("test").value(), "node");
@@ -219,6 +234,7 @@ void run_scenario(const std::vector<std::string>& arguments) {
       {"GlobalDestructorCanSend", &send_from_global_destructor},
       {"TaskCanCallExit", &exit_from_task},
       {"ExitsDuringReconnects", &exit_during_reconnects},
+      {"ExitsAfterIdleThreadsHaveEnded", &exit_after_idle_threads_have_ended},
       {"CreateFailsAtTheThreadLimit", &create_at_thread_limit},
       {"CreateFailsIfTheQueueLimitsExceedTheMemoryLimit", &create_at_memory_limit},
       {"HostHeapIsNotTrimmed", &check_host_heap},

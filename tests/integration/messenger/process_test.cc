@@ -86,7 +86,7 @@ TEST_P(ProcessTest, Succeeds) { run_scenario(); }
 
 INSTANTIATE_TEST_SUITE_P(Exit, ProcessTest,
                          testing::Values("GlobalDestructorCanSend", "TaskCanCallExit",
-                                         "ExitsDuringReconnects"),
+                                         "ExitsDuringReconnects", "ExitsAfterIdleThreadsHaveEnded"),
                          get_scenario_name);
 
 using ProcessMemoryTest = ProcessTest;
