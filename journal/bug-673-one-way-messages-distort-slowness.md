@@ -11,6 +11,6 @@
 An application that uses plain messages both as requests and one-way still has this fault, because nothing links a plain answer to its request. Taking the confirmation as that link was rejected on paper:
 a worker that confirms before it answers would look fast whenever requests overlap.
 
-**Tests.** `CallTimingTest.OneWayMessagesDoNotChangeTheResponseTime` and `SlowPeersTest.CallsAreComparedWithCallsAndAnUnansweredOneCounts`.
+**Tests.** `CallTimingTest.OneWayMessagesDoNotChangeTheResponseTime` and `SlowPeersTest.CallsAreComparedWithCallsAndAnUnansweredOneCounts`. `ProbeKnownIssueTest` has the expected failure for plain requests.
 
 **Cost.** A comparison for each request and reply, and 64 bytes for each peer.

@@ -11,6 +11,6 @@ The first version recognized that bottleneck by unwritten messages, and reported
 
 Reporting all lasting refusals was rejected on paper. A busy receiver causes them too, and so does every bulk sender that retries until a fast link is full. So that queue counts only up to 16 MiB.
 
-**Tests.** `check_link_that_carries_part_of_its_load` runs with admission again. `PeerObserverTest.LastingRefusalsAreABadPathOnlyOnASlowConnection`.
+**Tests.** `check_link_that_carries_part_of_its_load` runs with admission again. `PeerObserverTest.LastingRefusalsAreABadPathOnlyOnASlowConnection`. `PeerObserverKnownIssueTest` has the expected failure for a faster link.
 
 **Cost.** A bulk sender whose connection carries under 1.6 MB/s shows that path as stalled. A session that gets more, and still too little, does not.

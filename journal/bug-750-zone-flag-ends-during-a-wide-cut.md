@@ -4,6 +4,12 @@
 
 **Symptom.** Nine of 19 hosts lost the others, across three zone links, with about 3 idle peers for each daemon. One zone was flagged for its link, and a flag ended 20 s into the cut, just after the mark-down of a daemon of the other zone.
 
-**Cause.** Not confirmed. Probes cover only daemons that are up, so each mark-down removes bad paths from the evidence for the flags, which can then fall below the threshold of a cut.
+**Cause.** Probes cover only daemons that are up, so each mark-down removes bad paths from the evidence for the flags. The lower threshold that keeps a verdict applied only to a zone that was down, and not to a flagged one.
 
-**Fix.** None yet. It has no expected failure either, because the seed depends on every random draw of the simulator.
+**Fix.** A cut that has been proven keeps that lower threshold, and no longer ends because single daemons explain its paths. Both changes were made together, and not measured apart.
+
+The flags still end once at most a quarter of the smaller zone has bad paths to daemons that are up. The rules for hosts then apply to the rest.
+
+**Test.** `ConstantCutTest.FlagsOfAZoneOutlastAMarkDownInTheOtherZone` replays both seeds.
+
+**Cost.** Such a zone stays flagged for longer.

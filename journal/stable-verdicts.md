@@ -54,12 +54,13 @@ After the fix of bug 672, a new leader flagged a small zone briefly in one seed.
 now a maximum one, but the seed still failed. A neighbor's probe had added a bad path that no session uses. Those results now have their own list.
 
 With up to 100 hosts, 2,400 seeds passed, and then 5 of a further 4,400 failed. In four, a change of the leader flagged a daemon whose bad paths only its peers were stalled for, so the 2.5 s now
-also apply if the witness is stalled. The fifth is [bug 750](bug-750-zone-flag-ends-during-a-wide-cut.md), which is open.
+also apply if the witness is stalled. The fifth is [bug 750](bug-750-zone-flag-ends-during-a-wide-cut.md).
 
 Of 2,400 more, one was that bug again, by its symptom. In seed 31697, with 99 idle hosts, a daemon was marked up at once, because the paths that had not timed out yet counted as good.
 For a daemon that is down, only reported paths count again.
 
 The sweep also restarts the leader only from 12 s after the cut. Before the cut shows as `stalled`, the loss of its monitor can still flag a daemon whose paths to two hosts are cut.
+`DetectorKnownIssueTest.LossOfItsMonitorFlagsNoDaemonWithTwoNewlyCutPaths` shows that.
 
 ## Costs
 

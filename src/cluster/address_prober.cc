@@ -25,7 +25,7 @@ constexpr Duration kOverloadAnswerTimeout = std::chrono::seconds(8);
 constexpr int kRoundTripsPerTimeout = 4;
 constexpr Duration kMaxProbeTimeout = std::chrono::seconds(8);
 // Each probe of that address renews it.
-constexpr Duration kSlowPathLifetime = std::chrono::seconds(30);
+constexpr Duration kMeasuredPathLifetime = std::chrono::seconds(30);
 constexpr std::size_t kMaxOverdueConnectCount = 16;
 
 ProbeResult classify_socket_error(int error_number) {
@@ -66,25 +66,32 @@ const SessionStatus* AddressProber::find_session(const std::string& peer_name) {
   return session == sessions_->end() ? nullptr : &*session;
 }
 
-// Failed probes of an observed peer can mark it down, which a slow path must not.
+// Failed probes of an observed peer can mark it down, and those of an inquiry flag it. A slow path must not.
 void AddressProber::extend_timeout(RunningProbe& running) {
   // Any answer verifies an address, however long a shortage of CPU has delayed it.
   if (running.probe.purpose == ProbePurpose::same_host && running.has_sent_query)
     running.timeout = kOverloadAnswerTimeout;
-  if (running.probe.purpose != ProbePurpose::observed_peer) return;
+  if (running.probe.purpose != ProbePurpose::observed_peer && running.probe.purpose != ProbePurpose::inquiry)
+    return;
   const SessionStatus* session = find_session(running.probe.peer_name);
   Duration round_trip_time = session != nullptr ? session->round_trip_time : Duration::zero();
-  if (const auto path = slow_paths_.find(running.probe.address.ip); path != slow_paths_.end())
+  if (const auto path = measured_paths_.find(running.probe.address.ip); path != measured_paths_.end())
     round_trip_time = std::max(round_trip_time, path->second.round_trip_time);
-  running.timeout = std::clamp(kRoundTripsPerTimeout * round_trip_time, running.timeout, kMaxProbeTimeout);
+  const Duration path_timeout =
+      round_trip_time > Duration::zero() ? kRoundTripsPerTimeout * round_trip_time : kProbeTimeout;
+  running.timeout = std::max(running.timeout, std::min(path_timeout, kMaxProbeTimeout));
 }
 
 // The session's estimate can be of another network, or outdated. Call it when the connect has ended.
 void AddressProber::record_round_trip_time(const RunningProbe& running, TimePoint now) {
-  constexpr Duration kMinRoundTripTime = kProbeTimeout / kRoundTripsPerTimeout;
-  if (running.probe.kind == AddressKind::source || now - running.start_time <= kMinRoundTripTime) return;
+  constexpr Duration kLongRoundTripTime = kProbeTimeout / kRoundTripsPerTimeout;
+  if (running.probe.kind == AddressKind::source) return;
   const Duration round_trip_time = transport::get_send_rate(running.socket.get()).round_trip_time;
-  if (round_trip_time > kMinRoundTripTime) slow_paths_[running.probe.address.ip] = {round_trip_time, now};
+  if (round_trip_time == Duration::zero()) return;  // The connect has failed.
+  MeasuredPath& path = measured_paths_[running.probe.address.ip];
+  // A long time stays until it expires, because a queue on the path can return.
+  if (round_trip_time > kLongRoundTripTime || path.round_trip_time <= kLongRoundTripTime)
+    path = {round_trip_time, now};
 }
 
 // Only a connect that continues can tell a slow path from a wrong address. This may take the socket.
@@ -101,8 +108,8 @@ void AddressProber::keep_overdue_connect(RunningProbe& running) {
 }
 
 void AddressProber::poll_overdue_connects(AddressChecker& checker, TimePoint now) {
-  std::erase_if(slow_paths_,
-                [&](const auto& item) { return now - item.second.measured_at > kSlowPathLifetime; });
+  std::erase_if(measured_paths_,
+                [&](const auto& item) { return now - item.second.measured_at > kMeasuredPathLifetime; });
   std::erase_if(overdue_connects_, [&](const RunningProbe& running) {
     if (!transport::has_connect_ended(running.socket.get()))
       return now - running.start_time >= kMaxProbeTimeout;

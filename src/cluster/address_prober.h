@@ -66,8 +66,8 @@ class AddressProber {
   std::optional<std::vector<SessionStatus>> sessions_;  // Cached during one call of run_probes.
   LocalNetworks networks_;
   std::vector<RunningProbe> probes_;
-  std::vector<RunningProbe> overdue_connects_;      // Their failure has been reported.
-  std::map<std::string, MeasuredPath> slow_paths_;  // By IP address.
+  std::vector<RunningProbe> overdue_connects_;          // Their failure has been reported.
+  std::map<std::string, MeasuredPath> measured_paths_;  // By IP address.
   TimePoint poll_time_ = TimePoint::max();
 };
 

@@ -362,7 +362,7 @@ void Agent::measure_health(TimePoint now) {
   for (const auto& [peer, is_observed] : observer_.measure_paths(sessions, metrics.last_pause_end, now))
     host_.set_closely_observed(peer->name, is_observed);
 
-  measure_responses(sessions, now);
+  measure_responses(sessions, metrics.dispatch_stall, now);
   probe_reporter_.check_dials(sessions, now);
   const Duration delivery_stall = stall_tracker_.measure_stall(sessions, now);
   std::erase_if(queued_peers_, [&](const auto& peer) { return now - peer.second >= kQueuedPeerLifetime; });
@@ -378,7 +378,8 @@ void Agent::measure_health(TimePoint now) {
   }
 }
 
-void Agent::measure_responses(const std::vector<SessionStatus>& sessions, TimePoint now) {
+void Agent::measure_responses(const std::vector<SessionStatus>& sessions, Duration dispatch_stall,
+                              TimePoint now) {
   // An early status would have too few samples.
   if (now - response_sample_time_ < map::kStatusInterval * 3 / 4) return;
   response_sample_time_ = now;
@@ -386,9 +387,14 @@ void Agent::measure_responses(const std::vector<SessionStatus>& sessions, TimePo
   for (const SessionStatus& session : sessions) count += session.messages_delivered;
   // The end of a session lowers the sum.
   const std::uint64_t previous_count = std::exchange(delivered_count_, count);
-  if (count != previous_count)
-    response_report_ = make_response_report(
-        host_.take_response_samples(), count - std::min(count, previous_count), host_.get_probe_timeout());
+  if (count == previous_count) return;
+  const std::vector<session::PeerResponseSample> samples = host_.take_response_samples();
+  // A blocked handler is no slowness, also while other threads deliver. The flag needs this report.
+  if (dispatch_stall >= map::kStatusInterval) return;
+  response_report_ =
+      make_response_report(samples, count - std::min(count, previous_count), host_.get_probe_timeout());
+  response_report_->set_stall_threshold_ms(
+      static_cast<std::uint64_t>(config_.stall_threshold / std::chrono::milliseconds(1)));
 }
 
 void Agent::send_probe_report(TimePoint now) {

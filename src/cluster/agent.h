@@ -127,7 +127,7 @@ class Agent {
   void schedule_urgent_status(Duration min_interval, TimePoint now);
   [[nodiscard]] TimePoint get_urgent_status_time() const;
   void measure_health(TimePoint now);
-  void measure_responses(const std::vector<SessionStatus>& sessions, TimePoint now);
+  void measure_responses(const std::vector<SessionStatus>& sessions, Duration dispatch_stall, TimePoint now);
   void send_probe_report(TimePoint now);
   void send_status(bool is_urgent, TimePoint now);
 

@@ -46,6 +46,7 @@ std::vector<Duration> add_slow_peers(const std::vector<session::PeerResponseSamp
     map::proto::ResponseReport::SlowPeer& peer = *report.add_slow_peers();
     peer.set_key(map::get_peer_key(sample.peer_name));
     peer.set_response_count(sample.response_count);
+    peer.set_is_of_calls(is_of_calls);
     peer.set_min_response_time_us(count_microseconds(sample.min_response_time));
   }
   return times;

@@ -28,11 +28,13 @@ struct BackgroundDetector::Detectors {
   }
 
   DetectorResult evaluate_daemons(TimePoint now) {
+    std::vector<SlowVerdict> slow_verdicts = slow_detector.evaluate_daemons(now);
+    failure_detector.set_stalled_slow_daemons(slow_detector.list_stalled_daemons());
     std::vector<Verdict> verdicts = failure_detector.evaluate_daemons(now);
     return {.start_time = now,
             .map_epoch = map.get_epoch(),
             .verdicts = std::move(verdicts),
-            .slow_verdicts = slow_detector.evaluate_daemons(now),
+            .slow_verdicts = std::move(slow_verdicts),
             .queries = failure_detector.get_queries(),
             .crash_queries = failure_detector.take_crash_queries(),
             .is_awaiting_refusal = failure_detector.is_awaiting_refusal(),

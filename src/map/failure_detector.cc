@@ -222,12 +222,18 @@ std::optional<Verdict> FailureDetector::check_stall(Observation& observation, co
     if (entry.is_stalled && entry.stall_cause == cause) return std::nullopt;
     return make_verdict(cause);
   }
-
-  if (!is_cut_off && finding.stalled_peers.empty()) {
-    const bool has_ended =
-        has_own_cause || (entry.is_stalled && clock_ - timers.last_stall_time >= kStallHysteresis);
-    return has_ended ? std::optional(make_verdict({})) : std::nullopt;
+  const bool has_no_bad_path = !is_cut_off && finding.stalled_peers.empty();
+  const bool has_ended =
+      has_own_cause || (entry.is_stalled && clock_ - timers.last_stall_time >= kStallHysteresis);
+  // A bad path also delays the calls, and is the more exact cause.
+  if (stalled_slow_names_.contains(entry.name) && has_no_bad_path && (!entry.is_stalled || has_ended)) {
+    if (entry.is_stalled && entry.stall_cause == StallCause::delivery) return std::nullopt;
+    Verdict verdict = make_verdict(StallCause::delivery);
+    verdict.evidence = "it is slow, and its peers' calls wait for longer than its stall_threshold_s";
+    return verdict;
   }
+
+  if (has_no_bad_path) return has_ended ? std::optional(make_verdict({})) : std::nullopt;
   if (!entry.is_stalled && !is_cut_off && !finding.has_lasting_stall && duration < kStallHysteresis)
     return std::nullopt;
   // Each change costs an epoch, so the names stay while one of them is right.

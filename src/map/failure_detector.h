@@ -51,6 +51,9 @@ class FailureDetector {
   // The leader's own connect, for a query without witnesses, has been refused.
   void record_refused_connect(const proto::CrashQuery& query);
 
+  // See SlowDetector::list_stalled_daemons.
+  void set_stalled_slow_daemons(std::set<std::string> names) { stalled_slow_names_ = std::move(names); }
+
   // Takes time linear in the number of daemons and reports.
   [[nodiscard]] std::vector<Verdict> evaluate_daemons(TimePoint now);
 
@@ -237,6 +240,7 @@ class FailureDetector {
   PeerKeyTable peer_keys_;
   FaultLocator locator_;
   Queries queries_;
+  std::set<std::string> stalled_slow_names_;
   bool is_awaiting_refusal_ = false;
   Duration crash_step_time_ = Duration::max();
   proto::CrashQueries crash_queries_;

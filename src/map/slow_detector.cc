@@ -32,6 +32,13 @@ constexpr int kEvidenceDurationMultiple = 10;
 // That backlog is shorter than the delay, and shrinks, whereas that of a saturated link grows. So a response
 // time at the probe timeout has this weight, and a shorter one proportionally less, down to 1.
 constexpr double kMaxEvidenceWeight = 5;
+// One witness's calls can wait in its own send queue.
+constexpr std::size_t kMinLongWaitCount = 2;
+
+Duration get_stall_threshold(const proto::ResponseReport& report) {
+  constexpr std::uint64_t kMaxThresholdMs = std::chrono::days(365) / std::chrono::milliseconds(1);
+  return std::chrono::milliseconds(std::min(report.stall_threshold_ms(), kMaxThresholdMs));
+}
 
 double get_evidence_weight(const proto::ResponseReport::SlowPeer& peer, Duration probe_timeout) {
   const std::chrono::duration<double, std::micro> response_time(peer.min_response_time_us());
@@ -54,6 +61,9 @@ void SlowDetector::record_status(const proto::DaemonStatus& status, TimePoint no
       (!status.has_response_report() && !entry->is_slow))
     return;
   Daemon& daemon = daemons_[get_peer_key(entry->name)];
+  // A stall that an earlier leader has found lasts until this one has its own evidence.
+  if (daemon.entry == nullptr && entry->is_stalled && entry->stall_cause == StallCause::delivery)
+    daemon.evidence_time = daemon.long_wait_time = now;
   daemon.entry = entry;
   if (!status.has_response_report()) return;
   daemon.report = status.response_report();
@@ -82,6 +92,7 @@ SlowDetector::Evaluation SlowDetector::collect_evidence(TimePoint now) const {
       Evidence& evidence = evaluation.evidence[peer.key()];
       if (evidence.witness_count++ == 0) evidence.witness_host = witness.entry->host;
       evidence.has_several_hosts |= evidence.witness_host != witness.entry->host;
+      evidence.long_wait_count += is_long_wait(peer) ? 1 : 0;
       evidence.response_count += peer.response_count();
       evidence.response_time_sum_us += static_cast<double>(peer.min_response_time_us());
       evidence.weight_sum += get_evidence_weight(peer, witness.probe_timeout);
@@ -91,6 +102,13 @@ SlowDetector::Evaluation SlowDetector::collect_evidence(TimePoint now) const {
   evaluation.median_message_count = find_median(message_counts);
   evaluation.median_probe_timeout = find_median(probe_timeouts);
   return evaluation;
+}
+
+bool SlowDetector::is_long_wait(const proto::ResponseReport::SlowPeer& peer) const {
+  const auto daemon = daemons_.find(peer.key());
+  if (daemon == daemons_.end() || !peer.is_of_calls()) return false;
+  const std::uint64_t threshold_ms = daemon->second.report.stall_threshold_ms();
+  return threshold_ms > 0 && peer.min_response_time_us() / 1000 >= threshold_ms;
 }
 
 bool SlowDetector::is_only_busy(const Daemon& daemon, const Evidence& evidence,
@@ -130,6 +148,8 @@ std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {
     const bool has_evidence = evidence != evaluation.evidence.end() && now <= daemon.report_expiry &&
                               now - daemon.unavailable_time >= kMaxReconnectTime &&
                               daemon.entry->supports_flags && is_slow(daemon, evidence->second, evaluation);
+    if (has_evidence) daemon.evidence_time = now;
+    if (has_evidence && evidence->second.long_wait_count >= kMinLongWaitCount) daemon.long_wait_time = now;
     if (!has_evidence) {
       daemon.evidence_duration.reset();
     } else if (!daemon.evidence_duration) {
@@ -153,7 +173,7 @@ std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {
       verdicts.push_back({daemon.entry->name, true,
                           fmt::format("it answers {} peers several times as slowly as their other peers do",
                                       evidence->second.witness_count)});
-    } else if (!has_evidence && daemon.entry->is_slow && now >= daemon.flag_end_time) {
+    } else if (!has_evidence && daemon.entry->is_slow && now >= daemon.flag_end_time && !is_stalled(daemon)) {
       verdicts.push_back({daemon.entry->name, false});
     }
   }
@@ -163,6 +183,23 @@ std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {
   if (slow_count > std::max<std::size_t>(up_count / kMaxShareDivisor, 1))
     std::erase_if(verdicts, [](const SlowVerdict& verdict) { return verdict.is_slow; });
   return verdicts;
+}
+
+// A witness times one call at a time, so its reports are below the threshold while the next call ages.
+bool SlowDetector::is_stalled(const Daemon& daemon) const {
+  const auto is_recent = [this](TimePoint time, Duration age) {
+    return time != TimePoint() && last_evaluation_time_ - time <= age + kMinSparseEvidenceDuration;
+  };
+  return daemon.entry->is_slow && is_recent(daemon.evidence_time, {}) &&
+         is_recent(daemon.long_wait_time, get_stall_threshold(daemon.report));
+}
+
+std::set<std::string> SlowDetector::list_stalled_daemons() const {
+  std::set<std::string> names;
+  for (const auto& [key, daemon] : daemons_) {
+    if (is_stalled(daemon)) names.insert(daemon.entry->name);
+  }
+  return names;
 }
 
 }  // namespace seqlink::map

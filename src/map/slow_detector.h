@@ -5,12 +5,16 @@
 // that handles far more messages than the others is only busy, unless the delay is on its path. If over 5% of
 // the daemons would be slow, the cause is a wider one, and none is flagged.
 //
+// A slow daemon is also stalled if its peers' calls wait for its stall threshold. It cannot tell that itself,
+// because its queue still moves.
+//
 // Applications avoid a slow daemon, which ends the evidence. So the flag ends after a time, which doubles for
 // a daemon that is flagged again. Sans-I/O, and owned by the tasks of a BackgroundDetector.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -34,6 +38,8 @@ class SlowDetector {
   void record_status(const proto::DaemonStatus& status, TimePoint now);
   // Takes time linear in the number of daemons and reports.
   [[nodiscard]] std::vector<SlowVerdict> evaluate_daemons(TimePoint now);
+  // As of the last evaluation.
+  [[nodiscard]] std::set<std::string> list_stalled_daemons() const;
 
  private:
   struct Daemon {
@@ -50,9 +56,12 @@ class SlowDetector {
     bool was_slow = false;            // At the last evaluation.
     Duration flag_duration{};
     TimePoint flag_end_time;
+    TimePoint evidence_time;   // Of the last evaluation that had evidence.
+    TimePoint long_wait_time;  // Likewise, of calls that have waited for its stall threshold.
   };
   struct Evidence {
     std::size_t witness_count = 0;
+    std::size_t long_wait_count = 0;  // The witnesses whose calls have waited for its stall threshold.
     std::uint64_t response_count = 0;
     double response_time_sum_us = 0;
     double weight_sum = 0;          // Of the witnesses.
@@ -67,6 +76,8 @@ class SlowDetector {
   };
 
   [[nodiscard]] Evaluation collect_evidence(TimePoint now) const;
+  [[nodiscard]] bool is_stalled(const Daemon& daemon) const;
+  [[nodiscard]] bool is_long_wait(const proto::ResponseReport::SlowPeer& peer) const;
   [[nodiscard]] static bool is_only_busy(const Daemon& daemon, const Evidence& evidence,
                                          const Evaluation& evaluation);
   [[nodiscard]] static bool is_slow(const Daemon& daemon, const Evidence& evidence,

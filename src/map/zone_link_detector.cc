@@ -67,8 +67,9 @@ class LinkSearch {
  public:
   explicit LinkSearch(const ZoneLinkDetector::Evidence& evidence);
 
-  // Those with enough bad paths for a cut.
-  [[nodiscard]] std::map<ZoneNames, Link> list_suspected_links() const;
+  // Those with enough bad paths for a cut. A link that was a proven cut at the last call needs fewer.
+  [[nodiscard]] std::map<ZoneNames, Link> list_suspected_links(
+      const std::function<bool(const ZoneNames&)>& was_proven) const;
   // Nothing unless `path` is between two zones.
   [[nodiscard]] std::optional<ZoneNames> find_link(const DaemonPair& path) const;
   [[nodiscard]] bool is_explained_by_daemons(const ZoneNames& names, const Link& link) const;
@@ -111,14 +112,16 @@ std::optional<ZoneNames> LinkSearch::find_link(const DaemonPair& path) const {
 
 Link LinkSearch::make_link(const ZoneNames& names) const {
   const auto get_rank = [this](const Zone* zone) {
-    return std::tuple(2 * zone->member_count > member_count_, zone->up_count, zone->available_count);
+    return std::tuple(2 * zone->running_daemons.size() > running_count_,
+                      2 * zone->member_count > member_count_, zone->up_count, zone->available_count);
   };
   Link link{.yielding_zone = &zones_.at(names.second), .kept_zone = &zones_.at(names.first)};
   if (get_rank(link.kept_zone) < get_rank(link.yielding_zone)) std::swap(link.kept_zone, link.yielding_zone);
   return link;
 }
 
-std::map<ZoneNames, Link> LinkSearch::list_suspected_links() const {
+std::map<ZoneNames, Link> LinkSearch::list_suspected_links(
+    const std::function<bool(const ZoneNames&)>& was_proven) const {
   std::map<ZoneNames, Link> links;
   for (DaemonPair path : evidence_.bad_paths) {
     const std::optional<ZoneNames> names = find_link(path);
@@ -130,11 +133,11 @@ std::map<ZoneNames, Link> LinkSearch::list_suspected_links() const {
     link.bad_paths.push_back(path);
   }
   for (auto& [names, link] : links) link.witnesses = match_paths(link.bad_paths, link.get_smaller_size() / 2);
-  std::erase_if(links, [this](const auto& item) {
+  std::erase_if(links, [&](const auto& item) {
     const Link& link = item.second;
     // The gap keeps a zone near the threshold from alternating.
-    return (link.has_yielded() ? 4 : 2) * link.witnesses.size() <= link.get_smaller_size() ||
-           2 * link.yielding_zone->running_daemons.size() > running_count_;
+    return (link.has_yielded() || was_proven(item.first) ? 4 : 2) * link.witnesses.size() <=
+           link.get_smaller_size();
   });
   return links;
 }
@@ -177,7 +180,10 @@ std::vector<ZoneCut> ZoneLinkDetector::find_cuts(const Evidence& evidence, Durat
   refuting_paths_.clear();
   if (evidence.bad_paths.empty()) return {};
   const LinkSearch search(evidence);
-  std::map<ZoneNames, Link> links = search.list_suspected_links();
+  std::map<ZoneNames, Link> links = search.list_suspected_links([&](const ZoneNames& names) {
+    const auto suspicion = previous_suspicions.find(std::pair<std::string, std::string>(names));
+    return suspicion != previous_suspicions.end() && suspicion->second.is_proven;
+  });
   if (links.empty()) return {};
   for (const DaemonPair& path : evidence.working_paths) {
     const std::optional<ZoneNames> names = search.find_link(path);
@@ -197,9 +203,10 @@ std::vector<ZoneCut> ZoneLinkDetector::find_cuts(const Evidence& evidence, Durat
     const std::pair<std::string, std::string> key(names);
     suspicions_.insert(previous_suspicions.extract(key));
     Suspicion& suspicion = suspicions_.try_emplace(key, Suspicion{time}).first->second;
+    const bool was_proven = std::exchange(suspicion.is_proven, false);
     const bool is_explained = !link.is_refuted && search.is_explained_by_daemons(names, link);
     if (link.is_refuted || is_explained) suspicion.refutation_time = time;
-    if (link.is_refuted || (is_explained && !link.has_yielded())) continue;
+    if (link.is_refuted || (is_explained && !link.has_yielded() && !was_proven)) continue;
     const Duration duration = time - suspicion.start_time;
     // Every daemon has reported again since the last refutation.
     const bool is_unrefuted =
@@ -211,6 +218,7 @@ std::vector<ZoneCut> ZoneLinkDetector::find_cuts(const Evidence& evidence, Durat
                     .duration = duration,
                     .is_best_explanation = !is_explained,
                     .is_proven = duration >= min_duration && is_unrefuted});
+    suspicion.is_proven = was_proven || cuts.back().is_proven;
   }
   return cuts;
 }

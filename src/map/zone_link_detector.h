@@ -51,6 +51,7 @@ class ZoneLinkDetector {
   struct Suspicion {
     Duration start_time{};
     std::optional<Duration> refutation_time;
+    bool is_proven = false;  // It has been that, and no path has worked since.
   };
 
   std::map<std::pair<std::string, std::string>, Suspicion> suspicions_;  // By the sorted names of the zones.

@@ -219,6 +219,7 @@ void DaemonProcess::run_peer_probe(std::size_t peer_index, bool can_answer) {
   if (can_answer) {
     set_unanswered(peer, false);
     session::ResponseSample& sample = peer.response_sample;
+    sample.is_of_calls = true;
     sample.has_answered_peer = peer.remote->has_traffic(slot_.index);
     peer.delivered_count += sample.has_answered_peer || has_traffic(peer_index) ? slot_.load_factor : 0;
     if (!has_traffic(peer_index)) return;

@@ -65,6 +65,43 @@ TEST_P(SlowDaemonTest, DaemonThatAnswersHardlyAnyCallIsFlaggedUnlessThatEndsSoon
   EXPECT_TRUE(wait_until_slow(true, kSlowBound + 3s));
 }
 
+TEST_P(SlowDaemonTest, DaemonIsStalledWhileItsCallsWaitForTheStallThreshold) {
+  const auto wait_until_stalled = [&](bool is_stalled, Duration timeout) {
+    return world->run_until([&] { return world->get_entry(0).is_stalled == is_stalled; }, timeout);
+  };
+  start_settled_cluster();
+  DaemonSlot& slot = world->get_slot(0);
+  slot.has_unbounded_queue = true;
+  slot.slow_response_time = 9s;
+  world->slow_down_daemon(0, 70s);
+  EXPECT_FALSE(wait_until_stalled(true, 20s));
+  slot.slow_response_time = 26s;
+  ASSERT_TRUE(wait_until_stalled(true, kSlowBound));
+  EXPECT_EQ(world->get_entry(0).stall_cause, StallCause::delivery);
+  EXPECT_EQ(list_stalled_daemons(), std::vector<std::size_t>{0});
+  // The age starts again with each call that a witness times.
+  slot.slow_response_time = 1s;
+  EXPECT_FALSE(wait_until_stalled(false, 6s));
+  slot.slow_response_time = 1ms;  // A short gap in the evidence.
+  EXPECT_FALSE(wait_until_stalled(false, 1s));
+  slot.slow_response_time = 1s;
+  EXPECT_FALSE(wait_until_stalled(false, 4s));
+  slot.slow_response_time = 26s;
+  world->restart_monitor(world->get_monitors().get_leader().value(), 1s);
+  EXPECT_FALSE(wait_until_stalled(false, 35s));
+  EXPECT_TRUE(wait_until_stalled(false, 10s));
+}
+
+// Messages are still delivered, as by a second dispatch thread.
+TEST_P(SlowDaemonTest, BlockedHandlerIsNoSlowness) {
+  start_settled_cluster();
+  world->get_slot(0).has_unbounded_queue = true;
+  world->get_process(0).set_handler_blocked(true);
+  world->slow_down_daemon(0, 9s);
+  world->schedule_action(9s, [&] { world->get_process(0).set_handler_blocked(false); });
+  EXPECT_FALSE(wait_until_slow(true, 15s));
+}
+
 TEST_P(SlowDaemonTest, BacklogAfterAPauseIsNoSlowness) {
   start_settled_cluster();
   world->pause_daemon(0, 2s);

@@ -224,13 +224,20 @@ TEST_P(TopologySweepTest, VerdictsAboutAConstantCutAreMinimalAndStable) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, TopologySweepTest, testing::Range<std::uint64_t>(0, kShardCount));
 
+std::optional<std::string> replay_seed(std::uint64_t seed) {
+  Environment random(~seed);
+  const Topology topology = draw_topology(random, 100);
+  return CutRun(seed, topology, draw_cut(random, topology)).run_cut();
+}
+
 // A daemon whose bad paths its stalled peers explain loses its monitor.
 TEST(ConstantCutTest, ChangeOfTheLeaderFlagsNoDaemonForItsOldBadPaths) {
-  for (const std::uint64_t seed : {20857, 21438, 22442}) {
-    Environment random(~seed);
-    const Topology topology = draw_topology(random, 100);
-    EXPECT_EQ(CutRun(seed, topology, draw_cut(random, topology)).run_cut(), std::nullopt) << seed;
-  }
+  for (const std::uint64_t seed : {20857, 21438, 22442}) EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
+}
+
+// Each mark-down in the kept zone removes bad paths from the evidence for the flags.
+TEST(ConstantCutTest, FlagsOfAZoneOutlastAMarkDownInTheOtherZone) {
+  for (const std::uint64_t seed : {21974, 31754}) EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
 }
 
 // Each host has one daemon.
@@ -270,6 +277,25 @@ TEST(ConstantCutTest, LargerZoneReturnsOnceItIsTheMajorityAgain) {
   EXPECT_EQ(list_down_hosts(), list_zone_hosts(topology, 0));
   world.run_for(20s);
   EXPECT_EQ(list_down_hosts(), list_zone_hosts(topology, 1));
+  EXPECT_EQ(world.get_environment().get_violation(), std::nullopt);
+}
+
+TEST(ConstantCutTest, LargerZoneIsFlaggedIfCrashesHaveMadeItTheMinority) {
+  const Topology topology = make_zones({5, 4});
+  World world(1, topology);
+  const auto list_unavailable_hosts = [&] {
+    Hosts hosts = make_indexes(topology.host_count);
+    std::erase_if(hosts, [&](std::size_t host) { return is_available(world.get_entry(host)); });
+    return hosts;
+  };
+  world.start_all_daemons();
+  world.run_for(15s);
+  for (const std::size_t index : make_indexes(2)) world.kill_daemon(index);
+  world.run_for(4s);
+  world.cut_host_groups_apart(list_zone_hosts(topology, 0), list_zone_hosts(topology, 1), 1min);
+  world.run_for(3s);
+  const Hosts larger_zone = list_zone_hosts(topology, 0);
+  EXPECT_FALSE(world.run_until([&] { return list_unavailable_hosts() != larger_zone; }, 40s));
   EXPECT_EQ(world.get_environment().get_violation(), std::nullopt);
 }
 

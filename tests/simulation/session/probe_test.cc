@@ -1,5 +1,6 @@
 // How soon a message shows that its peer has stopped answering, and what the probes cost.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/session/simulation.h"
 
@@ -157,6 +158,23 @@ TEST_F(ProbeTest, SampleHasTheShortestResponseTimeAndOmitsPongsAndOutages) {
   const ResponseSample sample = link.peer.take_response_sample();
   EXPECT_THAT(sample.min_response_time, AllOf(Ge(298ms), Le(305ms)));
   EXPECT_EQ(sample.response_count, 2);
+}
+
+using ProbeKnownIssueTest = ProbeTest;
+
+// Nothing links a plain answer to its request. Every answer here takes 5 ms.
+TEST_F(ProbeKnownIssueTest, OneWayMessagesDoNotChangeTheResponseTimeOfPlainRequests) {
+  const auto measure_requests = [&] {
+    for (int count = 0; count < 2; ++count) {
+      send_request();
+      exchange_messages(500ms);
+    }
+    return link.peer.take_response_sample();
+  };
+  std::ignore = measure_requests();
+  const ResponseSample sample = measure_requests();
+  ASSERT_TRUE(sample.has_time());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sample.min_response_time, 10ms), "min_response_time");
 }
 
 class CallTimingTest : public ProbeTest {

@@ -40,14 +40,31 @@ class AddressProberTest : public testing::Test {
     std::this_thread::sleep_for(500ms);  // Linux delays an ACK by at most 200 ms.
   }
 
-  // The listener drops the probe's SYN until complete_connect.
-  void start_delayed_probe() {
+  [[nodiscard]] Address get_address() const { return transport::get_local_address(listener_.get()).value(); }
+
+  // The listener then drops each SYN until complete_connect.
+  void fill_backlog() {
     ASSERT_EQ(::listen(listener_.get(), 0), 0);
-    const Address address = transport::get_local_address(listener_.get()).value();
-    sockets_.push_back(transport::start_connect("0.0.0.0", address).value());
+    sockets_.push_back(transport::start_connect("0.0.0.0", get_address()).value());
     pollfd request{listener_.get(), POLLIN, 0};
     ASSERT_EQ(::poll(&request, 1, 60'000), 1);
-    entries_.push_back({{.name = "daemon.0", .address = address}});
+  }
+
+  // The leader asks for a timeout of `timeout`. Returns the time until the failure, in steps of 100 ms.
+  Duration measure_inquiry(Duration timeout) {
+    checker_.add_probes({{.peer_name = "daemon.0",
+                          .address = get_address(),
+                          .purpose = ProbePurpose::inquiry,
+                          .timeout = timeout}});
+    for (Duration elapsed{};; elapsed += 100ms) {
+      prober_.run_probes(checker_, *messenger_, start_time_ + elapsed);
+      if (!checker_.take_inquiry_results().empty() || elapsed >= 10s) return elapsed;
+    }
+  }
+
+  void start_delayed_probe() {
+    fill_backlog();
+    entries_.push_back({{.name = "daemon.0", .address = get_address()}});
     checker_.set_peers({{.entry = &entries_.back(), .is_heard = true}}, start_time_);
     prober_.run_probes(checker_, *messenger_, start_time_);
   }
@@ -110,6 +127,23 @@ TEST_F(AddressProberTest, SlowPathToAnotherPeerDoesNotExtendTheTimeout) {
               {.peer_name = "daemon.0", .round_trip_time = 1ms}};
   start_probes(1);
   EXPECT_TRUE(is_unreachable_after(kProbeTimeout));
+}
+
+TEST_F(AddressProberTest, InquiryOverAnUnmeasuredPathGetsTheFullTimeout) {
+  fill_backlog();
+  EXPECT_EQ(measure_inquiry(100ms), kProbeTimeout);
+}
+
+TEST_F(AddressProberTest, InquiryFollowsTheRoundTripTimeOfTheSession) {
+  sessions = {{.peer_name = "daemon.0", .round_trip_time = 150ms}};
+  fill_backlog();
+  EXPECT_EQ(measure_inquiry(100ms), 600ms);
+}
+
+TEST_F(AddressProberTest, InquiryKeepsItsTimeoutIfAnEarlierProbeHasMeasuredAShortPath) {
+  start_probes(1);
+  fill_backlog();
+  EXPECT_EQ(measure_inquiry(1s), 1s);
 }
 
 TEST_F(AddressProberTest, UnansweredQueriesOfSeveralPeersWaitLonger) {

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace seqlink::cluster {
 namespace {
@@ -110,6 +111,11 @@ TEST(PeerObserverTest, LastingRefusalsAreABadPathOnlyOnASlowConnection) {
   EXPECT_TRUE(is_slow_after_refusals(12s, 20));
   EXPECT_FALSE(is_slow_after_refusals(9s, 20));
   EXPECT_FALSE(is_slow_after_refusals(1min, 20'000));
+}
+
+// The link carries 4 MB/s of 20 MB/s. A bulk sender that retries gives the same counts.
+TEST(PeerObserverKnownIssueTest, FasterLinkThatCarriesAFifthOfItsLoadIsABadPath) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_slow_after_refusals(1min, 1000)), "is_slow_after_refusals");
 }
 
 TEST(PeerObserverTest, ClosedSessionsAreABadPathIfNoProbeIsAnsweredOrACertificateIsRefused) {
