@@ -6,6 +6,13 @@ A known issue of 0.5.0. A recovery from such a store also exited with 0, and ele
 
 **Fix.** `dump` searches for the next key at which a scan starts, and continues there. It states how many records it has read, and exits with 1.
 Splitting the key range recursively was rejected on paper: every part of a damaged block fails, so it would not end.
-A damaged monitor without a leader or an intact peer scans its store, and `monitor recover` refuses it as the only source if that fails. Before its first verification has found the damage, the command still accepts it, and `status` then advises the next step.
+A damaged monitor without a leader, and without an intact peer that can apply its log, scans its store. `monitor recover` refuses it as the only source if that fails.
+
+The first version of that still accepted the source in three cases: before its first verification had ended, between that result and the start of the scan, and beside an intact peer whose store was behind its log.
+The command now waits for the verification and the scan, for up to `--timeout`. So a recovery that needs a copy of the store starts later, by the time of one verification of that disk.
+
+**What remains.** Damage that follows the source's last verification is found only by the copy, and `status` then advises the next step. A scan of every store that becomes the only source was rejected on paper: it would delay each start after a `restore` by one read of the store.
 
 **Test.** `test_dump_prints_the_records_after_a_damaged_one`, `test_dump_skips_only_the_damaged_block_of_a_table` and `DamagedRecordTest.LastStoreReportsAnUnreadableRecordBeforeARecoveryNeedsIt`.
+For the three cases: `ClusterStatusTest.AdvisesNoRecoveryBeforeTheOnlyStoreIsVerified`, `DamagedRecordTest.LastStoreIsUnverifiedUntilItReportsAnUnreadableRecord` and `test_advice_ends_if_the_source_cannot_provide_its_damaged_store`.
+`DamagedRecordTest.KnownIssueLastStoreReportsDamageThatFollowsItsVerification` is an expected failure.

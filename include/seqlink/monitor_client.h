@@ -238,7 +238,8 @@ struct MonitorStatus {
   bool has_intact_peer = false;     // Another voter has verified its disk since that damage was found.
   bool is_store_behind_log = false;          // It needs a peer's store that its log continues.
   std::vector<std::uint64_t> archive_names;  // Of the damaged or replaced data that its disk keeps.
-  bool has_unreadable_record = false;        // A sync has met damage, so it provides its store to no peer.
+  bool has_unreadable_record = false;        // Its store cannot be copied, or cannot apply its next entry.
+  bool has_blocking_entry = false;           // Its store has failed to apply the next entry of its log.
 };
 
 struct BackupStatus {

@@ -81,7 +81,8 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .has_intact_peer = status.has_intact_peer(),
           .is_store_behind_log = status.is_store_behind_log(),
           .archive_names = {status.archive_names().begin(), status.archive_names().end()},
-          .has_unreadable_record = status.has_unreadable_record()};
+          .has_unreadable_record = status.has_unreadable_record(),
+          .has_blocking_entry = status.has_blocking_entry()};
 }
 
 template <typename T, typename Converter>

@@ -136,9 +136,17 @@ void State::merge_registration(MonitorId id, Registration registration) {
   if (registration > get_registration(id)) update_metadata(metadata_.registrations[id], registration);
 }
 
+// Two recoveries that do not know of each other claim unordered generations, so a monitor of the earlier one
+// could supersede the members of the later one. The answer to its request stops it, if it has committed
+// there. Only replies count in a quorum, so only they must expose a replaced process.
 void State::merge_registrations(MonitorId sender, const PeerMessage& message) {
+  const bool is_request_of_earlier_history =
+      message.echoed_run_id == RunId{} &&
+      compare_histories(message.forks, get_membership().forks) == HistoryOrder::earlier;
   merge_registration(sender, {message.generation});
-  for (const auto& [id, registration] : message.registrations) merge_registration(id, registration);
+  for (const auto& [id, registration] : message.registrations) {
+    if (id == sender || !is_request_of_earlier_history) merge_registration(id, registration);
+  }
 }
 
 Registration State::get_registration(MonitorId id) const {

@@ -245,7 +245,10 @@ client::proto::MonitorStatus Node::get_status() const {
   status.set_is_disk_unverified(disk_repair_.is_unverified());
   status.set_disk_damage(disk_repair_.describe_damage());
   status.set_has_intact_peer(!status.disk_damage().empty() && disk_repair_.has_intact_peer());
-  status.set_has_unreadable_record(disk_repair_.has_unreadable_record() || disk_repair_.has_blocking_entry());
+  status.set_has_blocking_entry(disk_repair_.has_blocking_entry());
+  status.set_has_unreadable_record(disk_repair_.has_unreadable_record() ||
+                                   disk_repair_.has_blocking_entry() ||
+                                   disk_repair_.has_dropped_blocking_entry());
   status.set_is_store_behind_log(disk_repair_.is_store_behind_log());
   for (const DatabaseId name : volume_->list_archive_names()) status.add_archive_names(name.value);
   status.set_log_base_index(replica.base.index.value);

@@ -146,10 +146,11 @@ bool has_store_for_log(const std::vector<MonitorStatus>& monitors, const Monitor
 bool has_unappliable_entry(const std::vector<MonitorStatus>& monitors, const MonitorStatus& monitor) {
   const auto may_apply_entry = [&monitor](const MonitorStatus& other) {
     return is_reachable(other) && other.is_disk_initialized && !other.is_store_behind_log &&
-           (!other.has_unreadable_record || other.applied_index >= monitor.commit_index);
+           (!other.has_unreadable_record || other.applied_index >= monitor.commit_index ||
+            (is_serving(other) && !other.has_blocking_entry));
   };
-  return is_reachable(monitor) && monitor.has_unreadable_record && !monitor.is_store_behind_log &&
-         monitor.applied_index < monitor.commit_index && std::ranges::none_of(monitors, may_apply_entry);
+  return is_reachable(monitor) && monitor.has_blocking_entry &&
+         std::ranges::none_of(monitors, may_apply_entry);
 }
 
 // Otherwise a recovery would give up every write, or start a history that no monitor can join.
@@ -173,11 +174,11 @@ Result<void> check_source_is_usable(const std::vector<MonitorStatus>& monitors, 
                                   "its data directory away instead",
                                   source.name));
   }
-  if (source.is_disk_unverified && !source.disk_damage.empty()) {
-    return make_error(
-        ErrorCode::unavailable,
-        fmt::format("{} has the most recent log, and is still verifying its damaged disk; repeat the command",
-                    source.name));
+  if (source.is_disk_unverified) {
+    return make_error(ErrorCode::timed_out,
+                      fmt::format("{} has the only usable store, and is still verifying its disk; repeat the "
+                                  "command. If the verification fails, that monitor logs the cause",
+                                  source.name));
   }
   if (!source.has_unreadable_record) return {};
   return make_error(ErrorCode::unavailable,

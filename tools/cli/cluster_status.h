@@ -39,7 +39,8 @@ struct RecoveryPlan {
   std::string description;  // States what could be lost.
 };
 
-// The error says why the command cannot help.
+// The error says why the command cannot help. It is timed_out if the answer depends on an unfinished
+// verification of a disk.
 [[nodiscard]] Result<RecoveryPlan> plan_recovery(const ClusterStatus& status);
 
 // Waits up to `timeout` for monitors that do not answer. Only plan_recovery depends on `configured_monitors`.

@@ -12,6 +12,8 @@
 namespace seqlink::cli {
 namespace {
 
+constexpr auto kPollInterval = std::chrono::milliseconds(100);
+
 struct MonitorArguments {
   std::string name;
   std::string address;
@@ -68,7 +70,7 @@ Result<Report> run_add(const ClientContext& context, const MonitorArguments& arg
   };
   for (const TimePoint deadline = Clock::now() + to_duration(arguments.wait_s);
        !is_voter() && Clock::now() < deadline;) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    std::this_thread::sleep_for(kPollInterval);
     Result<MonitorMemberList> current_list = admin.list_members();
     // The addition has committed, and `unavailable` would say that it had no effect.
     if (!current_list && current_list.error().code == ErrorCode::unavailable) continue;
@@ -103,11 +105,20 @@ Result<Report> run_remove(const ClientContext& context, const MonitorArguments& 
   return report;
 }
 
+Result<RecoveryPlan> wait_for_recovery_plan(const ClientContext& context) {
+  const TimePoint deadline = Clock::now() + context.timeout;
+  while (true) {
+    const Result<ClusterStatus> status = collect_cluster_status(
+        context.client, std::min(context.timeout, kStatusTimeout), context.config.messenger.peer_addresses);
+    SEQLINK_RETURN_IF_ERROR(status);
+    Result<RecoveryPlan> plan = plan_recovery(*status);
+    if (plan || plan.error().code != ErrorCode::timed_out || Clock::now() >= deadline) return plan;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 Result<Report> run_recover(const ClientContext& context, const MonitorArguments& arguments) {
-  const Result<ClusterStatus> status = collect_cluster_status(
-      context.client, std::min(context.timeout, kStatusTimeout), context.config.messenger.peer_addresses);
-  SEQLINK_RETURN_IF_ERROR(status);
-  const Result<RecoveryPlan> plan = plan_recovery(*status);
+  const Result<RecoveryPlan> plan = wait_for_recovery_plan(context);
   SEQLINK_RETURN_IF_ERROR(plan);
   if (!arguments.is_confirmed) {
     return make_error(ErrorCode::permission_denied,

@@ -291,7 +291,9 @@ std::string MemberDirectory::describe_second_cluster() const {
 std::string MemberDirectory::describe_wrong_initialization() const {
   const Membership& initial = get_initial_membership();
   const auto is_listed = [&](const auto& item) { return initial.members.contains(item.first); };
-  const bool is_first_start = replica_.get_metadata().write_id == 0;
+  // The log that a repair creates has no write either, but it abstains or is not initialized.
+  const consensus::LogMetadata& metadata = replica_.get_metadata();
+  const bool is_first_start = metadata.write_id == 0 && metadata.is_initialized && !metadata.is_abstaining;
   if (!is_first_start ||
       2 * std::ranges::count_if(configured_.members, is_listed) >= std::ssize(configured_.members))
     return "";

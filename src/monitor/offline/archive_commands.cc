@@ -9,11 +9,24 @@
 #include "monitor/offline/overlay_database.h"
 #include "monitor/repair/archive.h"
 #include "monitor/repair/log_repair.h"
+#include "monitor/state/access_policy.h"
+#include "monitor/state/feature_version.h"
+#include "monitor/state/leases.h"
 #include "monitor/state/log_replay.h"
+#include "monitor/state/write_history.h"
 #include "monitor/storage/history_start.h"
 
 namespace seqlink::monitor {
 namespace {
+
+// Node::load_state fails without these records, although every entry may apply. Opening the volume has read
+// the member list, and find_blocked_state the map.
+Result<void> read_startup_records(const Snapshot& store) {
+  SEQLINK_RETURN_IF_ERROR(read_feature_version(store));
+  SEQLINK_RETURN_IF_ERROR(read_last_write_position(store));
+  SEQLINK_RETURN_IF_ERROR(read_access_policy(store));
+  return scan_leases(store, [](auto, const auto&) {});
+}
 
 Result<void> check_disk_is_incomplete(Disk& disk) {
   const auto volume = Volume::open(disk, std::nullopt, OpenMode::read_only);
@@ -21,11 +34,10 @@ Result<void> check_disk_is_incomplete(Disk& disk) {
   const Result<consensus::LogMetadata> metadata = (*volume)->get_log().read_metadata();
   SEQLINK_RETURN_IF_ERROR(metadata);
   if (!metadata->is_initialized || metadata->is_abstaining) return {};
-  // A start cannot use a store whose leases or access policy are damaged, although every entry applies.
-  if (const Result<Digest> digest = compute_digest(*(*volume)->get_store()->create_snapshot()); !digest) {
-    return make_error(digest.error().code,
-                      "no prefix of the writes is readable, because the store has a damaged record: " +
-                          digest.error().message);
+  if (const Result<void> read = read_startup_records(*(*volume)->get_store()->create_snapshot()); !read) {
+    return make_error(read.error().code,
+                      "no prefix of the writes is readable, because a start needs a damaged record: " +
+                          read.error().message);
   }
   return make_error(ErrorCode::not_found, "the disk is complete, so there is nothing to reinstate");
 }

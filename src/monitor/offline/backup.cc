@@ -31,14 +31,17 @@ Result<void> write_backup_contents(const CompleteVolume& source, const ByteSink&
 Result<void> check_is_only_voter(const CompleteVolume& source) {
   const Result<consensus::AppliedState> applied = read_applied_state(*source.snapshot);
   SEQLINK_RETURN_IF_ERROR(applied);
-  const std::size_t voter_count =
-      applied->membership.value_or(source.metadata.initial_membership).count_voters();
-  if (voter_count <= 1) return {};
+  const consensus::Membership membership = applied->membership.value_or(source.metadata.initial_membership);
+  const bool is_voter =
+      membership.has_voter(consensus::get_monitor_id(source.volume->get_superblock().monitor_name()));
+  // A disk of release 0.1.0 stores no list.
+  if (membership.members.empty() || (is_voter && membership.count_voters() == 1)) return {};
   return make_error(
       ErrorCode::outcome_unknown,
-      fmt::format("this disk is one of {} voters, so it can lack confirmed writes. Run `seqlink backup`, or "
-                  "export the disks of a majority with `--uncommitted include`",
-                  voter_count));
+      fmt::format(
+          "this disk is {}, so it can lack confirmed writes. Run `seqlink backup`, or export the disks "
+          "of a majority with `--uncommitted include`",
+          is_voter ? fmt::format("one of {} voters", membership.count_voters()) : "not a voter's"));
 }
 
 // Writes the store of the new cluster: the backup's records, with a restored map and no member list.

@@ -46,9 +46,12 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
   repair_store(replica, progress);
   repair_log(replica, progress);
   const consensus::ReplicaStatus status = replica.get_status();
-  if (!status.leader && verifier_.get_damage().store && !has_intact_peer() &&
-      replica.get_membership().members.size() > 1)
-    scan_damaged_store();
+  const auto can_apply_log = [&status](const auto& item) {
+    return !item.second.is_damaged && item.second.applied.index >= status.base.index;
+  };
+  may_be_only_source_ = !status.leader && std::ranges::none_of(offers_, can_apply_log) &&
+                        replica.get_membership().members.size() > 1;
+  if (is_scan_due()) scan_damaged_store();
   if (status.role == consensus::Role::recovering) return;
   has_dropped_blocking_entry_ = false;
   if (!std::exchange(loss_, "").empty()) {
@@ -108,8 +111,12 @@ std::string DiskRepair::describe_damage() const {
 
 // A forced recovery may need a copy of this store. That fails unless the damage is only in overwritten
 // records.
+bool DiskRepair::is_scan_due() const {
+  return may_be_only_source_ && verifier_.get_damage().store && scan_step_ == ScanStep::idle &&
+         !has_failed_transfer_;
+}
+
 void DiskRepair::scan_damaged_store() {
-  if (scan_step_ != ScanStep::idle || has_failed_transfer_) return;
   scan_step_ = ScanStep::running;
   environment_.run_task(
       Lane::provide, [&volume = volume_] { return compute_digest(*volume.get_store()->create_snapshot()); },

@@ -70,17 +70,16 @@ class DiskRepair {
   [[nodiscard]] bool is_store_behind_log() const { return store_condition_ == StoreCondition::behind; }
   [[nodiscard]] bool is_store_damaged() const { return is_apply_blocked() || verifier_.get_damage().store; }
   [[nodiscard]] bool has_unreadable_record() const { return has_failed_transfer_ && is_store_damaged(); }
-  // Whether the store has failed to apply its next entry, in this process or in `reinstate`.
-  [[nodiscard]] bool has_blocking_entry() const {
-    return store_condition_ == StoreCondition::blocked || has_dropped_blocking_entry_;
-  }
+  // Whether the store has failed to apply its next entry.
+  [[nodiscard]] bool has_blocking_entry() const { return store_condition_ == StoreCondition::blocked; }
+  [[nodiscard]] bool has_dropped_blocking_entry() const { return has_dropped_blocking_entry_; }
   // After `reinstate` has dropped such an entry, a copy would bring it back. That helps only if a peer's
   // store has passed `last`, the end of this log.
   [[nodiscard]] bool may_extend_log(consensus::Position last) const;
   [[nodiscard]] bool has_intact_peer() const;
   // Also while it is unknown whether a damaged store can be copied.
   [[nodiscard]] bool is_unverified() const {
-    return verifier_.is_unverified() || scan_step_ == ScanStep::running;
+    return verifier_.is_unverified() || is_scan_due() || scan_step_ == ScanStep::running;
   }
   // Since the start, whether or not it was repaired.
   [[nodiscard]] bool has_found_damage() const { return has_found_damage_; }
@@ -103,6 +102,7 @@ class DiskRepair {
   };
 
   void repair_superblock();
+  [[nodiscard]] bool is_scan_due() const;
   void scan_damaged_store();
   void repair_store(const consensus::Replica& replica, const StoreProgress& progress);
   [[nodiscard]] bool should_replace_store(const consensus::Replica& replica,
@@ -128,6 +128,7 @@ class DiskRepair {
   StoreStep store_step_ = StoreStep::idle;
   std::string apply_error_;
   bool has_failed_transfer_ = false;
+  bool may_be_only_source_ = false;  // Of a forced recovery, at the last tick.
   ScanStep scan_step_ = ScanStep::idle;
   TimePoint pause_time_;
   TimePoint next_attempt_time_;

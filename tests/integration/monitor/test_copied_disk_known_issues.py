@@ -85,4 +85,6 @@ def test_disk_of_release_0_1_copied_over_another_is_refused(cluster, tmp_path):
     shutil.copytree(fixtures / "killed/monitor.0", cluster.data_directory)
     assert cluster.run_offline("dump").returncode == 0
     shutil.copytree(fixtures / "clean/monitor.1", cluster.data_directory, dirs_exist_ok=True)
-    assert "copied over another" in cluster.run_offline("dump").stderr
+    result = cluster.run_offline("dump")
+    assert result.returncode == 1
+    assert "copied over another" in result.stderr

@@ -116,7 +116,13 @@ def test_advice_ends_if_the_source_cannot_provide_its_damaged_store(process_grou
     [path] = cluster.get_volume(0).glob("db-*/*.blob")
     flip_bit(path, path.read_bytes().index(b"late-value"))
     cluster.start_monitors()
-    wait_until(lambda: cluster.run_command("monitor", "recover", "--yes").returncode == 0)
+
+    def is_source_refused():
+        result = cluster.run_command("monitor", "recover", "--yes")
+        assert result.returncode == 3, result.stdout + result.stderr
+        return "cannot provide its damaged store" in result.stderr
+
+    wait_until(is_source_refused)
     wait_until(lambda: "move its data directory away" in cluster.run_command("status").stdout)
     cluster.stop_monitors([0])
     cluster.get_volume(0).parent.rename(tmp_path / "damaged")

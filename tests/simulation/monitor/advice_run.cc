@@ -38,7 +38,8 @@ MonitorStatus convert_status(const client::proto::MonitorStatus& status) {
           .disk_damage = status.disk_damage(),
           .is_store_behind_log = status.is_store_behind_log(),
           .archive_names = {status.archive_names().begin(), status.archive_names().end()},
-          .has_unreadable_record = status.has_unreadable_record()};
+          .has_unreadable_record = status.has_unreadable_record(),
+          .has_blocking_entry = status.has_blocking_entry()};
 }
 
 class AdviceRun {
@@ -95,6 +96,8 @@ class AdviceRun {
     const bool is_added = members_.flip(id)[id];
     for (const MonitorId member : list_members()) cluster_.edit_configured_list(member, members_);
     if (is_added) cluster_.restart_monitor(id, Damage::empty);
+    // A log that loses its end cannot regain the history that its erased predecessor held.
+    if (is_added && cluster_.checker.has_given_up_entries()) images_[id] = get_disk(id).get_durable_image();
     for (int count = 0; cluster_.checker.get_members().voters != members_ && !has_violation(); ++count) {
       if (count == 200) return random_.report_violation("no_progress: the member list does not change");
       if (const auto leader = cluster_.find_leader();

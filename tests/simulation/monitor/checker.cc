@@ -49,6 +49,7 @@ void Checker::observe_start(MonitorId id, Damage damage) {
              .proven_generation = damage == Damage::none ? monitor.proven_generation : std::nullopt,
              .is_in_use = true,
              .may_abstain = monitor.may_abstain,
+             .has_claimed_generation = monitor.has_claimed_generation,
              .may_hold_given_up_entries = damage == Damage::none && monitor.may_hold_given_up_entries};
 }
 
@@ -94,6 +95,11 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
   claims_[id % name_count_] = std::max(claims_[id % name_count_], generation);
   const MemberSets previous_members = std::exchange(monitor.members, members);
   const std::optional<ReplicaStatus> previous = std::exchange(monitor.status, status);
+  monitor.has_claimed_generation |= generation != consensus::Generation{};
+  // An unused disk is stale once another machine has run under its name.
+  const bool is_replaced =
+      !monitor.has_claimed_generation && claims_[id % name_count_] != consensus::Generation{};
+  if (status.is_abstaining && is_replaced) monitor.may_abstain = true;
   // The availability rule counts an abstaining disk as empty, so the monitor needs a reason for it.
   if (status.is_abstaining && monitor.damage == Damage::none && !monitor.may_abstain)
     scheduler_.report_violation(fmt::format("false_abstention: monitor {} has an intact disk", id));

@@ -143,6 +143,7 @@ class Checker {
     std::optional<consensus::Generation> proven_generation;
     bool is_in_use = false;
     bool may_abstain = false;                // It has not recovered since a fence or a second `init`.
+    bool has_claimed_generation = false;     // On this machine.
     bool may_hold_given_up_entries = false;  // Its disk precedes the fork that gave them up.
   };
 

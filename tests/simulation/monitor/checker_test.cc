@@ -46,6 +46,14 @@ TEST_F(MonitorCheckerTest, DetectsAnIntactDiskThatAbstains) {
   EXPECT_THAT(scheduler.get_violation(), StartsWith("false_abstention"));
 }
 
+TEST_F(MonitorCheckerTest, DetectsAUsedDiskThatAbstainsBesideAnotherMachineOfItsName) {
+  checker.observe_step(2, {}, {}, checker.get_members(), {1});
+  checker.observe_step(5, {}, {}, checker.get_members(), {2});
+  EXPECT_EQ(scheduler.get_violation(), "");
+  observe_step(2, {.is_abstaining = true}, {});
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("false_abstention"));
+}
+
 TEST_F(MonitorCheckerTest, DetectsTwoLeaders) {
   observe_step(2, {.role = Role::leader, .term = {1}}, {});
   EXPECT_THAT(scheduler.get_violation(), StartsWith("two_leaders"));

@@ -90,6 +90,22 @@ TEST(MonitorAdviceTest, AdviceEndsRareOutages) {
     EXPECT_EQ(run_advice_schedule(seed).violation, "") << seed;
 }
 
+// Bug 747. A monitor of an earlier recovery returns with a higher generation of a running one.
+TEST(MonitorAdviceTest, RivalRecoveryStopsNoRunningMonitor) {
+  set_log_level(LogLevel::error);
+  EXPECT_EQ(run_advice_schedule(8888).violation, "");
+}
+
+TEST(MonitorAdviceTest, MonitorThatIsAddedAgainAfterARecoveryLosesTheEndOfItsLog) {
+  set_log_level(LogLevel::error);
+  EXPECT_EQ(run_advice_schedule(102873).violation, "");
+}
+
+// A disk from `init` first starts after another machine has recovered under its name.
+TEST(MonitorReplacementTest, UnusedDiskOfAReplacedMachineMayAbstain) {
+  EXPECT_EQ(run_seed("core", 51437).violation, "");
+}
+
 TEST(MonitorFenceTest, NoWriteFollowsTheFenceOfItsClient) {
   constexpr std::uint64_t kSeedCount = 80;
   Coverage total;

@@ -45,10 +45,40 @@ TEST(ClusterStatusTest, AdvisesNoRecoveryFromALogThatNoStoreCanApply) {
   MonitorStatus blocked = reinstated;
   blocked.name = "monitor.1";
   blocked.commit_index = blocked.last_log_index = 1;
+  blocked.has_blocking_entry = true;
   reinstated.is_disk_abstaining = true;
   EXPECT_THAT(format_status({reinstated, blocked}), HasSubstr("before a recovery, stop monitor.1"));
   reinstated.has_unreadable_record = false;
   EXPECT_THAT(format_status({reinstated, blocked}), HasSubstr("monitor recover --yes"));
+}
+
+TEST(ClusterStatusTest, AdvisesNoRecoveryBeforeTheOnlyStoreIsVerified) {
+  MonitorStatus empty{.name = "monitor.1", .state = "recovering", .waiting_for = {"monitor.2"}};
+  empty.max_feature_version = 2;
+  MonitorStatus source = empty;
+  source.name = "monitor.0";
+  source.is_disk_initialized = source.is_disk_unverified = true;
+  source.last_log_index = 2;
+  EXPECT_THAT(format_status({source, empty}), HasSubstr("monitor recover --yes")) << "the log is whole";
+  source.log_base_index = 1;
+  EXPECT_THAT(format_status({source, empty}), HasSubstr("still verifying"));
+  source.is_disk_unverified = false;
+  EXPECT_THAT(format_status({source, empty}), HasSubstr("monitor recover --yes"));
+}
+
+TEST(ClusterStatusTest, AdvisesNoReinstateWhileADamagedStoreAppliesTheLog) {
+  MonitorStatus lagging{
+      .name = "monitor.0", .state = "leader", .leader_name = "monitor.0", .commit_index = 1};
+  lagging.is_disk_initialized = lagging.has_unreadable_record = true;
+  lagging.disk_damage = "checksum mismatch";
+  EXPECT_THAT(format_status({lagging}), testing::Not(HasSubstr("reinstate")));
+  MonitorStatus blocked = lagging;
+  blocked.name = "monitor.1";
+  blocked.state = "follower";
+  blocked.has_blocking_entry = true;
+  EXPECT_THAT(format_status({lagging, blocked}), testing::Not(HasSubstr("reinstate")));
+  lagging.has_blocking_entry = true;
+  EXPECT_THAT(format_status({lagging, blocked}), HasSubstr("reinstate"));
 }
 
 TEST(ClusterStatusTest, AdvisesReinstateOnlyIfNoMonitorCanProvideAStore) {

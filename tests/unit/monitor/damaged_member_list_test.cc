@@ -1,5 +1,6 @@
 // A log that has lost its changes of the member list.
 #include "monitor/offline/archive_commands.h"
+#include "monitor/offline/offline.h"
 #include "monitor/storage/checksummed_proto.h"
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/admin_commands.h"
@@ -105,6 +106,36 @@ TEST_F(DamagedMemberListTest, PrefixFromBeforeTheRemovalsRecoversWithoutTheRemov
   force_recovery(cluster, {id});
   cluster.wait_for_convergence();
   EXPECT_EQ(cluster.execute_request(id, make_get(1, "key1")).entries_size(), 1);
+}
+
+TEST(GrownClusterTest, MonitorThatHasLostItsLogCatchesUp) {
+  for (const bool is_store_flushed : {false, true}) {
+    NodeCluster cluster;
+    for (const std::size_t id : {0, 1, 2}) cluster.stop_monitor(id);
+    MemoryDisk disk;
+    require_value(
+        initialize_disk(disk, {kClusterId, NodeCluster::get_name(0)},
+                        consensus::make_initial_membership({{NodeCluster::get_name(0), "192.0.2.1:7100"}})));
+    // A monitor whose disk has run is not judged by its configured list.
+    const auto volume = require_value(Volume::open(disk, std::nullopt, OpenMode::read_write));
+    consensus::LogMetadata metadata = require_value(volume->get_log().read_metadata());
+    metadata.write_id = 1;
+    require_value(volume->get_log().write_log({.metadata = metadata}));
+    cluster.start_monitor(0, disk.get_durable_image());
+    cluster.wait_for_leader();
+    cluster.write_keys(1);
+    for (const std::size_t id : {1, 2}) {
+      cluster.start_monitor(id, MemoryDiskImage{});
+      change_member(cluster, 0, MembershipRequest::ADD, id);
+    }
+    cluster.wait_for_convergence();
+    if (is_store_flushed) require_value(cluster.get_node(2).finish_writes());
+    MemoryDiskImage image = cluster.get_disk(2).get_durable_image();
+    image.databases.at(kLogId).is_unopenable = true;
+    cluster.start_monitor(2, image);
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.get_node(2).get_status().state(), "follower");
+  }
 }
 
 }  // namespace

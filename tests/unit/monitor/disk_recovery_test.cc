@@ -19,7 +19,7 @@
 #include "monitor/storage/rocksdb_disk.h"
 #include "monitor/storage/segment_log.h"
 #include "monitor/storage/write_marker_file.h"
-#include "unit/monitor/node_cluster.h"
+#include "unit/monitor/admin_commands.h"
 #include "unit/monitor/test_helpers.h"
 
 namespace {
@@ -475,6 +475,21 @@ TEST_F(PowerLossBackupTest, ExportOfOneVoterFailsUnlessTheOperatorAcceptsALoss) 
   MemoryDisk disk(cluster.get_disk(leader).get_durable_image());
   EXPECT_EQ(get_error_code(write_backup(disk, directory / "backup")), ErrorCode::outcome_unknown);
   EXPECT_FALSE(fs::exists(directory / "backup"));
+}
+
+TEST_F(PowerLossBackupTest, ExportOfALearnerFailsUnlessTheOperatorAcceptsALoss) {
+  const std::size_t learner = (leader + 1) % 3;
+  for (const std::size_t id : {learner, (leader + 2) % 3})
+    change_member(cluster, leader, client::proto::MembershipRequest::REMOVE, id);
+  // The leader promotes no learner whose address it has not checked.
+  cluster.stalled_lanes.emplace(leader, Lane::address_check);
+  cluster.start_monitor(learner, MemoryDiskImage{});
+  change_member(cluster, leader, client::proto::MembershipRequest::ADD, learner);
+  ASSERT_EQ(cluster.get_node(learner).get_status().state(), "learner");
+  MemoryDisk learner_disk(cluster.get_disk(learner).get_durable_image());
+  EXPECT_EQ(get_error_code(write_backup(learner_disk, directory / "backup")), ErrorCode::outcome_unknown);
+  MemoryDisk voter_disk(cluster.get_disk(leader).get_durable_image());
+  require_value(write_backup(voter_disk, directory / "backup"));
 }
 
 TEST_F(PowerLossBackupTest, LeaderHasACompleteBackupAfterACleanStop) {

@@ -290,6 +290,23 @@ TEST_F(DamagedRecordTest, LastStoreReportsAnUnreadableRecordBeforeARecoveryNeeds
   EXPECT_TRUE(cluster.get_node(follower).get_status().has_unreadable_record());
 }
 
+TEST_F(DamagedRecordTest, LastStoreIsUnverifiedUntilItReportsAnUnreadableRecord) {
+  for (const std::size_t id : {leader, other_follower}) cluster.start_monitor(id, MemoryDiskImage{});
+  damage_key(follower);
+  cluster.start_monitor(follower);
+  const DiskRepair& repair = cluster.get_node(follower).get_disk_repair();
+  cluster.run_until([&] { return !repair.is_unverified(); });
+  EXPECT_TRUE(repair.has_unreadable_record());
+}
+
+TEST_F(DamagedRecordTest, KnownIssueLastStoreReportsDamageThatFollowsItsVerification) {
+  damage_key(follower);
+  for (const std::size_t id : {leader, other_follower}) cluster.start_monitor(id, MemoryDiskImage{});
+  cluster.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_node(follower).get_status().has_unreadable_record()),
+                          "has_unreadable_record");
+}
+
 TEST_F(DamagedRecordTest, ReinstateWorksOnOneMonitorAtATime) {
   for (const std::size_t id : {0, 1, 2}) damage_key(id);
   cluster.submit_request(leader, make_write(1, "key1", "new"));
@@ -315,6 +332,16 @@ TEST_F(DamagedRecordTest, ReinstatedMonitorRejoinsIfAPeerHasAppliedTheDroppedEnt
   require_value(reinstate_disk(cluster.get_disk(follower)));
   cluster.start_monitor(follower);
   cluster.wait_for_convergence();
+}
+
+TEST_F(DamagedRecordTest, ReinstateCallsADiskCompleteUnlessAStartNeedsItsDamagedRecord) {
+  damage_key(0);
+  cluster.stop_monitor(0);
+  EXPECT_EQ(get_error_code(reinstate_disk(cluster.get_disk(0))), ErrorCode::not_found);
+  const MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
+  const auto policy = image.databases.at(kStoreId).records.lower_bound(make_store_key(Family::access, ""));
+  cluster.get_disk(0).damage_record(kStoreId, policy->first);
+  EXPECT_EQ(get_error_code(reinstate_disk(cluster.get_disk(0))), ErrorCode::corrupt_data);
 }
 
 TEST_F(DamagedRecordTest, ReinstateKeepsAStoreWithADamagedMap) {
@@ -447,22 +474,46 @@ TEST_F(DamagedRecordTest, KnownIssueMonitorWithAnUnconfirmedWriteRejoinsAfterARe
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_node(leader).get_status().state(), "follower"), "failed");
 }
 
-TEST(RecoveryKnownIssueTest, MonitorOfAnEarlierRecoveryFencesNoMemberOfALaterOne) {
-  NodeCluster cluster;
-  const auto recover_beside_empty_disk = [&](std::size_t source_id, std::uint64_t number) {
+class RivalRecoveryTest : public testing::Test {
+ protected:
+  RivalRecoveryTest() { cluster.stop_monitor(0); }
+
+  void recover_beside_empty_disk(std::size_t source_id, std::uint64_t number) {
     cluster.stop_monitor(1 - source_id);
     cluster.start_monitor(source_id);
     cluster.start_monitor(2, MemoryDiskImage{});
     cluster.run_for(3s);
     force_recovery(cluster, {source_id, 2}, number);
+    cluster.run_for(3s);
+  }
+
+  // Only monitor.1 learns these generations of monitor.2. It then misses a recovery, and returns.
+  void run_rival_recoveries() {
+    for (const std::uint64_t number : {1, 2}) recover_beside_empty_disk(1, number);
+    cluster.filter_packet = nullptr;
+    recover_beside_empty_disk(0, 3);
     cluster.wait_for_convergence();
+    cluster.start_monitor(1);
+    cluster.run_for(3s);
+  }
+
+  NodeCluster cluster;
+};
+
+TEST_F(RivalRecoveryTest, MonitorOfAnEarlierRecoveryFencesNoMemberOfALaterOne) {
+  run_rival_recoveries();
+  ASSERT_FALSE(cluster.get_node(2).is_stopped());
+  EXPECT_EQ(cluster.get_node(1).get_status().state(), "failed");
+  EXPECT_TRUE(cluster.execute_request(cluster.wait_for_leader(), make_write(1, "key", "value")).is_applied());
+}
+
+TEST_F(RivalRecoveryTest, KnownIssueMonitorOfARecoveryWithoutALeaderFencesNoMemberOfALaterOne) {
+  cluster.filter_packet = [](const NodeCluster::Packet& packet) {
+    return !packet.has_kind(PeerMessageKind::consensus) ||
+           require_value(consensus::decode_message(packet.message.payload)).type !=
+               consensus::MessageType::pre_vote;
   };
-  cluster.stop_monitor(0);
-  // Only monitor.1 learns these generations of monitor.2.
-  for (const std::uint64_t number : {1, 2}) recover_beside_empty_disk(1, number);
-  recover_beside_empty_disk(0, 3);
-  cluster.start_monitor(1);
-  cluster.run_for(3s);
+  run_rival_recoveries();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.get_node(2).is_stopped()), "is_stopped");
 }
 
