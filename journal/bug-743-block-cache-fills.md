@@ -11,5 +11,7 @@ The medians were 93,000 writes a second before and 95,000 after, with ranges of 
 
 One client may have lost a little. In 22 alternating runs of each build, `seqlink-isolation-benchmark --size 64K unconfirmed` had medians of 8,840 calls a second before and 8,270 after, with ranges of
 6,500 to 13,000 and 5,900 to 13,100. It missed 90% of its own control in 3 runs before, and in 8 after. The machine was too busy to tell that from noise, and no cause is known.
+A later comparison with release 0.5.0 had 16 runs of each, in the order ABBA, at a load average of 15 to 33. The means were 7,118 before and 6,991 after, the medians 7,505 and 6,938,
+and the ranges 3,008 to 8,582 and 4,372 to 9,097. Four runs missed the 90% before, and three after. That is still within the noise.
 
 **Test.** `PayloadTest.ThreadThatAllocatedASizeOnceDoesNotAccumulateBlocksOfOtherThreads`, which was the expected failure. The soak was not repeated with this change.

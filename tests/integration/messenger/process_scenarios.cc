@@ -12,6 +12,7 @@
 
 #include "common/assert.h"
 #include "seqlink/messenger.h"
+#include "support/messenger/has_thread.h"
 #include "support/messenger/wait_until.h"
 
 namespace seqlink::test {
@@ -106,14 +107,6 @@ void exit_during_reconnects() {
     }
   }).detach();
   SEQLINK_ASSERT(wait_until([] { return pair->session.get_status().connection.connection_count > 2; }));
-}
-
-bool has_thread(std::string_view name) {
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    if (std::string task_name; std::ifstream(task.path() / "comm") >> task_name && task_name == name)
-      return true;
-  }
-  return false;
 }
 
 // ThreadSanitizer fails the exit if a thread has ended, and is neither joined nor detached.

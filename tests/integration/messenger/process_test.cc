@@ -2,20 +2,14 @@
 #include <future>
 
 #include "build_paths.h"
-#include "common/file.h"
 #include "integration/messenger/fixture.h"
 #include "support/messenger/forked_child.h"
+#include "support/messenger/has_thread.h"
 
 namespace seqlink::test {
 namespace {
 
 using ForkTest = MessengerTest;
-
-bool has_thread(const std::string& name) {
-  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"), [&](const auto& entry) {
-    return read_file(entry.path() / "comm").value_or("") == name + '\n';
-  });
-}
 
 TEST_F(ForkTest, ChildHoldsNoDescriptorAndCannotAffectTheParent) {
   const auto initial_descriptors = list_descriptor_targets();
@@ -58,7 +52,7 @@ TEST_F(ForkTest, ChildHoldsNoDescriptorAndCannotAffectTheParent) {
   for (const int index : {1, 2}) {
     ASSERT_TRUE(wait_until([&] { return exists(make_config(index).data_directory / "peer-incarnations"); }));
   }
-  ASSERT_TRUE(wait_until([] { return !has_thread("seqlink-store"); }));
+  ASSERT_TRUE(wait_until([] { return !has_thread("seqlink-store") && !has_thread("seqlink-peers"); }));
 
   // Other threads hold the library's mutexes during some of the forks.
   BackgroundSender background_sender(session, 1);
