@@ -137,6 +137,19 @@ PathFlags PeerObserver::find_faults(const PeerState& peer, const PathHistory& hi
   return flags;
 }
 
+// A new connection can pass a small message, which restarts transmit_stall while the large ones stay stuck.
+// The report lasts until that timer can have expired again. The limit keeps a hung worker from staying down.
+void PeerObserver::keep_no_progress_report(PeerState& peer, TimePoint now) const {
+  const Duration timeout = map_.get_settings().progress_timeout;
+  if ((peer.flags & map::kNoProgress) != 0) {
+    peer.no_progress_time = now;
+  } else if (peer.entry->state == DaemonState::down && peer.entry->cause == StateCause::no_progress &&
+             peer.session->unconfirmed_age >= timeout &&
+             now - peer.no_progress_time < timeout + 2 * map::kHeardThreshold) {
+    peer.flags |= map::kNoProgress;
+  }
+}
+
 void PeerObserver::record_confirmations(PeerState& peer, TimePoint now) {
   const SessionStatus& session = *peer.session;
   const auto take_increase = [](std::int64_t& total, std::uint64_t accepted, std::uint64_t queued) {
@@ -191,6 +204,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
 
     peer.refusals.record_session(session, now);
     peer.flags = find_faults(peer, history, now);
+    keep_no_progress_report(peer, now);
     record_confirmations(peer, now);
     if (peer.flags == 0 && now - peer.confirmation_time < map::kHeardThreshold &&
         (peer.is_selected || ++confirming_count <= map::kObservedPeerCount)) {

@@ -82,6 +82,7 @@ class PeerObserver {
     std::int64_t confirmed_messages = 0;
     std::int64_t confirmed_bytes = 0;
     TimePoint confirmation_time;  // When it last confirmed messages of several packets.
+    TimePoint no_progress_time;   // When it last was measured as kNoProgress.
     RefusalTracker refusals;
   };
 
@@ -91,6 +92,7 @@ class PeerObserver {
   [[nodiscard]] map::PathFlags find_faults(const PeerState& peer, const PathHistory& history,
                                            TimePoint now) const;
   [[nodiscard]] Duration get_slow_timeout() const;
+  void keep_no_progress_report(PeerState& peer, TimePoint now) const;
   static void record_confirmations(PeerState& peer, TimePoint now);
   [[nodiscard]] bool is_missing_most_hosts() const;
   void report_congested_paths_as_slow(TimePoint now);

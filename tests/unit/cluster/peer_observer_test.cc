@@ -70,6 +70,43 @@ TEST(PeerObserverTest, SessionsThatNoSampleSeesMakeAPathSlowOnlyIfTheirConfirmat
   }
 }
 
+// Returns for how long a peer that is down for no_progress is still reported after a reconnect has let a small
+// message through. The oldest message has then waited for `unconfirmed_age`.
+Duration measure_no_progress_report(Duration unconfirmed_age) {
+  map::DaemonMap daemon_map;
+  map::proto::MapUpdate update;
+  update.set_epoch(1);
+  update.add_records(map::encode_record({{.name = "daemon.0",
+                                          .host = "host.0",
+                                          .address = {"192.0.2.1", 7000},
+                                          .incarnation = {1},
+                                          .state = DaemonState::down,
+                                          .cause = StateCause::no_progress,
+                                          .state_epoch = {1}},
+                                         1,
+                                         MapEpoch{1}}));
+  EXPECT_TRUE(daemon_map.apply_update(update));
+  PeerObserver observer(daemon_map, {.name = "daemon.9", .host = "host.9"}, 10s);
+  SessionStatus session{.peer_name = "daemon.0",
+                        .connection = {.connection_count = 1},
+                        .transmit_stall = 8s,
+                        .unconfirmed_age = unconfirmed_age};
+  const TimePoint start_time = TimePoint() + 1h;
+  for (Duration elapsed{};; elapsed += 1s, session.transmit_stall = {}) {
+    std::ignore = observer.measure_paths({session}, {}, start_time + elapsed);
+    map::proto::DaemonStatus status;
+    observer.add_reports(status, start_time + elapsed);
+    map::PathFlags all_flags = 0;
+    map::visit_path_reports(status, [&](std::uint64_t, map::PathFlags flags) { all_flags |= flags; });
+    if ((all_flags & map::kNoProgress) == 0 || elapsed >= 1min) return elapsed;
+  }
+}
+
+TEST(PeerObserverTest, ReportOfNoProgressOutlastsAReconnectWhileOldMessagesWait) {
+  EXPECT_EQ(measure_no_progress_report(0s), 1s);
+  EXPECT_EQ(measure_no_progress_report(9s), 11s);
+}
+
 // Returns whether the path is slow after a session has been closed every 3 s, and each probe has had
 // `result`.
 bool is_slow_after_closes(const SessionStatus& session, ProbeResult result) {
