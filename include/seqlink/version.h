@@ -5,6 +5,6 @@
 
 namespace seqlink {
 
-inline constexpr std::string_view kVersion = "0.5.0";
+inline constexpr std::string_view kVersion = "0.5.1";
 
 }  // namespace seqlink

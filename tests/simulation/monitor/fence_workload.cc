@@ -36,7 +36,9 @@ void FenceWorkload::submit_requests(Cluster& cluster, std::uint64_t commit_versi
   std::uint64_t number = random.draw_chance(200)
                              ? 1 + random.draw_below(static_cast<std::uint32_t>(client_number_))
                              : client_number_;
-  const std::optional<std::uint64_t> removed_number = choose_removed_client(cluster);
+  std::optional<std::uint64_t> removed_number = choose_removed_client(cluster);
+  // The other half can come from fenced clients, whose entries a new leader must have.
+  if (removed_number && random.draw_chance(500)) removed_number.reset();
   number = removed_number.value_or(number);
   const bool is_fence = !fence_versions_.contains(number) && random.draw_chance(300);
   const bool is_removal = removed_number && !confirmed_removals_.contains(number);

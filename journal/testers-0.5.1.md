@@ -1,0 +1,55 @@
+# The testers of 0.5.1
+
+All testers were models that had not written the code under test. They shared one busy machine, and used the unchanged programs as separate processes.
+
+## On release 0.5.0
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| The recorded history, now with packet delay and recoveries that lose writes | 708, 709, 710, 718 | 17 runs of 1.2 to 1.6 million assertions; 24 forced recoveries, of which 13 lost writes |
+| Clients and connectors | 711, 715, 716, 717 | 11 clients through 85 faults and changes; 8,700 operations across 9 restores; 220,167 Python messages. The C API was only read |
+| The operator's tools | 707, 712, 714, 719 | 1,800 steps in 26 runs, without partitions; 8,684 writes against a model of the quotas |
+
+## On the fixes
+
+| Group | Regressions | Other finds | What held |
+| --- | --- | --- | --- |
+| Locks, clients and examples | 748, 753 | 749 | 55 faults of a minority with 7,180 acquisitions; 35,711 writes of the object store |
+| The monitors' service | 751, 752 | | 12 recorded runs, also beside 0.5.0; 401 unknown outcomes stayed final |
+| Disks and repair | 754, 758 | 755 | 406 runs of damage and advice; 171,278 writes beside live repairs; 50 of 51 scripts, and a port of the other |
+| The messenger | 756, 757, 759 | | 79 earlier scripts; 26,821 deliveries under tenants' limits. The fixes of 629, 668 to 670, 677 to 681, 707 to 709, 715 and 720 were only read |
+| Verdicts | 760, 761, 762 | 766 | Zone cuts, mixed releases, and 17 overloads without a false stall |
+
+No find of this second pass lost data. **Twelve of the fifteen were caused by a fix.** The fixes of these finds have had no tester.
+
+## Their review of changed tests
+
+The other changed tests are as strict as before, or stricter.
+
+| Test | Finding | State |
+| --- | --- | --- |
+| The simulator's `fence` subject | No fenced client wrote while two monitors led | Half of those requests are again of any client |
+| `RevocationStopsQueuedMessagesUntilThePeerHasANewKey` | Lost its check of `Session::is_fenced` | See bug 753's commits |
+| The cluster simulator | `has_monitor_contact` ignores one-way contact, which alone makes seed 8007542 pass (bug 724). A pending probe that will fail counts as evidence | Open |
+| `check_link_that_carries_part_of_its_load` | Runs with admission again, but without its bound of 25 s | Open |
+| Three failover tests of `seqlink bench` | Stricter than in 0.5.0, but after 5 retries any number of refusals passes | Open |
+| `ForkTest.ChildHoldsNoDescriptorAndCannotAffectTheParent` | Waits for the write of the peers' incarnations, whose descriptors a child can inherit | Open |
+| `ChildHandlerFollowsOneThatWasRegisteredAfterALogCall` | Has another trigger | Open |
+| `DaemonThatLacksTheRemoval...`, `PeersIncarnationIsStoredBefore...` | Omit their main assertion on a slow machine | Open |
+| `test_last_copies.py` | No longer covers the deletion of an archived store | Open |
+
+Three outside scripts of offline exports (006 to 008) now need `--uncommitted include`. The outside history check must allow a gap in the event numbers at a recovery or a restore, and should then also require each event of an earlier list.
+
+## Untried leads
+
+- A monitor that knows a revocation only from a peer loses it at a restart (bug 744), so a forced recovery from it may undo the revocation.
+- A `daemon remove` in the epoch that a recovery renumbers may be missing from the map's history. `make_restored_map` keeps `is_slow` on retired daemons.
+- A write that has passed its trial is proposed although its session has ended. Staged writes advance only while no change of the policy is pending.
+- A disk of format 6 that has lost its log's end at the first start of this release takes its member list from the prefix. Real disks of 0.1.0 to 0.3.0 have not met bug 731's check, apart from the fixtures.
+- A hung configuration directory blocks a monitor's stop. Release 0.5.0 restores a backup of this release with exit status 0, and its monitor then refuses to start.
+- A late heartbeat can count as a follower's catch-up (bug 715). Each client that waits for a future epoch connects to every monitor, which is not measured for 30,000.
+- `dial_now` with a resumption secret ignores a retry delay. Two wiped servers whose clocks are behind can stay refused by a third that has stored their incarnations.
+- With 3,000 watches above a lowered `--max-watches`, changes arrive up to 59 s late.
+- Concurrent `cluster renew`, `issue` and `set-address` take no lock. The list of revocations has a size limit and no removal.
+- A client ignores `metrics_address`. `write_backup` under a message limit of 64 KiB names the wrong cause.
+- A slow worker is hidden by calls that its daemon answers inline, in both releases.
