@@ -70,8 +70,8 @@ TEST(PeerObserverTest, SessionsThatNoSampleSeesMakeAPathSlowOnlyIfTheirConfirmat
   }
 }
 
-// Returns for how long a peer that is down for no_progress is still reported after a reconnect has let a small
-// message through. The oldest message has then waited for `unconfirmed_age`.
+// Returns for how long a peer that is down for no_progress is still reported after a reconnect has let a
+// small message through. The oldest message has then waited for `unconfirmed_age`.
 Duration measure_no_progress_report(Duration unconfirmed_age) {
   map::DaemonMap daemon_map;
   map::proto::MapUpdate update;
