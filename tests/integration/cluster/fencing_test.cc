@@ -361,6 +361,27 @@ TEST_F(FencingTest, RevocationStopsQueuedMessagesUntilThePeerHasANewKey) {
   EXPECT_THAT(daemon.copy_list(&Daemon::payloads), ElementsAre("first", "queued"));
 }
 
+TEST_F(FencingTest, SessionIsFencedAndHasNoQueuedMessageAfterARevocation) {
+  Daemon& daemon = start_daemon(0);
+  const auto client = start_client();
+  const Session session = open_session(client->get_messenger());
+  ASSERT_TRUE(session.send({.payload = Payload::copy_from("first")}));
+  ASSERT_TRUE(session.flush(kTimeout));
+  const Session accepted_session = daemon.copy_list(&Daemon::sessions).back();
+  accepted_session.pause_delivery(0);
+  ASSERT_TRUE(session.send({.payload = Payload::copy_from("queued")}));
+  wait_until("the queued message", [&] { return accepted_session.get_status().inbox_bytes > 0; });
+  ASSERT_FALSE(accepted_session.is_fenced());
+
+  unwrap_result(
+      get_client().revoke_certificate({client->get_messenger().list_certificates()[0].key_fingerprint}));
+  wait_until("the revocation", [&] { return accepted_session.is_fenced(); });
+  accepted_session.resume_delivery(0);
+  EXPECT_EQ(accepted_session.get_status().inbox_bytes, 0U);
+  EXPECT_THAT(daemon.copy_list(&Daemon::payloads), ElementsAre("first"));
+  EXPECT_TRUE(accepted_session.is_fenced());
+}
+
 TEST_F(FencingTest, MessageThatAWorkerDropsAfterARevocationIsNeverConfirmed) {
   Daemon& daemon = start_daemon(0);
   const auto client = start_client();
