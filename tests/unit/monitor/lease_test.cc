@@ -1,4 +1,6 @@
 // The limits of leases in the state machine, and the leader's timers. The simulator checks their semantics.
+#include <gtest/gtest-spi.h>
+
 #include "monitor/offline/backup.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -100,6 +102,22 @@ TEST(LeaseTableTest, PauseOfTheLeaderExpiresNoLease) {
   for (int step = 1; step < 1s / LeaseTable::kMaxClockStep; ++step, now += LeaseTable::kMaxClockStep)
     EXPECT_THAT(table.take_expired_leases(now, 1), ElementsAre());
   EXPECT_THAT(table.take_expired_leases(now, 1), ElementsAre(LeaseId{1}));
+}
+
+// Known issue: after a restart of all monitors, the timers run while the holders wait for their handshakes.
+TEST(LeaseTableTest, NoLeaseExpiresWhileTheHoldersReconnectForLongerThanTheTtl) {
+  constexpr std::uint64_t kLeaseCount = 200;
+  LeaseTable table;
+  TimePoint now{1h};
+  for (std::uint64_t id = 1; id <= kLeaseCount; ++id)
+    table.apply_changes({{LeaseId{id}, LeaseRecord{"client.0", 1000}}}, now);
+  table.restart_timers(now);
+  for (std::uint64_t connected_count = 1; connected_count <= kLeaseCount; ++connected_count) {
+    now += 10ms;
+    for (std::uint64_t id = 1; id <= connected_count; ++id) table.extend_lease({id}, "client.0", now);
+    std::ignore = table.take_expired_leases(now, kLeaseCount);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(table.get_expiry_count(), 0), "get_expiry_count");
 }
 
 TEST(LeaseTableTest, PagesListEachAccessibleLeaseOnce) {
