@@ -10,6 +10,7 @@ The client needs about a second to leave its monitor: a probe's timeout, a hands
 
 A renewal without a response after an eighth of the TTL also goes to the last known leader, and after each further eighth through another monitor.
 These requests need no probe. They carry the client's write position instead, as a follower's read does.
+[Bug 753](bug-753-hedged-renewals-start-handshake-storm.md) has since changed when a client dials.
 
 | Option (argued) | Outcome |
 | --- | --- |

@@ -320,6 +320,7 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   if (!pending.is_cancellation)
     pending.awaited_count = abandoned_writes_.get_awaited_count(pending.request, get_first_pending_number());
   if (pending.request.has_find_leader()) ++watch_count_report_count_;
+  if (pending.request.has_renew_lease()) ++renewal_count_;
   if (pending.request.has_watch()) {
     ++watch_count_;
   } else {
@@ -648,6 +649,21 @@ Duration RequestRouter::get_search_delay(TimePoint now) const {
                               kSelectorTimeouts.retry_delay, kMaxSearchDelay);
 }
 
+TimePoint RequestRouter::choose_tick_time(TimePoint now) const {
+  if (has_only_sent_watches()) return now + kProbeInterval;
+  // While the leader is slow, all holders of leases wait. Their ticks would take the CPU time that it needs.
+  const bool awaits_only_renewals =
+      watch_count_ + renewal_count_ == leader_requests_.size() &&
+      (renewal_count_ > 0 || !direct_requests_.empty()) && unsent_numbers_.empty() &&
+      monitors_.at(selector_.get_target()).is_connected &&
+      std::ranges::all_of(direct_requests_,
+                          [](const auto& entry) { return entry.second.request.has_renew_lease(); });
+  if (!awaits_only_renewals) return now + kTickInterval;
+  if (leader_requests_.empty()) return now + kProbeInterval;
+  return std::clamp(std::min(next_probe_time_, selector_.get_next_deadline().value_or(TimePoint::max())),
+                    now + kTickInterval, now + kProbeInterval);
+}
+
 void RequestRouter::advance_requests() {
   if (leader_requests_.empty() && direct_requests_.empty()) return;
   const TimePoint now = Clock::now();
@@ -678,7 +694,7 @@ void RequestRouter::advance_requests() {
     send_unsent_requests(now);
     if (start_cancellations(now)) send_unsent_requests(now);
   }
-  const TimePoint tick_time = now + (has_only_sent_watches() ? kProbeInterval : kTickInterval);
+  const TimePoint tick_time = choose_tick_time(now);
   if (tick_time >= next_tick_time_) return;
   next_tick_time_ = tick_time;
   messenger_->schedule_task(tick_time, [this, tick_time] { run_locked([&] { handle_tick(tick_time); }); });
@@ -821,6 +837,7 @@ void RequestRouter::complete_request(std::uint64_t number, Result<proto::Respons
   deadlines_.erase({pending.deadline, number});
   if (pending.request.has_watch() && pending.monitor_name.empty()) --watch_count_;
   if (pending.request.has_find_leader() && pending.monitor_name.empty()) --watch_count_report_count_;
+  if (pending.request.has_renew_lease() && pending.monitor_name.empty()) --renewal_count_;
   release_window_slot(pending);
   pending_bytes_ -= pending.size_bytes;
   finished_requests_.emplace_back(std::move(pending.completion), std::move(result));

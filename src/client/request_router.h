@@ -84,7 +84,7 @@ class RequestRouter {
   // Sends a read to all monitors. `completion` gets the first response, or `error` if all fail.
   void send_to_followers(proto::Request request, Error error, Completion completion);
 
-  // Like send_to_leader. After each `hedge_interval` without a response, it also tries another monitor.
+  // Like send_to_leader. After each `hedge_interval` without a response, it also tries other routes.
   void send_renewal(proto::Request request, TimePoint deadline, Duration hedge_interval,
                     Completion completion);
   // Sends a lease's revocation in the background.
@@ -212,12 +212,15 @@ class RequestRouter {
   // Leases (request_router_leases.cc).
   void schedule_hedged_renewal(const std::shared_ptr<Renewal>& renewal);
   void send_hedged_renewal(const std::shared_ptr<Renewal>& renewal);
+  // Those with a session, and at most one to dial, unless a faulty minority cannot include all of the former.
+  [[nodiscard]] std::vector<std::string> choose_hedge_monitors(Renewal& renewal);
 
   [[nodiscard]] std::size_t get_max_store_bytes(Channel channel) const;
   [[nodiscard]] bool has_only_sent_watches() const;
   [[nodiscard]] Duration get_probe_interval() const;
   // Between two attempts to find a leader.
   [[nodiscard]] Duration get_search_delay(TimePoint now) const;
+  [[nodiscard]] TimePoint choose_tick_time(TimePoint now) const;
   void add_request(PendingRequest&& pending);
   void advance_requests();
   void send_probe(const std::string& name, TimePoint now);
@@ -254,6 +257,7 @@ class RequestRouter {
   bool is_target_leader_ = false;
   std::string last_leader_name_;  // The latest that a monitor has named or served for.
   std::map<std::string, std::size_t> hedged_renewal_counts_;  // The pending ones, by monitor.
+  TimePoint hedge_dial_time_;                                 // Of the last dial for a renewal.
   std::size_t pending_revocation_count_ = 0;
   TimePoint last_revocation_time_;
   std::condition_variable has_revocation_ended_;
@@ -299,6 +303,7 @@ class RequestRouter {
   std::map<std::uint64_t, std::string> deferred_failures_;
   std::size_t watch_count_ = 0;
   std::size_t watch_count_report_count_ = 0;
+  std::size_t renewal_count_ = 0;  // In leader_requests_.
   std::size_t pending_bytes_ = 0;
   std::vector<std::pair<Completion, Result<proto::Response>>> finished_requests_;
   std::unique_ptr<Messenger> messenger_;

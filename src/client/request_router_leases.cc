@@ -4,6 +4,11 @@
 // keep running meanwhile. So a renewal that is late is also sent on other routes, which need no probe. That
 // is safe, because only the leader confirms a renewal, after a read index, and a duplicate has no further
 // effect.
+//
+// A slow leader or a shortage of CPU time makes the renewals of all clients late at once, and handshakes
+// would delay them further. So a late renewal uses the sessions that exist, and dials early only if no
+// monitor's kernel acknowledges it. The leader covers the wait for a follower that is paused or cut from it:
+// see ClientService::revoke_expired_leases.
 #include "client/request_router.h"
 #include "seqlink/send_batch.h"
 
@@ -12,6 +17,9 @@ namespace {
 
 // Bounds what a client adds to an overload. It is for each monitor, so that a silent one blocks no other.
 constexpr std::size_t kMaxHedgedRenewalCount = 256;
+// After this many hedges and this delay, a client dials although its monitors are reachable.
+constexpr int kMinHedgeCountForDial = 3;
+constexpr Duration kMinDialDelay = std::chrono::milliseconds(500);
 
 bool is_renewal_verdict(const Result<proto::Response>& response) {
   return response || response.error().code == ErrorCode::not_found ||
@@ -30,8 +38,11 @@ struct RequestRouter::Renewal {
   const Duration hedge_interval;
   const Completion completion;
   std::atomic<bool> is_complete = false;
-  // The monitor and the leader of each hedged request. Guarded by the router's mutex.
-  std::set<std::pair<std::string, std::string>> used_routes;
+  // The router's mutex guards the rest.
+  int hedge_count = 0;
+  std::set<std::pair<std::string, std::string>> used_routes;  // The monitor and the leader of each request.
+  std::map<std::string, std::uint64_t>
+      initial_byte_counts;  // By monitor: transferred_bytes before its first one.
 };
 
 void RequestRouter::send_renewal(proto::Request request, TimePoint deadline, Duration hedge_interval,
@@ -48,38 +59,73 @@ void RequestRouter::schedule_hedged_renewal(const std::shared_ptr<Renewal>& rene
   });
 }
 
-// It tries the leader itself first, and then each other monitor as a forwarder. The target comes last.
+std::vector<std::string> RequestRouter::choose_hedge_monitors(Renewal& renewal) {
+  std::vector<std::string> names = directory_.list_monitor_names();
+  const std::size_t max_fault_count = std::max<std::size_t>((names.size() - 1) / 2, 1);
+  // It dials the leader first. The clients of a failed leader must not all choose the same follower.
+  std::ranges::rotate(names, names.begin() + static_cast<unsigned char>(client_id_[3]) % std::ssize(names));
+  std::ranges::stable_partition(names, [&](const auto& name) { return name == last_leader_name_; });
+  std::erase_if(names, [&](const std::string& name) { return directory_.find_conflict(name); });
+
+  std::vector<std::string> chosen_names;
+  bool may_be_reachable = false;
+  for (const std::string& name : names) {
+    const Session& session = monitors_.at(name).session;
+    if (!session) continue;
+    chosen_names.push_back(name);
+    const std::uint64_t byte_count = session.get_status().transferred_bytes;
+    const auto [initial, is_new] = renewal.initial_byte_counts.try_emplace(name, byte_count);
+    may_be_reachable = may_be_reachable || is_new || byte_count > initial->second;
+  }
+  ++renewal.hedge_count;
+  const bool needs_dial =
+      !may_be_reachable || (renewal.hedge_count >= kMinHedgeCountForDial &&
+                            renewal.hedge_count * renewal.hedge_interval >= kMinDialDelay);
+  // The dials that a faulty minority can need start within two intervals, and as far apart as that allows.
+  const Duration dial_interval = 2 * renewal.hedge_interval /
+                                 std::max<Duration::rep>(static_cast<Duration::rep>(max_fault_count) - 1, 1);
+  const auto next =
+      std::ranges::find_if(names, [&](const auto& name) { return !monitors_.at(name).session; });
+  if (needs_dial && next != names.end() && chosen_names.size() <= max_fault_count &&
+      Clock::now() - hedge_dial_time_ >= dial_interval) {
+    hedge_dial_time_ = Clock::now();
+    renewal.initial_byte_counts[*next] = 0;
+    chosen_names.push_back(*next);
+  }
+  return chosen_names;
+}
+
 void RequestRouter::send_hedged_renewal(const std::shared_ptr<Renewal>& renewal) {
-  schedule_hedged_renewal(renewal);
-  proto::Request request = renewal->request;
-  // In place of the probe, this keeps a cluster that has lost a write of this client from answering.
-  request.mutable_local_read();
   std::vector<std::string> names;
+  std::string leader_name;
   {
     const std::lock_guard lock(mutex_);
-    names = directory_.list_monitor_names();
-    // The target has the first request, and the clients of a failed monitor must not all choose the same one.
-    std::ranges::rotate(names, names.begin() + static_cast<unsigned char>(client_id_[3]) % std::ssize(names));
-    std::ranges::stable_partition(names, [&](const auto& name) { return name == last_leader_name_; });
-    std::ranges::stable_partition(names, [&](const auto& name) { return name != selector_.get_target(); });
-    std::erase_if(names, [&](const std::string& name) {
-      return directory_.find_conflict(name) || renewal->used_routes.contains({name, last_leader_name_}) ||
-             hedged_renewal_counts_[name] >= kMaxHedgedRenewalCount;
-    });
-    if (names.empty()) return;
-    ++hedged_renewal_counts_[names.front()];
-    renewal->used_routes.emplace(names.front(), last_leader_name_);
-    if (names.front() != last_leader_name_) request.set_unreachable_leader(last_leader_name_);
+    leader_name = last_leader_name_;
+    for (std::string& name : choose_hedge_monitors(*renewal)) {
+      std::size_t& pending_count = hedged_renewal_counts_[name];
+      if (pending_count >= kMaxHedgedRenewalCount || !renewal->used_routes.emplace(name, leader_name).second)
+        continue;
+      ++pending_count;
+      names.push_back(std::move(name));
+    }
   }
-  send_to_monitor(names.front(), std::move(request),
-                  std::min(renewal->deadline - Clock::now(), options_.request_timeout),
-                  [this, renewal, name = names.front()](Result<proto::Response>&& response) {
-                    {
-                      const std::lock_guard lock(mutex_);
-                      --hedged_renewal_counts_[name];
-                    }
-                    if (is_renewal_verdict(response)) renewal->complete_once(std::move(response));
-                  });
+  for (const std::string& name : names) {
+    proto::Request request = renewal->request;
+    // In place of the probe, this keeps a cluster that has lost a write of this client from answering.
+    request.mutable_local_read();
+    if (name != leader_name) request.set_unreachable_leader(leader_name);
+    send_to_monitor(name, std::move(request),
+                    std::min(renewal->deadline - Clock::now(), options_.request_timeout),
+                    [this, renewal, name](Result<proto::Response>&& response) {
+                      {
+                        const std::lock_guard lock(mutex_);
+                        --hedged_renewal_counts_[name];
+                      }
+                      if (is_renewal_verdict(response)) renewal->complete_once(std::move(response));
+                    });
+  }
+  // Last, so that each request has a full interval for its acknowledgement.
+  schedule_hedged_renewal(renewal);
 }
 
 void RequestRouter::send_revocation(proto::Request request) {

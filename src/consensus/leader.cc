@@ -136,8 +136,10 @@ bool Leader::has_quorum_contact(Duration timeout) const {
 std::vector<FollowerStatus> Leader::get_followers() const {
   std::vector<FollowerStatus> statuses;
   state_.for_each_peer([&](MonitorId peer) {
+    const Duration silence = state_.now - followers_.at(peer).contact_time;
     statuses.push_back({peer, get_match_index(peer), is_active(peer),
-                        has_lag_below(peer, state_.config.get_silence_timeout())});
+                        has_lag_below(peer, state_.config.get_silence_timeout()),
+                        is_active(peer) && silence >= state_.config.get_isolation_timeout()});
   });
   return statuses;
 }

@@ -127,6 +127,7 @@ struct FollowerStatus {
   LogIndex match_index;
   bool is_active = false;     // Answered after its recovery, within the silence timeout.
   bool is_caught_up = false;  // Has acknowledged all that was committed one silence timeout ago.
+  bool is_late = false;       // Is active, but has not answered within the isolation timeout.
 };
 
 class Replica {

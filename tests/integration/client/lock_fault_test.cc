@@ -241,6 +241,29 @@ TEST_F(LockFaultTest, RenewalNeedsNeitherAProbeNorTheClientsOwnMonitor) {
   EXPECT_EQ(unwrap_result(get_client().list_leases()).size(), 1);
 }
 
+TEST_F(LockFaultTest, LateRenewalDialsNoMonitorForAQuarterOfTheTtlWhileItsOwnIsReachable) {
+  start_cluster();
+  std::atomic<bool> is_home = false;
+  const auto drop_renewals = [&](const Request& request) {
+    if (request.has_transaction()) is_home = true;
+    return !request.has_renew_lease();
+  };
+  const MonitorProxy proxy(*this, "client.0", {.filter_request = drop_renewals});
+  constexpr Duration kTtl = 4s;
+  constexpr Duration kAge = kTtl / 3 + kTtl / 4;
+  // A client can also choose another monitor, or leave the proxy because load has delayed a probe.
+  wait_until("a lease that no other monitor has renewed", [&] {
+    const auto client = proxy.create_client();
+    is_home = false;
+    const Lease lease = unwrap_result(client->grant_lease(kTtl));
+    if (!is_home) return false;
+    std::this_thread::sleep_for(kAge);
+    return std::ranges::any_of(unwrap_result(get_client().list_leases()), [&](const LeaseInfo& info) {
+      return info.id == lease.get_id() && info.remaining_ttl < kTtl / 2;
+    });
+  });
+}
+
 TEST_F(LockFaultTest, ManyLeasesAreRenewedThroughFollowersWhileTheLeaderIsUnreachable) {
   start_cluster();
   for (std::string leader; (leader = wait_for_leader()) != "monitor.0"; start_process(leader))

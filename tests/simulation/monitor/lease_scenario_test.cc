@@ -52,6 +52,19 @@ TEST_F(LeaseScenarioTest, RenewedLeaseOutlivesLeadersAndThenExpiresOnTime) {
   verify_cluster();
 }
 
+TEST_F(LeaseScenarioTest, SilentFollowerDelaysExpiriesOnlyUntilTheSilenceTimeout) {
+  start_cluster();
+  grant_lease();
+  cluster->scheduler.run_for(300ms);
+  cluster->pause_monitor(ids[1]);
+  cluster->scheduler.run_for(1300ms);
+  EXPECT_TRUE(has_lease(ids[0]));
+  cluster->scheduler.run_for(300ms);
+  EXPECT_FALSE(has_lease(ids[0]));
+  cluster->resume_monitor(ids[1]);
+  verify_cluster();
+}
+
 TEST_F(LeaseScenarioTest, RenewalDuringTheExpiryIsNotConfirmed) {
   start_cluster();
   grant_lease();
