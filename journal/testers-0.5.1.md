@@ -28,8 +28,8 @@ The other changed tests are as strict as before, or stricter.
 
 | Test | Finding | State |
 | --- | --- | --- |
-| The simulator's `fence` subject | No fenced client wrote while two monitors led | Half of those requests are again of any client |
-| `RevocationStopsQueuedMessagesUntilThePeerHasANewKey` | Lost its check of `Session::is_fenced` | See bug 753's commits |
+| The simulator's `fence` subject | No fenced client wrote while two monitors led | Half of those requests are again of any client. Its three mutations fail at seeds 1, 20 and 38 |
+| `RevocationStopsQueuedMessagesUntilThePeerHasANewKey` | Lost its check of `Session::is_fenced` | `SessionIsFencedAndHasNoQueuedMessageAfterARevocation` has it |
 | The cluster simulator | `has_monitor_contact` ignores one-way contact, which alone makes seed 8007542 pass (bug 724). A pending probe that will fail counts as evidence | Open |
 | `check_link_that_carries_part_of_its_load` | Runs with admission again, but without its bound of 25 s | Open |
 | Three failover tests of `seqlink bench` | Stricter than in 0.5.0, but after 5 retries any number of refusals passes | Open |
