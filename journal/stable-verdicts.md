@@ -62,6 +62,9 @@ For a daemon that is down, only reported paths count again.
 The sweep also restarts the leader only from 12 s after the cut. Before the cut shows as `stalled`, the loss of its monitor can still flag a daemon whose paths to two hosts are cut.
 `DetectorKnownIssueTest.LossOfItsMonitorFlagsNoDaemonWithTwoNewlyCutPaths` shows that.
 
+After the fixes of bugs 750 and 761, 2 of 5,000 further seeds failed, with up to 24 hosts. Both fail without those fixes too, and are expected failures in `ConstantCutKnownIssueTest`.
+Seed 62143 is [bug 767](bug-767-down-witnesses-blame-a-zone.md). In seed 60675, a change of the leader flags a daemon whose cut paths have not made it `stalled`.
+
 ## Costs
 
 - A daemon that has had cut paths for a while and then fails can be flagged after 2.5 s, not 150 ms.

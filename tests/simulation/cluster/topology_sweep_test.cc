@@ -8,6 +8,7 @@
 // - No mark-down or flag ends, and nobody becomes stalled more than twice.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -224,9 +225,9 @@ TEST_P(TopologySweepTest, VerdictsAboutAConstantCutAreMinimalAndStable) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, TopologySweepTest, testing::Range<std::uint64_t>(0, kShardCount));
 
-std::optional<std::string> replay_seed(std::uint64_t seed) {
+std::optional<std::string> replay_seed(std::uint64_t seed, std::size_t max_host_count = 100) {
   Environment random(~seed);
-  const Topology topology = draw_topology(random, 100);
+  const Topology topology = draw_topology(random, max_host_count);
   return CutRun(seed, topology, draw_cut(random, topology)).run_cut();
 }
 
@@ -238,6 +239,16 @@ TEST(ConstantCutTest, ChangeOfTheLeaderFlagsNoDaemonForItsOldBadPaths) {
 // Each mark-down in the kept zone removes bad paths from the evidence for the flags.
 TEST(ConstantCutTest, FlagsOfAZoneOutlastAMarkDownInTheOtherZone) {
   for (const std::uint64_t seed : {21974, 31754}) EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
+}
+
+// The cut runs through a zone. Its daemons that are already down count as witnesses against another zone.
+TEST(ConstantCutKnownIssueTest, CutThroughAZoneMarksDownOnlyItsSmallerSide) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(62143, 24), std::nullopt), "5 of 10 daemons are unavailable");
+}
+
+// The daemon has cut paths, and is not stalled when the leader changes.
+TEST(ConstantCutKnownIssueTest, ChangeOfTheLeaderFlagsNoDaemonWhoseCutPathsCauseNoStall) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(60675, 24), std::nullopt), "healthy daemon.12 is flagged");
 }
 
 // Each host has one daemon.
