@@ -27,3 +27,16 @@ No run had a false mark-down. The only violations were 23,311 `slow_operation` i
 - One `zone-loss` run still has a false verdict, which is not diagnosed.
 
 The fixes of bugs 753 to 766 came later, and are not in these runs.
+
+## The monitors and locks
+
+cbf51342 and 7236cfbf ran alternately, three times each, on the same kind of machine. One run of 0.5.0 had much steal time (134 s), and is left out. It had 11,158 writes a second.
+
+| Measure | 0.5.0 | 7236cfbf |
+| --- | --- | --- |
+| Writes a second, 256 clients | 35,850; 34,047 | 34,546; 31,074; 33,387 |
+| Transactions a second | 32,240; 30,073 | 31,905; 29,600; 29,017 |
+| A free lock of 64 B, ms: C++; C; Python; the command | 3.9-4.2; 4.5-4.6; 4.1-4.2; 41-47 | 5.1-5.3; 6.1-7.2; 5.1-5.5; 43-50 |
+| The same with 64 KiB | 4.9; 5.4-5.7; 4.7-5.1; 43-46 | 6.9-8.1; 8.3-10.1; 7.0-7.9; 44-49 |
+
+Writes are 2 to 4% fewer in the two quiet pairs. The other rows of `measure_features.py` differ by less than their spread, except that reading 500 epochs of 64 KiB took 123 to 147 ms instead of 115 to 122 in the libraries.

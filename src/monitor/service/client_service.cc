@@ -362,13 +362,14 @@ void ClientService::revoke_expired_leases() {
   // Clients leave an isolated leader, so it receives no renewals.
   if (replica_.get_status().is_isolated) return;
   // The clients of a follower that has just become silent need about a second to find another route. The
-  // timers keep running, so that a follower that is late repeatedly cannot add up the delays.
+  // bound is for each lease, so that followers that are late in turns cannot add up the delays.
+  constexpr Duration kGracePeriod = std::chrono::milliseconds(1500);
   const TimePoint now = environment_.get_time();
   const bool has_late_follower =
       std::ranges::any_of(replica_.get_followers(now), &consensus::FollowerStatus::is_late);
   const std::size_t max_count = kMaxPendingExpiryCount - write_quota_.get_request_count(kExpiryClientName) -
                                 queue_quota_.get_request_count(kExpiryClientName);
-  for (const LeaseId id : leases_.take_expired_leases(now, has_late_follower ? 0 : max_count)) {
+  for (const LeaseId id : leases_.take_expired_leases(now, max_count, has_late_follower ? kGracePeriod : Duration{})) {
     while (expiry_client_id_.size() < client::kClientIdBytes)
       append_integer(expiry_client_id_, environment_.draw_random());
     Request request;

@@ -65,6 +65,23 @@ TEST_F(LeaseScenarioTest, SilentFollowerDelaysExpiriesOnlyUntilTheSilenceTimeout
   verify_cluster();
 }
 
+TEST_F(LeaseScenarioTest, FollowersThatStallInTurnsDoNotPreventAnExpiry) {
+  start_cluster();
+  cluster->pause_monitor(ids[1]);
+  cluster->scheduler.run_for(500ms);
+  grant_lease();
+  for (std::size_t turn = 0; turn < 6; ++turn) {
+    const MonitorId paused = ids[1 + (turn + 1) % 2];
+    cluster->pause_monitor(paused);
+    cluster->scheduler.run_for(500ms);
+    cluster->resume_monitor(ids[1 + turn % 2]);
+    cluster->scheduler.run_for(100ms);
+  }
+  EXPECT_FALSE(has_lease(ids[0]));
+  cluster->resume_monitor(ids[1]);
+  verify_cluster();
+}
+
 TEST_F(LeaseScenarioTest, RenewalDuringTheExpiryIsNotConfirmed) {
   start_cluster();
   grant_lease();
