@@ -1,6 +1,6 @@
 # Bug 769: `monitor recover` trusts a second store that is not yet verified
 
-**Open.** No fix has been tried, and it has no test yet.
+**Open.** No fix has been tried. Its expected failure is `ClusterStatusKnownIssueTest.AdvisesNoRecoveryBeforeOneOfTwoStoresIsVerified`.
 
 **Found by** the tester of the fix of bug 728. Of five monitors with trimmed logs, three were empty and two had a damaged record. `monitor recover` ran within a second of their start, exited with 0, and no leader was elected. Nothing was lost.
 

@@ -359,3 +359,6 @@ Both were reproduced on one machine first, with uneven packet rate limits.
 
 **The limit that remains:** a machine whose link carries less than its load has no capacity for a replay, and these machines have a few such links in every run. The library refuses that machine's excess, but
 does not get it reconnected within 10 s. No run has had 200 machines whose network carries `fleet.toml`, so whether seqlink would pass there is not known.
+
+Their figures, which the manual no longer has: `fleet.toml` delivered 1,441,000 messages a second at 65 µs each, with a p99 of 1.8 s between healthy daemons, 23% of `peak` refused, one false mark-down and 539 false verdicts.
+`fleet-failover.toml` had 1,559,000 at 61 µs, 0.76 s, 6.6% and 224. Plain TCP had 1,461,000 at 45 µs, 1.0 s and 22%. The next runs are in [time-table-fleet.md](time-table-fleet.md).

@@ -20,7 +20,10 @@ All testers were models that had not written the code under test. They shared on
 | The messenger | 756, 757, 759 | | 79 earlier scripts; 26,821 deliveries under tenants' limits. The fixes of 629, 668 to 670, 677 to 681, 707 to 709, 715 and 720 were only read |
 | Verdicts | 760, 761, 762 | 766 | Zone cuts, mixed releases, and 17 overloads without a false stall |
 
-No find of this second pass lost data. **Twelve of the fifteen were caused by a fix.** The fixes of these finds have had no tester.
+No find of this second pass lost data. **Twelve of the fifteen were caused by a fix.**
+
+A third pass, on the fixes of those finds, found the regression 768, and 769. Rival recoveries (16 runs), 53 runs with damaged disks, 47 with locks under faults and 44,176 transactions held.
+For 756, 757, 759 to 762 and 766 it only ran the existing scripts. The fixes of 750, 765 and 768, and the stall of a very slow daemon, have had no tester.
 
 ## Their review of changed tests
 
@@ -36,7 +39,8 @@ The other changed tests are as strict as before, or stricter.
 | `ForkTest.ChildHoldsNoDescriptorAndCannotAffectTheParent` | Waits for the write of the peers' incarnations, whose descriptors a child can inherit | Open |
 | `ChildHandlerFollowsOneThatWasRegisteredAfterALogCall` | Has another trigger | Open |
 | `DaemonThatLacksTheRemoval...`, `PeersIncarnationIsStoredBefore...` | Omit their main assertion on a slow machine | Open |
-| `test_last_copies.py` | No longer covers the deletion of an archived store | Open |
+| `test_last_copies.py` | No longer covers the deletion of an archived store, or the advice after an accepted recovery that cannot end | Open |
+| The monitor simulator | An unused disk of a replaced machine may abstain (bug 763). After a recovery that loses writes, a monitor that is added again never gets its former log (bug 764) | Accepted |
 
 Three outside scripts of offline exports (006 to 008) now need `--uncommitted include`. The outside history check must allow a gap in the event numbers at a recovery or a restore, and should then also require each event of an earlier list.
 

@@ -369,7 +369,8 @@ void ClientService::revoke_expired_leases() {
       std::ranges::any_of(replica_.get_followers(now), &consensus::FollowerStatus::is_late);
   const std::size_t max_count = kMaxPendingExpiryCount - write_quota_.get_request_count(kExpiryClientName) -
                                 queue_quota_.get_request_count(kExpiryClientName);
-  for (const LeaseId id : leases_.take_expired_leases(now, max_count, has_late_follower ? kGracePeriod : Duration{})) {
+  for (const LeaseId id :
+       leases_.take_expired_leases(now, max_count, has_late_follower ? kGracePeriod : Duration{})) {
     while (expiry_client_id_.size() < client::kClientIdBytes)
       append_integer(expiry_client_id_, environment_.draw_random());
     Request request;

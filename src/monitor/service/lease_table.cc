@@ -75,10 +75,12 @@ void LeaseTable::list_leases(LeaseId after_id, std::string_view certificate_name
   response.set_has_more(position != leases_.end());
 }
 
-std::vector<LeaseId> LeaseTable::take_expired_leases(TimePoint now, std::size_t max_count, Duration grace_period) {
+std::vector<LeaseId> LeaseTable::take_expired_leases(TimePoint now, std::size_t max_count,
+                                                     Duration grace_period) {
   advance_clock(now);
   std::vector<LeaseId> ids;
-  while (ids.size() < max_count && !deadlines_.empty() && deadlines_.begin()->first + grace_period <= elapsed_time_) {
+  while (ids.size() < max_count && !deadlines_.empty() &&
+         deadlines_.begin()->first + grace_period <= elapsed_time_) {
     const LeaseId id = ids.emplace_back(deadlines_.begin()->second);
     TimedLease& lease = leases_.at(id);
     if (!std::exchange(lease.has_expired, true)) ++expiry_count_;

@@ -38,9 +38,10 @@ class LeaseTable {
                                              client::proto::Response& response) const;
   void list_leases(LeaseId after_id, std::string_view certificate_name,
                    client::proto::Response& response) const;
-  // Call on each tick of a leader that a majority answers, and revoke the returned leases. It omits those that
-  // are due for less than `grace_period`.
-  [[nodiscard]] std::vector<LeaseId> take_expired_leases(TimePoint now, std::size_t max_count, Duration grace_period = {});
+  // Call on each tick of a leader that a majority answers, and revoke the returned leases. It omits those
+  // that are due for less than `grace_period`.
+  [[nodiscard]] std::vector<LeaseId> take_expired_leases(TimePoint now, std::size_t max_count,
+                                                         Duration grace_period = {});
 
   [[nodiscard]] std::size_t get_lease_count() const { return leases_.size(); }
   // 0 for an unknown lease.

@@ -1,6 +1,7 @@
 #include "cli/cluster_status.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace seqlink::cli {
 namespace {
@@ -64,6 +65,21 @@ TEST(ClusterStatusTest, AdvisesNoRecoveryBeforeTheOnlyStoreIsVerified) {
   EXPECT_THAT(format_status({source, empty}), HasSubstr("still verifying"));
   source.is_disk_unverified = false;
   EXPECT_THAT(format_status({source, empty}), HasSubstr("monitor recover --yes"));
+}
+
+TEST(ClusterStatusKnownIssueTest, AdvisesNoRecoveryBeforeOneOfTwoStoresIsVerified) {
+  MonitorStatus empty{.name = "monitor.2", .state = "recovering", .waiting_for = {"monitor.3"}};
+  empty.max_feature_version = 2;
+  MonitorStatus source = empty;
+  source.name = "monitor.0";
+  source.is_disk_initialized = source.is_disk_unverified = true;
+  source.last_log_index = source.applied_index = 2;
+  source.log_base_index = 1;
+  MonitorStatus peer = source;
+  peer.name = "monitor.1";
+  const bool advises_recovery =
+      format_status({source, peer, empty}).find("recover --yes") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(advises_recovery), "advises_recovery");
 }
 
 TEST(ClusterStatusTest, AdvisesNoReinstateWhileADamagedStoreAppliesTheLog) {
