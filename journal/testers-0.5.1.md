@@ -57,3 +57,10 @@ Three outside scripts of offline exports (006 to 008) now need `--uncommitted in
 - Concurrent `cluster renew`, `issue` and `set-address` take no lock. The list of revocations has a size limit and no removal.
 - A client ignores `metrics_address`. `write_backup` under a message limit of 64 KiB names the wrong cause.
 - A slow worker is hidden by calls that its daemon answers inline, in both releases.
+- Bug 753's fix has not met network delay. With three monitors, a client that is cut from the two with which it has sessions dials no third for a late renewal.
+- A verification that keeps failing with another error than damage blocks `monitor recover`.
+
+## The testers' scripts on da82dc41
+
+135 of 140 pass: those of bugs 600 to 689, 696 to 699 and 707 to 769. The script of 768 passes with its fix, which came next. 657 expects the behavior that the headers had wrongly described.
+The second script of 718, and 769, are open. 687 is open too, and its script needs more CPUs than the run gave it. The 66 new CTest entries with real processes at 28236784 passed 20 times each, 60 at a time on 20 cores.
