@@ -8,6 +8,7 @@
 #include <charconv>
 #include <future>
 
+#include "common/allocation.h"
 #include "common/incarnation.h"
 #include "common/log.h"
 #include "common/result.h"
@@ -60,7 +61,9 @@ Result<IncarnationFile> IncarnationFile::open(const std::filesystem::path& direc
     return make_error(ErrorCode::already_exists,
                       fmt::format("data_directory {} is locked by another process", directory.string()));
   }
-  file.path_ = std::filesystem::absolute(directory / "incarnation", error);
+  file.path_ = directory / "incarnation";
+  if (!directory.is_absolute())
+    file.path_ = retry_allocation([&] { return std::filesystem::current_path(error); }) / file.path_;
   if (error) return make_system_error("resolve data_directory " + directory.string(), error.value());
   const auto stored = read_incarnation(file.path_);
   SEQLINK_RETURN_IF_ERROR(stored);
