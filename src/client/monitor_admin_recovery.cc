@@ -22,9 +22,9 @@ using std::chrono::microseconds;
 
 constexpr auto kPollInterval = std::chrono::milliseconds(50);
 
-Result<Response> call_monitor(client::RequestRouter& router, const std::string& name, Request request,
-                              TimePoint deadline) {
-  return client::wait_for_call<Response>([&](auto done) {
+std::future<Result<Response>> start_monitor_call(client::RequestRouter& router, const std::string& name,
+                                                 Request request, TimePoint deadline) {
+  return client::start_call<Response>([&](auto done) {
     router.send_to_monitor(name, std::move(request), deadline - Clock::now(), std::move(done));
   });
 }
@@ -33,18 +33,16 @@ Result<client::proto::MonitorStatus> query_status(client::RequestRouter& router,
                                                   TimePoint deadline) {
   Request request;
   request.mutable_get_status();
-  return call_monitor(router, name, std::move(request), deadline).map([](const Response& response) {
-    return response.status();
-  });
+  return start_monitor_call(router, name, std::move(request), deadline)
+      .get()
+      .map([](const Response& response) { return response.status(); });
 }
 
-Result<std::string> call_membership(client::RequestRouter& router, const std::string& name,
-                                    const MembershipRequest& request, TimePoint deadline) {
+std::future<Result<Response>> start_membership_call(client::RequestRouter& router, const std::string& name,
+                                                    const MembershipRequest& request, TimePoint deadline) {
   Request envelope;
   envelope.set_membership(request.SerializeAsString());
-  return call_monitor(router, name, std::move(envelope), deadline).map([](const Response& response) {
-    return response.membership();
-  });
+  return start_monitor_call(router, name, std::move(envelope), deadline);
 }
 
 // Changes nothing on the monitors.
@@ -59,11 +57,14 @@ Result<std::map<std::string, MembershipRequest>> prepare_requests(client::Reques
   shared_scope.set_history_id(std::uniform_int_distribution<std::uint64_t>(1)(random_device));
   MembershipRequest::Operation operation = MembershipRequest::RECOVER;
   std::map<std::string, MembershipRequest> requests;
-  for (const std::string& name : names) {
-    const Result<std::string> reply = call_membership(router, name, query, deadline);
+  // In parallel, because each monitor can wait for a member that does not answer.
+  std::map<std::string, std::future<Result<Response>>> replies;
+  for (const std::string& name : names) replies[name] = start_membership_call(router, name, query, deadline);
+  for (auto& [name, future] : replies) {
+    const Result<Response> reply = future.get();
     SEQLINK_RETURN_IF_ERROR(reply);
     client::proto::RecoveryOutlook outlook;
-    if (!outlook.ParseFromString(*reply))
+    if (!outlook.ParseFromString(reply->membership()))
       return make_error(ErrorCode::protocol_error,
                         fmt::format("the recovery outlook of {} is malformed", name));
     shared_scope.set_highest_term(std::max(shared_scope.highest_term(), outlook.highest_term()));
@@ -99,6 +100,7 @@ Result<void> wait_for_start(client::RequestRouter& router, const std::string& na
 }  // namespace
 
 Result<void> MonitorAdmin::force_recovery(const std::vector<std::string>& reachable_names) {
+  SEQLINK_RETURN_IF_ERROR(client::check_may_block());
   client::RequestRouter& router = *client_.state_->router;
   const TimePoint deadline = Clock::now() + router.get_options().request_timeout;
   const auto requests = prepare_requests(router, reachable_names, deadline);
@@ -110,7 +112,7 @@ Result<void> MonitorAdmin::force_recovery(const std::vector<std::string>& reacha
         "the recovery may have started; repeat the command if `seqlink status` advises it: " + error.message);
   };
   for (const auto& [name, request] : *requests) {
-    const Result<std::string> response = call_membership(router, name, request, deadline);
+    const Result<Response> response = start_membership_call(router, name, request, deadline).get();
     if (response) continue;
     // Every other error can follow an attempt that the monitor has accepted.
     const ErrorCode code = response.error().code;

@@ -23,6 +23,7 @@ seqlink_add_library(monitor_core
     membership/member_directory.cc
     membership/member_events.cc
     membership/membership_service.cc
+  membership/recovery_gate.cc
     offline/archive_commands.cc
     offline/backup.cc
     offline/backup_file.cc

@@ -38,7 +38,7 @@ enum class Lane {
   provide,        // Reads the chunks of outgoing transfers.
   stage,          // Writes the chunks of an incoming transfer.
   maintenance,    // Flushes the store and deletes databases.
-  address_check,  // Dials the address of a learner, or the port of a daemon.
+  address_check,  // Dials the address of a member, or the port of a daemon.
 };
 inline constexpr std::size_t kLaneCount = 9;
 inline constexpr std::array kReadLanes = {Lane::read, Lane::second_read, Lane::third_read};
@@ -53,6 +53,13 @@ struct MemberAddresses {
   std::vector<std::string> unconfirmed_names;    // Their addresses may be outdated.
 
   friend bool operator==(const MemberAddresses&, const MemberAddresses&) = default;
+};
+
+// What a member tells a new client about revocations.
+struct MemberAnswer {
+  std::string name;
+  std::vector<std::string> member_keys;  // The fingerprints of its certificate chain.
+  std::vector<std::string> revoked_keys;
 };
 
 // Whether the completion of a background task does less work than waking a thread does.
@@ -88,6 +95,12 @@ class Environment {
 
   // The key fingerprints of the certificate chain of the monitor whose message the node is handling.
   [[nodiscard]] virtual std::vector<std::string> get_sender_keys() { return {}; }
+  // Opens a new connection to each of `addresses`, which maps names to HOST:PORT, and omits the members that
+  // do not answer. `done` runs as that of run_in_background does, or at once on a host that omits this.
+  virtual void fetch_revoked_keys(const std::map<std::string, std::string>& /*addresses*/,
+                                  const std::function<void(const std::vector<MemberAnswer>&)>& done) {
+    done({});
+  }
   // Called when Node::get_revoked_keys may have changed.
   virtual void report_revocation_change() {}
 

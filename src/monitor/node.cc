@@ -117,6 +117,7 @@ Result<void> Node::load_state() {
   replica_->handle_store_durable(state->applied.index);
   directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);
   membership_service_.emplace(config_.consensus.id, *replica_, *directory_, address_verifier_, environment_);
+  recovery_gate_.emplace(*directory_, revocations_, environment_);
   client_service_.emplace(config_.watches, *replica_, entry_sender_, map_service_, *volume_, environment_,
                           static_cast<ClientServiceHost&>(*this));
   SEQLINK_RETURN_IF_ERROR(client_service_->load_state());
@@ -468,10 +469,15 @@ bool Node::can_forward_to(const std::string& leader_name) const {
          handled_status_.leader == consensus::get_monitor_id(leader_name);
 }
 
-void Node::handle_membership_request(const std::string& client_name, std::string_view request,
-                                     MembershipService::Responder respond) {
-  if (is_stopped()) return respond(make_error(ErrorCode::unavailable, "the monitor has failed"));
-  membership_service_->handle_request(client_name, request, respond);
+void Node::handle_membership_request(const std::string& client_name, const ClientKeys& client_keys,
+                                     std::string_view request, MembershipService::Responder respond) {
+  const auto serve_request = [=, this, request = std::string(request)](const Result<void>& checked) {
+    if (!checked) return respond(tl::make_unexpected(checked.error()));
+    if (is_stopped()) return respond(make_error(ErrorCode::unavailable, "the monitor has failed"));
+    membership_service_->handle_request(client_name, request, respond);
+  };
+  if (!MembershipService::is_recovery_request(client_name, request)) return serve_request({});
+  recovery_gate_->check_client(client_name, client_keys, serve_request);
 }
 
 void Node::stop_serving() {

@@ -13,6 +13,7 @@
 #include "monitor/feature_gate.h"
 #include "monitor/latency_tracker.h"
 #include "monitor/membership/membership_service.h"
+#include "monitor/membership/recovery_gate.h"
 #include "monitor/repair/disk_repair.h"
 #include "monitor/revocation_exchange.h"
 #include "monitor/service/backup_service.h"
@@ -147,8 +148,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
     return directory_->is_member(std::string(name));
   }
   [[nodiscard]] bool can_forward_to(const std::string& leader_name) const override;
-  void handle_membership_request(const std::string& client_name, std::string_view request,
-                                 MembershipService::Responder respond) override;
+  void handle_membership_request(const std::string& client_name, const ClientKeys& client_keys,
+                                 std::string_view request, MembershipService::Responder respond) override;
   [[nodiscard]] Result<void> dispatch_monitor_message(consensus::MonitorId sender, const Message& message);
 
   void handle_consensus_message(consensus::MonitorId sender, const consensus::PeerMessage& message);
@@ -271,6 +272,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   map::MapService map_service_;
   std::optional<ClientService> client_service_;
   RevocationExchange revocations_{config_.cluster_id, config_.revoked_keys, environment_};
+  std::optional<RecoveryGate> recovery_gate_;
   TimePoint next_revocation_commit_time_;
   BackupService backups_{config_.sync, *volume_, environment_, *this};
   SyncProvider provider_;

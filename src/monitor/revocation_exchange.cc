@@ -38,11 +38,21 @@ Result<void> RevocationExchange::add_report(const ClientKeys& reporter,
   return add_reported_keys(reporter, report.revoked_keys());
 }
 
-Result<void> RevocationExchange::add_reported_keys(const ClientKeys& reporter,
-                                                   const Fingerprints& reported_keys) {
-  for (const std::string& key : reporter) {
+Result<void> RevocationExchange::add_member_answer(const MemberAnswer& answer) {
+  monitor_reporters_.insert(answer.member_keys);
+  return add_reported_keys(answer.member_keys, {answer.revoked_keys.begin(), answer.revoked_keys.end()});
+}
+
+Result<void> RevocationExchange::check_keys(const ClientKeys& keys) const {
+  for (const std::string& key : keys) {
     if (is_revoked(key)) return make_revocation_error(key);
   }
+  return {};
+}
+
+Result<void> RevocationExchange::add_reported_keys(const ClientKeys& reporter,
+                                                   const Fingerprints& reported_keys) {
+  SEQLINK_RETURN_IF_ERROR(check_keys(reporter));
   std::set<std::string> keys = reports_.contains(reporter) ? reports_.at(reporter) : std::set<std::string>();
   for (const std::string& key : reported_keys) {
     SEQLINK_RETURN_IF_ERROR(client::validate_key_fingerprint(key));

@@ -36,7 +36,11 @@ class RevocationExchange {
   void handle_reply(const std::string& peer_name, const proto::RevokedKeys& reply);
   // Precondition: `reporter` is an administrator. Errors: unavailable (it is revoked), invalid_argument.
   [[nodiscard]] Result<void> add_report(const ClientKeys& reporter, const client::proto::Directory& report);
+  // Like the member's reply. Errors: those of add_report.
+  [[nodiscard]] Result<void> add_member_answer(const MemberAnswer& answer);
 
+  // Errors: unavailable (is_revoked is true of one of `keys`).
+  [[nodiscard]] Result<void> check_keys(const ClientKeys& keys) const;
   // Includes the reported keys.
   [[nodiscard]] bool is_revoked(const std::string& key_fingerprint) const;
   // Up to `max_count` keys that `policy` lacks, each with the keys that must be valid at its commit.

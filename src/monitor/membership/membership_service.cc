@@ -80,12 +80,24 @@ Result<consensus::RecoveryCommand> decode_recovery_scope(const MembershipRequest
                                     .id = {scope.history_id()}};
 }
 
+std::optional<MembershipRequest> parse_request(std::string_view encoded) {
+  constexpr std::size_t kMaxRequestBytes = 4096;
+  return encoded.size() <= kMaxRequestBytes ? parse_proto<MembershipRequest>(encoded) : std::nullopt;
+}
+
 }  // namespace
+
+bool MembershipService::is_recovery_request(const std::string& client_name, std::string_view encoded) {
+  const std::optional<MembershipRequest> request = parse_request(encoded);
+  if (!request || config::get_role(client_name) != "admin") return false;
+  return request->operation() == MembershipRequest::PREPARE_RECOVERY ||
+         request->operation() == MembershipRequest::RECOVER ||
+         request->operation() == MembershipRequest::CONFIRM_LIST;
+}
 
 void MembershipService::handle_request(const std::string& client_name, std::string_view encoded,
                                        const Responder& respond) {
-  constexpr std::size_t kMaxRequestBytes = 4096;
-  auto request = encoded.size() <= kMaxRequestBytes ? parse_proto<MembershipRequest>(encoded) : std::nullopt;
+  std::optional<MembershipRequest> request = parse_request(encoded);
   if (!request)
     return respond(make_error(ErrorCode::invalid_argument, "the membership request is malformed"));
   const Result<void> started = start_request({client_name, std::move(*request), respond});

@@ -30,6 +30,8 @@ class MembershipService {
         address_verifier_(address_verifier),
         environment_(environment) {}
 
+  // Whether handle_request would act on it without a leader, whose log orders it with the revocations.
+  [[nodiscard]] static bool is_recovery_request(const std::string& client_name, std::string_view encoded);
   void handle_request(const std::string& client_name, std::string_view encoded, const Responder& respond);
   // Call on each tick. It may propose a list, or resign the leadership.
   void advance_requests(consensus::LogIndex applied_index);

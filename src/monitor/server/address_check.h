@@ -1,4 +1,4 @@
-// Tests the address of a monitor or a daemon as a client would use it.
+// Dials the address of a monitor or a daemon as a client would.
 #pragma once
 
 #include "monitor/server/server_config.h"
@@ -9,6 +9,11 @@ namespace seqlink::monitor {
 // proves nothing, because the other side may have dialed it. Blocks for up to 3 s.
 [[nodiscard]] Result<void> check_monitor_address(const ServerConfig& config, const std::string& monitor_name,
                                                  const std::string& address);
+
+// See Environment::fetch_revoked_keys. A new connection waits for no backoff, and reaches a monitor that does
+// not dial yet. Blocks for up to 2 s.
+[[nodiscard]] std::vector<MemberAnswer> fetch_revoked_keys(
+    const ServerConfig& config, const std::map<std::string, std::string>& addresses);
 
 // Succeeds if a connect to `address` does, and fails with connection_refused if nothing listens there. Blocks
 // for up to map::kCrashReportTime.

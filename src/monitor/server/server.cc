@@ -481,6 +481,14 @@ class MessengerServer final : public Server, Environment {
         std::move(done));
   }
 
+  void fetch_revoked_keys(const std::map<std::string, std::string>& addresses,
+                          const std::function<void(const std::vector<MemberAnswer>&)>& done) override {
+    run_task(
+        Lane::address_check,
+        [addresses, config = reloaded_config_] { return monitor::fetch_revoked_keys(config, addresses); },
+        done);
+  }
+
   void check_daemon_port(const Address& address, const std::function<void(Result<void>)>& done) override {
     run_task(Lane::address_check, [address] { return check_port(address); }, done);
   }

@@ -701,7 +701,7 @@ void ClientService::serve_membership_request(const std::string& client_name, con
     send_response(client_name, response);
   };
   if (!is_query) ++service_call_count_;
-  host_.handle_membership_request(client_name, request.membership(), send_reply);
+  host_.handle_membership_request(client_name, client_keys, request.membership(), send_reply);
 }
 
 Result<void> ClientService::check_map_history() const {

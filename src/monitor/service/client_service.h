@@ -48,7 +48,8 @@ class ClientServiceHost {
   // Whether a source outside the log shows the key as revoked.
   [[nodiscard]] virtual bool is_revocation_known(const std::string& key_fingerprint) const = 0;
   // Called in any role. `respond` must run once.
-  virtual void handle_membership_request(const std::string& /*client_name*/, std::string_view /*request*/,
+  virtual void handle_membership_request(const std::string& /*client_name*/,
+                                         const ClientKeys& /*client_keys*/, std::string_view /*request*/,
                                          std::function<void(Result<std::string>)> respond) {
     std::exchange(respond, nullptr)(make_error(ErrorCode::invalid_argument, "the member list is fixed"));
   }

@@ -13,21 +13,15 @@ def run_command(*arguments):
 
 
 @pytest.mark.parametrize(
-    ("surviving_record", "tries_leaked_recovery"),
+    "surviving_record",
     [
-        ("authority/revoked-keys", True),
-        ("admin.0/credentials/revoked-keys", True),
-        ("admin.0/revoked-keys", True),
-        ("monitor.0/credentials/revoked-keys", False),
-        pytest.param(
-            "monitor.0/credentials/revoked-keys",
-            True,
-            id="known_issue",
-            marks=pytest.mark.xfail(raises=AssertionError, reason="the leaked key's recovery can succeed"),
-        ),
+        "authority/revoked-keys",
+        "admin.0/credentials/revoked-keys",
+        "admin.0/revoked-keys",
+        "monitor.0/credentials/revoked-keys",
     ],
 )
-def test_forced_recovery_keeps_a_revocation(process_group, tmp_path, surviving_record, tries_leaked_recovery):
+def test_forced_recovery_keeps_a_revocation(process_group, tmp_path, surviving_record):
     directory = tmp_path / "cluster"
     options = ["--directory", directory]
     monitors = process_group.start_monitors(directory)
@@ -52,8 +46,7 @@ def test_forced_recovery_keeps_a_revocation(process_group, tmp_path, surviving_r
     for monitor in monitors:
         process_group.start_program(*monitor.child.args)
     wait_until(lambda: run_command("status", *options).stdout.count(" recovering ") >= 3)
-    if tries_leaked_recovery:
-        assert run_command("monitor", "recover", "--yes", *leaked_options).returncode != 0
+    assert run_command("monitor", "recover", "--yes", *leaked_options).returncode != 0
     run_program(SEQLINK, "monitor", "recover", "--yes", "--timeout=100", *options)
     assert run_command("kv", "put", "key", "value", *leaked_options).returncode != 0
 

@@ -1,6 +1,7 @@
 // Revocations that the log lacks, as after a forced recovery or a restore.
 #include <gtest/gtest-spi.h>
 
+#include "client/membership.pb.h"
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -131,6 +132,72 @@ TEST_F(LostRevocationTest, RevokedAdministratorRevokesNobodyThroughAnIsolatedMon
   client::proto::Response response;
   while (response.request_number() != 2) response = cluster.wait_for_response();
   EXPECT_EQ(response.code(), client::proto::OK) << response.error_message();
+}
+
+// Monitors 0 and 1 have empty disks. No message of monitor 0 arrives, as before its first dial.
+class RecoveryGateTest : public LostRevocationTest {
+ protected:
+  using MembershipRequest = client::proto::MembershipRequest;
+
+  RecoveryGateTest() {
+    cluster.filter_packet = [](const NodeCluster::Packet& packet) { return packet.sender != 0; };
+    cluster.save_revoked_key(0, leaked_key);
+    cluster.stop_monitor(0);
+    cluster.start_monitor(1, MemoryDiskImage{});
+    cluster.start_monitor(2);
+    cluster.run_for(1s);
+  }
+
+  void submit_command(MembershipRequest::Operation operation, const std::string& key,
+                      const std::string& client_name) {
+    MembershipRequest command;
+    command.set_operation(operation);
+    command.mutable_recovery_scope()->set_history_id(1);
+    command.mutable_recovery_scope()->set_deadline_us(INT64_MAX);
+    for (const std::size_t id : {1, 2}) command.add_reachable_names(NodeCluster::get_name(id));
+    client::proto::Request request;
+    request.set_request_number(++request_count);
+    request.set_membership(command.SerializeAsString());
+    cluster.submit_request(2, request, client_name, {key});
+  }
+
+  int wait_for_result() {
+    client::proto::Response response;
+    while (response.request_number() != request_count) response = cluster.wait_for_response();
+    return response.code();
+  }
+};
+
+TEST_F(RecoveryGateTest, RefusesAnAdministratorWhomOnlyAnUnheardMemberKnowsToBeRevoked) {
+  cluster.start_monitor(0, MemoryDiskImage{});
+  for (const auto operation :
+       {MembershipRequest::PREPARE_RECOVERY, MembershipRequest::CONFIRM_LIST, MembershipRequest::RECOVER}) {
+    cluster.start_monitor(2);
+    submit_command(operation, leaked_key, "admin.1#1");
+    EXPECT_EQ(wait_for_result(), client::proto::NOT_LEADER);
+  }
+  submit_command(MembershipRequest::RECOVER, valid_key, "admin.0#1");
+  EXPECT_EQ(wait_for_result(), client::proto::OK);
+}
+
+TEST_F(RecoveryGateTest, RequestDoesNotUseAQueryThatStartedBeforeIt) {
+  submit_command(MembershipRequest::PREPARE_RECOVERY, valid_key, "admin.0#1");
+  cluster.start_monitor(0, MemoryDiskImage{});
+  submit_command(MembershipRequest::RECOVER, leaked_key, "admin.1#1");
+  EXPECT_EQ(wait_for_result(), client::proto::NOT_LEADER);
+}
+
+TEST_F(RecoveryGateTest, SecondRoundReusesTheAnswersUntilTheyExpire) {
+  submit_command(MembershipRequest::PREPARE_RECOVERY, leaked_key, "admin.1#1");
+  ASSERT_EQ(wait_for_result(), client::proto::OK);
+  cluster.stalled_lanes = {{2, Lane::address_check}};
+  submit_command(MembershipRequest::CONFIRM_LIST, leaked_key, "admin.1#1");
+  ASSERT_EQ(wait_for_result(), client::proto::OK);
+  cluster.stalled_lanes.clear();
+  cluster.start_monitor(0, MemoryDiskImage{});
+  cluster.run_for(RecoveryGate::kAnswerLifetime);
+  submit_command(MembershipRequest::RECOVER, leaked_key, "admin.1#1");
+  EXPECT_EQ(wait_for_result(), client::proto::NOT_LEADER);
 }
 
 }  // namespace

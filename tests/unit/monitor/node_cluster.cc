@@ -20,6 +20,16 @@ class NodeCluster::Machine final : public Environment {
       result = make_error(ErrorCode::connection_refused, address);
     run_task(Lane::address_check, [result] { return result; }, std::move(done));
   }
+  void fetch_revoked_keys(const std::map<std::string, std::string>& addresses,
+                          const std::function<void(const std::vector<MemberAnswer>&)>& done) override {
+    std::vector<MemberAnswer> answers;
+    for (std::size_t id = 0; id < cluster_.machines_.size(); ++id) {
+      if (!addresses.contains(get_name(id)) || !cluster_.machines_[id]->node) continue;
+      const std::set<std::string>& keys = cluster_.machines_[id]->saved_revoked_keys;
+      answers.push_back({get_name(id), {get_key(id)}, {keys.begin(), keys.end()}});
+    }
+    run_task(Lane::address_check, [answers] { return answers; }, done);
+  }
   void announce_members(const MemberAddresses& members) override {
     cluster_.announced_members[id_] = members;
   }
@@ -59,6 +69,7 @@ class NodeCluster::Machine final : public Environment {
   std::unique_ptr<Node> node;
   std::deque<std::pair<Lane, std::function<void()>>> tasks;
   std::string log;
+  std::set<std::string> saved_revoked_keys;
 
  private:
   NodeCluster& cluster_;
@@ -102,7 +113,14 @@ void NodeCluster::start_monitor(std::size_t id, const std::optional<MemoryDiskIm
   stop_monitor(id);
   if (image) get_disk(id) = MemoryDisk(*image);
   config_.name = get_name(id);
-  machines_[id]->node = require_value(Node::create(config_, get_disk(id), *machines_[id]));
+  NodeConfig config = config_;
+  config.revoked_keys.insert(machines_[id]->saved_revoked_keys.begin(),
+                             machines_[id]->saved_revoked_keys.end());
+  machines_[id]->node = require_value(Node::create(config, get_disk(id), *machines_[id]));
+}
+
+void NodeCluster::save_revoked_key(std::size_t id, const std::string& key) {
+  machines_[id]->saved_revoked_keys.insert(key);
 }
 
 bool NodeCluster::run_background_task() {

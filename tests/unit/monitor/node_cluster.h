@@ -44,6 +44,8 @@ class NodeCluster {
   void stop_monitor(std::size_t id);
   // Stops the monitor first. With `image`, replaces its disk.
   void start_monitor(std::size_t id, const std::optional<MemoryDiskImage>& image = std::nullopt);
+  // Adds `key` to the monitor's files, which its next start reads.
+  void save_revoked_key(std::size_t id, const std::string& key);
 
   void run_step();
   // Throws after 10 minutes of virtual time.
