@@ -48,8 +48,8 @@ void LivenessTracker::set_peer_parameters(Duration timeout, bool peer_allows_idl
   const bool may_idle = !has_client || (peer_allows_idle_client && allows_idle_client(context_.settings));
   checks_writes_ = may_idle && context_.settings.is_client;
   idle_interval_ = keepalive_interval_ * (may_idle ? kKeepaliveIntervalsPerIdleInterval : 1);
-  first_idle_interval_ = keepalive_interval_ + (idle_interval_ - keepalive_interval_) / 256 *
-                                                   static_cast<int>(context_.random() % 256);
+  spread_interval_ = keepalive_interval_ +
+                     (idle_interval_ - keepalive_interval_) / 256 * static_cast<int>(context_.random() % 256);
   update_observation();
 }
 
@@ -86,11 +86,11 @@ Result<void> LivenessTracker::handle_pong(const wire::Pong& pong) {
 void LivenessTracker::write_frames(wire::FrameWriter& writer, TimePoint now) {
   connection_.last_written_at = now;
   schedule_write_check(now);
-  connection_.is_idle = connection_.keepalive == Keepalive::due_while_idle;
+  connection_.is_spreading = connection_.keepalive == Keepalive::due_in_burst;
   if (waiting_since_ > now && is_waiting_for_peer()) waiting_since_ = now;
   if (std::exchange(connection_.is_observing, needs_observation_) != needs_observation_)
     writer.write_frame(wire::Observe{static_cast<std::uint8_t>(needs_observation_)});
-  if (std::exchange(connection_.keepalive, Keepalive::none) != Keepalive::none) write_keepalive(writer);
+  if (connection_.keepalive != Keepalive::none) write_keepalive(writer);
   if (connection_.is_ping_pending || peer_probe_.has_unwritten_ping()) {
     last_ping_at_ = std::max(now, last_ping_at_ + Duration(1));
     const wire::Ping ping{wire::to_clock_ns(last_ping_at_)};
@@ -105,6 +105,8 @@ void LivenessTracker::write_frames(wire::FrameWriter& writer, TimePoint now) {
 }
 
 void LivenessTracker::write_keepalive(wire::FrameWriter& writer) {
+  // No tick may precede the next message. If that reports the changes, an Idle can follow it.
+  connection_.keepalive = connection_.keepalive >= Keepalive::due ? Keepalive::piggybacked : Keepalive::none;
   const wire::Keepalive keepalive{static_cast<std::uint32_t>(dispatch_stall_ / std::chrono::milliseconds(1)),
                                   context_.settings.inbox_budget->get_standing_credit(),
                                   context_.session->received_fragment_count};
@@ -227,25 +229,20 @@ inline bool LivenessTracker::is_peer_waiting() const {
   });
 }
 
-// An idle peer owes nothing until one keepalive interval before the end of its idle interval.
-TimePoint LivenessTracker::get_silence_start() const {
-  return std::clamp(waiting_since_, last_heard_at_, last_heard_at_ + idle_interval_ - keepalive_interval_);
-}
-
-// Both of these fire at the following tick, and the peer's keepalive is read from one tick before that.
 TimePoint LivenessTracker::get_keepalive_send_time() const {
-  const Duration idle_interval = connection_.is_idle ? idle_interval_ : first_idle_interval_;
-  return connection_.last_written_at + (is_peer_waiting() ? keepalive_interval_ : idle_interval) -
-         tick_interval_ * 3 / 2;
+  const Duration idle_interval = connection_.is_spreading ? spread_interval_ : idle_interval_;
+  return connection_.last_written_at +
+         get_keepalive_delay(is_peer_waiting() ? keepalive_interval_ : idle_interval);
 }
 
-TimePoint LivenessTracker::get_keepalive_read_time() const {
-  return get_silence_start() + keepalive_interval_ - tick_interval_ * 5 / 2;
+// Only a tick ends waiting_since_, so the wait may have been answered since.
+bool LivenessTracker::is_keepalive_expected(TimePoint now) const {
+  return now >= get_keepalive_read_time(is_waiting_for_peer() ? waiting_since_ : TimePoint::max());
 }
 
 void LivenessTracker::update_silence(TimePoint now) {
   waiting_since_ = is_waiting_for_peer() ? std::min(waiting_since_, now) : TimePoint::max();
-  silence_ = std::max(Duration::zero(), now - get_silence_start());
+  silence_ = std::max(Duration::zero(), now - get_silence_start(waiting_since_));
   is_silent_ = silence_ >= connection_timeout_ / 2;
   if (silence_ < keepalive_interval_ || probe_started_at_ > last_heard_at_) return;
   probe_started_at_ = now;
@@ -325,10 +322,18 @@ void LivenessTracker::update_keepalive(TimePoint now) {
   } else if (is_peer_waiting()) {
     connection_.keepalive = Keepalive::due;
   } else {
-    connection_.keepalive = Keepalive::due_while_idle;
-    // The first one comes at a random time, at which the peer would not read an Idle.
-    if (!connection_.is_idle) connection_.sent_keepalive.reset();
+    connection_.keepalive = record_idle_keepalive(now) ? Keepalive::due_in_burst : Keepalive::due;
+    // The peer would not read an Idle on time: this one is early, or a slow link has delayed the last record.
+    if (connection_.is_spreading || connection_.send_progress_at > connection_.last_written_at)
+      connection_.sent_keepalive.reset();
   }
+}
+
+// Spreading costs the peer a wakeup, and cannot help while this loop's ticks are late.
+bool LivenessTracker::record_idle_keepalive(TimePoint now) const {
+  return now - get_keepalive_send_time() < 2 * tick_interval_ &&
+         context_.settings.keepalive_bursts->record_keepalive(context_.settings.dial_spread->peer_count,
+                                                              tick_interval_, idle_interval_, now);
 }
 
 }  // namespace seqlink::session

@@ -44,6 +44,9 @@ class LivenessTracker {
     // A slow link or this process's own backlog has delayed whatever follows that record, acks included.
     if (std::exchange(connection_.has_partial_record, false))
       context_.session->exclude_from_transmit_stall(last_heard_at_, now);
+    // It has woken the reader, or the last tick has read the socket and found nothing.
+    const TimePoint read_time = get_keepalive_read_time();
+    connection_.is_arrival_time_known = now < read_time || last_tick_at_ >= read_time;
     last_heard_at_ = now;
   }
   void record_partial_record() { connection_.has_partial_record = true; }
@@ -116,7 +119,7 @@ class LivenessTracker {
   [[nodiscard]] bool has_recent_outage(TimePoint now) const {
     return now <= long_outage_at_ + connection_timeout_;
   }
-  [[nodiscard]] TimePoint get_keepalive_read_time() const;
+  [[nodiscard]] bool is_keepalive_expected(TimePoint now) const;
   [[nodiscard]] TimePoint get_last_input_time() const { return last_heard_at_; }
   [[nodiscard]] TimePoint get_last_tick_time() const { return last_tick_at_; }
   [[nodiscard]] Duration get_keepalive_interval() const { return keepalive_interval_; }
@@ -126,7 +129,7 @@ class LivenessTracker {
 
  private:
   // A keepalive that is due gets a record of its own.
-  enum class Keepalive : std::uint8_t { none, piggybacked, due, due_while_idle };
+  enum class Keepalive : std::uint8_t { none, piggybacked, due, due_in_burst };
 
   // A server cannot dial its client, and its keepalives hide a failure of the other direction for too long.
   // So a client that may idle checks that TCP delivers whatever it writes.
@@ -139,7 +142,9 @@ class LivenessTracker {
   // What ends with the active connection.
   struct Connection {
     Keepalive keepalive = Keepalive::none;
-    bool is_idle = false;              // The last record was a keepalive for which the peer did not wait.
+    // The last record was an idle keepalive in a burst, so the next one follows after spread_interval_.
+    bool is_spreading = false;
+    bool is_arrival_time_known = false;  // last_heard_at_ is at most one tick after that record's arrival.
     bool is_observing = false;         // As of the last Observe that this side sent.
     bool is_observed_by_peer = false;  // As of the last one that it received.
     bool is_ping_pending = false;
@@ -158,8 +163,24 @@ class LivenessTracker {
   [[nodiscard]] bool is_streaming() const { return condition_.is_connected; }
   [[nodiscard]] bool is_waiting_for_peer() const;
   [[nodiscard]] bool is_peer_waiting() const;
-  [[nodiscard]] TimePoint get_silence_start() const;
+  [[nodiscard]] TimePoint get_silence_start(TimePoint waiting_since) const {
+    // An idle peer owes nothing until one keepalive interval before the end of its idle interval.
+    return std::clamp(waiting_since, last_heard_at_, last_heard_at_ + idle_interval_ - keepalive_interval_);
+  }
+  // The shortest time between a record and the keepalive that follows it, which leaves at the next tick.
+  [[nodiscard]] Duration get_keepalive_delay(Duration interval) const {
+    return interval - tick_interval_ * 3 / 2;
+  }
   [[nodiscard]] TimePoint get_keepalive_send_time() const;
+  // Returns true if that keepalive, which is due, is part of a burst.
+  [[nodiscard]] bool record_idle_keepalive(TimePoint now) const;
+  [[nodiscard]] TimePoint get_keepalive_read_time() const { return get_keepalive_read_time(waiting_since_); }
+  // Without a known arrival, the reads start one tick early, so that they cannot fall further and further
+  // behind the peer's keepalives.
+  [[nodiscard]] TimePoint get_keepalive_read_time(TimePoint waiting_since) const {
+    return get_silence_start(waiting_since) + get_keepalive_delay(keepalive_interval_) -
+           (connection_.is_arrival_time_known ? Duration::zero() : tick_interval_);
+  }
   // For how long the active connection has moved nothing that it should have, as of the last tick.
   [[nodiscard]] Duration get_connection_stall() const {
     return std::min(silence_, last_tick_at_ - connection_.send_progress_at);
@@ -194,12 +215,11 @@ class LivenessTracker {
   TimePoint waiting_since_ = TimePoint::max();  // The maximum unless is_waiting_for_peer().
   Duration dispatch_stall_{};
   const Duration tick_interval_ = get_tick_interval(context_.settings);
-  // These four follow from the peer's last handshake.
+  // These three follow from the peer's last handshake.
   Duration connection_timeout_ = context_.settings.connection_timeout;
   Duration keepalive_interval_ = connection_timeout_ / 3;
   Duration idle_interval_ = keepalive_interval_;
-  // Random, so that sessions that were used together do not send keepalives together.
-  Duration first_idle_interval_{};
+  Duration spread_interval_{};  // Random, between those two.
   Connection connection_;
   TimePoint last_tick_at_;
   TimePoint last_ping_at_;  // The identifier of that Ping.
@@ -207,7 +227,7 @@ class LivenessTracker {
   TimePoint
       probe_started_at_;  // Of an overdue frame. The probe is unanswered if this is after last_heard_at_.
   TimePoint long_outage_at_ = TimePoint::min();  // When one was last seen.
-  Duration silence_{};                           // From get_silence_start() to the last tick.
+  Duration silence_{};                           // From get_silence_start to the last tick.
   Duration peer_dispatch_stall_{};
   Duration base_round_trip_time_ = Duration::max();
 };

@@ -7,6 +7,7 @@
 #include "flow/request_scheduler.h"
 #include "seqlink/messenger.h"
 #include "session/dial_scheduler.h"
+#include "session/keepalive_burst_detector.h"
 #include "session/session_state.h"
 #include "session/slow_call_log.h"
 
@@ -43,6 +44,7 @@ struct PeerSettings {
   std::shared_ptr<flow::TenantRegistry> tenants = std::make_shared<flow::TenantRegistry>();
 
   std::shared_ptr<DialSpread> dial_spread = std::make_shared<DialSpread>();
+  std::shared_ptr<KeepaliveBurstDetector> keepalive_bursts = std::make_shared<KeepaliveBurstDetector>();
 
   // The largest messages that the process sends and receives.
   wire::MessageLimits limits = wire::get_common_limits(send_budget->get_limits(), inbox_budget->get_limits());

@@ -64,8 +64,20 @@ TEST_F(KeepaliveTest, IdleSessionsSendOnceIn6SecondsAtDifferentTimes) {
   }
   EXPECT_LT(get_record_count() - first_record_count, kLinkCount * 18);
   // Of 400 ticks.
-  EXPECT_LT(simulation->get_statistics().link_ticks - first_statistics.link_ticks, kLinkCount * 66);
+  EXPECT_LT(simulation->get_statistics().link_ticks - first_statistics.link_ticks, kLinkCount * 46);
   EXPECT_EQ(simulation->get_statistics().activations, first_statistics.activations);
+}
+
+TEST_F(KeepaliveTest, SessionWithAMessageEvery5SecondsNeedsOnlyTheAcks) {
+  constexpr std::size_t kMessageCount = 20;
+  connect_daemons({.daemon_count = 2});
+  std::size_t first_record_count = 0;
+  for (std::size_t index = 0; index <= kMessageCount; ++index) {
+    if (index == 1) first_record_count = get_record_count();
+    link->owner.application.send_message(*link, 0, 100);
+    simulation->run_for(5s);
+  }
+  EXPECT_EQ(get_record_count() - first_record_count, 2 * kMessageCount);
 }
 
 TEST_F(KeepaliveTest, ObservationSetsTheIntervalAndOutlastsAReconnect) {

@@ -81,6 +81,44 @@ TEST_F(LivenessTrackerTest, IdleSessionWithAClientOfRelease040KeepsTheShortKeepa
   }
 }
 
+TEST_F(LivenessTrackerTest, FirstKeepaliveAfterAMessageIsAnIdleAtTheEndOfTheIdleInterval) {
+  tracker.set_peer_parameters(settings.connection_timeout, true);
+  const auto write_record = [&] {
+    std::array<std::byte, 256> buffer{};
+    wire::FrameWriter writer(buffer);
+    tracker.write_frames(writer, now);
+    return writer.get_written_bytes().size();
+  };
+  tracker.update_keepalive(now += 6s);
+  write_record();
+  ++context.session->received_fragment_count;
+  now += 1s;
+  EXPECT_GT(write_record(), wire::kIdleFrameBytes);  // With the reply.
+  tracker.update_keepalive(now += 5500ms);
+  EXPECT_FALSE(tracker.has_output());
+  tracker.update_keepalive(now += 250ms);
+  ASSERT_TRUE(tracker.has_output());
+  EXPECT_EQ(write_record(), wire::kIdleFrameBytes);
+}
+
+TEST_F(LivenessTrackerTest, ReadsStartOneTickEarlyOnlyIfTheLastArrivalTimeIsUnknown) {
+  tracker.set_peer_parameters(settings.connection_timeout, true);
+  // Returns the number of ticks that have read the socket.
+  const auto receive_keepalive = [&] {
+    const TimePoint arrival_time = now + 5750ms;
+    for (int read_count = 0;; std::ignore = tracker.handle_tick(now)) {
+      read_count += tracker.is_keepalive_expected(now += 250ms) ? 1 : 0;
+      if (now < arrival_time) continue;
+      tracker.record_input(now);
+      return read_count;
+    }
+  };
+  tracker.record_input(now);
+  std::ignore = tracker.handle_tick(now);
+  tracker.record_input(now);
+  for (const int expected_read_count : {1, 2, 1, 2}) EXPECT_EQ(receive_keepalive(), expected_read_count);
+}
+
 TEST_F(LivenessTrackerTest, SilenceLeadsToAPingThenToADialAndThenToAClose) {
   for (Duration silence = 250ms; silence <= 6s; silence += 250ms) {
     SCOPED_TRACE(silence / 1ms);
