@@ -145,8 +145,8 @@ class LivenessTracker {
     // The last record was an idle keepalive in a burst, so the next one follows after spread_interval_.
     bool is_spreading = false;
     bool is_arrival_time_known = false;  // last_heard_at_ is at most one tick after that record's arrival.
-    bool is_observing = false;         // As of the last Observe that this side sent.
-    bool is_observed_by_peer = false;  // As of the last one that it received.
+    bool is_observing = false;           // As of the last Observe that this side sent.
+    bool is_observed_by_peer = false;    // As of the last one that it received.
     bool is_ping_pending = false;
     bool has_partial_record = false;  // The peer has sent more than this side has read.
     std::optional<wire::Ping> unanswered_ping;

@@ -235,7 +235,9 @@ class Peer {
   void update_replay_budget(TimePoint now) { stream_.update_replay_budget(now); }
   // Whether the peer's next keepalive may have arrived. If not, a tick needs no read of the active
   // connection.
-  [[nodiscard]] bool is_keepalive_expected(TimePoint now) const { return liveness_.is_keepalive_expected(now); }
+  [[nodiscard]] bool is_keepalive_expected(TimePoint now) const {
+    return liveness_.is_keepalive_expected(now);
+  }
   // The process did not run for `duration`, which therefore does not count as the peer's silence.
   void handle_local_pause(Duration duration, TimePoint now);
 
