@@ -60,12 +60,6 @@ std::optional<ProbeResult> AddressProber::receive_answer(const RunningProbe& run
                                                                                     : ProbeResult::failed;
 }
 
-const SessionStatus* AddressProber::find_session(const std::string& peer_name) {
-  if (!sessions_) sessions_ = list_sessions_();
-  const auto session = std::ranges::find(*sessions_, peer_name, &SessionStatus::peer_name);
-  return session == sessions_->end() ? nullptr : &*session;
-}
-
 // Failed probes of an observed peer can mark it down, and those of an inquiry flag it. A slow path must not.
 void AddressProber::extend_timeout(RunningProbe& running) {
   // Any answer verifies an address, however long a shortage of CPU has delayed it.
@@ -73,8 +67,8 @@ void AddressProber::extend_timeout(RunningProbe& running) {
     running.timeout = kOverloadAnswerTimeout;
   if (running.probe.purpose != ProbePurpose::observed_peer && running.probe.purpose != ProbePurpose::inquiry)
     return;
-  const SessionStatus* session = find_session(running.probe.peer_name);
-  Duration round_trip_time = session != nullptr ? session->round_trip_time : Duration::zero();
+  const std::optional<SessionStatus> session = find_session_(running.probe.peer_name);
+  Duration round_trip_time = session ? session->round_trip_time : Duration::zero();
   if (const auto path = measured_paths_.find(running.probe.address.ip); path != measured_paths_.end())
     round_trip_time = std::max(round_trip_time, path->second.round_trip_time);
   const Duration path_timeout =
@@ -152,9 +146,8 @@ std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, c
 
 void AddressProber::start_probes(AddressChecker& checker, TimePoint now) {
   const auto find_source_address = [&](const AddressProbe& probe) -> std::optional<Address> {
-    const SessionStatus* session = find_session(probe.peer_name);
-    if (session == nullptr || session->remote_ip.empty() || session->remote_ip == probe.address.ip)
-      return std::nullopt;
+    const std::optional<SessionStatus> session = find_session_(probe.peer_name);
+    if (!session || session->remote_ip.empty() || session->remote_ip == probe.address.ip) return std::nullopt;
     return Address{session->remote_ip, probe.address.port};
   };
   for (AddressProbe& probe : checker.take_probes()) {
@@ -197,7 +190,6 @@ void AddressProber::run_probes(AddressChecker& checker, const Messenger& messeng
       finish_probe(running, ProbeResult::failed);
   }
   std::erase_if(probes_, [](const RunningProbe& running) { return !running.socket; });
-  sessions_.reset();
 }
 
 }  // namespace seqlink::cluster

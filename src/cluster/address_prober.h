@@ -18,14 +18,15 @@ namespace seqlink::cluster {
 
 class AddressProber {
  public:
+  using FindSession = std::function<std::optional<SessionStatus>(const std::string& peer_name)>;
+
   // `source_ip` is that of the messenger's dials, so that the same routes and firewall rules apply. The
   // probes of client addresses take the source address of their route.
-  // `revoked_keys` must outlive the prober. `list_sessions` must set round_trip_time and remote_ip.
-  AddressProber(std::string source_ip, const std::set<std::string>& revoked_keys,
-                std::function<std::vector<SessionStatus>()> list_sessions)
+  // `revoked_keys` must outlive the prober. `find_session` must set round_trip_time and remote_ip.
+  AddressProber(std::string source_ip, const std::set<std::string>& revoked_keys, FindSession find_session)
       : source_ip_(std::move(source_ip)),
         revoked_keys_(revoked_keys),
-        list_sessions_(std::move(list_sessions)) {}
+        find_session_(std::move(find_session)) {}
 
   // Reports the probes that have ended, and starts those that `checker` has scheduled.
   void run_probes(AddressChecker& checker, const Messenger& messenger, TimePoint now);
@@ -58,12 +59,10 @@ class AddressProber {
   void record_round_trip_time(const RunningProbe& running, TimePoint now);
   void keep_overdue_connect(RunningProbe& running);
   void poll_overdue_connects(AddressChecker& checker, TimePoint now);
-  [[nodiscard]] const SessionStatus* find_session(const std::string& peer_name);
 
   std::string source_ip_;
   const std::set<std::string>& revoked_keys_;
-  std::function<std::vector<SessionStatus>()> list_sessions_;
-  std::optional<std::vector<SessionStatus>> sessions_;  // Cached during one call of run_probes.
+  FindSession find_session_;
   LocalNetworks networks_;
   std::vector<RunningProbe> probes_;
   std::vector<RunningProbe> overdue_connects_;          // Their failure has been reported.

@@ -64,9 +64,8 @@ void Agent::handle_message(const std::string& monitor_name, const Message& messa
   if (event.heartbeat) observer_.set_queried_daemons(*event.heartbeat);
   if (event.crash_queries && state_ == MemberState::up) {
     AddressChecker& checker = get_address_checker();
-    checker.add_probes(checker.get_crash_checker().schedule_probes(
-        *event.crash_queries, map_, config_.host, host_.list_sessions(/*include_round_trip_time=*/false),
-        now));
+    checker.add_probes(checker.get_crash_checker().schedule_probes(*event.crash_queries, map_, config_.host,
+                                                                   sample_sessions(), now));
   }
   if (event.history_error && state_ != MemberState::retired)
     end_incarnation(StateCause::history_lost, *event.history_error + ", so it can join only after a restart",
@@ -226,15 +225,15 @@ void Agent::start_recovery(const map::MapEntry& entry, TimePoint now) {
 }
 
 void Agent::continue_recovery(TimePoint now) {
-  recovery_->has_reached_peers = observer_.has_reached_peers(
-      host_.list_sessions(/*include_round_trip_time=*/false), host_.get_thread_metrics().last_pause_end, now);
+  recovery_->has_reached_peers =
+      observer_.has_reached_peers(sample_sessions(), host_.get_thread_metrics().last_pause_end, now);
   if (recovery_->has_reached_peers) next_status_time_ = now;
   recovery_->next_step_time = now + recovery_->poll_interval;
   recovery_->poll_interval = std::min(recovery_->poll_interval * 5 / 4, kMaxReachPollInterval);
 }
 
 void Agent::continue_connection_wait(TimePoint now) {
-  connection_wait_.check_sessions(host_.list_sessions(/*include_round_trip_time=*/false), map_, now);
+  connection_wait_.check_sessions(sample_sessions(), map_, now);
   if (connection_wait_.is_waiting()) return;
   if (has_probe_flag_) {
     probe_reporter_.repeat_report(now);
@@ -356,9 +355,14 @@ DaemonStatus::Request Agent::get_request() const {
   return recovery_ && recovery_->has_reached_peers ? DaemonStatus::MARK_UP : DaemonStatus::NONE;
 }
 
+const std::vector<SessionStatus>& Agent::sample_sessions(std::span<const std::string> timed_peers) {
+  host_.update_sessions(timed_peers, sessions_);
+  return sessions_;
+}
+
 void Agent::measure_health(TimePoint now) {
   const MessengerMetrics metrics = host_.get_thread_metrics();
-  const std::vector<SessionStatus> sessions = host_.list_sessions(observer_.needs_round_trip_times());
+  const std::vector<SessionStatus>& sessions = sample_sessions(observer_.list_timed_peers());
   for (const auto& [peer, is_observed] : observer_.measure_paths(sessions, metrics.last_pause_end, now))
     host_.set_closely_observed(peer->name, is_observed);
 

@@ -10,6 +10,7 @@
 #include <deque>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,7 +28,10 @@ namespace seqlink::cluster {
 class AgentHost : public virtual SubscriberHost {
  public:
   // These are the application's Messenger.
-  [[nodiscard]] virtual std::vector<SessionStatus> list_sessions(bool include_round_trip_time) const = 0;
+  // `sessions` has the result of the previous call. Only those with `timed_peers`, which are sorted, need
+  // their round_trip_time, which costs system calls.
+  virtual void update_sessions(std::span<const std::string> timed_peers,
+                               std::vector<SessionStatus>& sessions) = 0;
   [[nodiscard]] virtual MessengerMetrics get_thread_metrics() const = 0;
   [[nodiscard]] virtual std::vector<session::PeerResponseSample> take_response_samples() { return {}; }
   virtual void set_closely_observed(const std::string& name, bool is_observed) = 0;
@@ -126,6 +130,8 @@ class Agent {
   [[nodiscard]] bool poll_refusal_repeats(TimePoint now);
   void schedule_urgent_status(Duration min_interval, TimePoint now);
   [[nodiscard]] TimePoint get_urgent_status_time() const;
+  // The result is valid until the next call.
+  const std::vector<SessionStatus>& sample_sessions(std::span<const std::string> timed_peers = {});
   void measure_health(TimePoint now);
   void measure_responses(const std::vector<SessionStatus>& sessions, Duration dispatch_stall, TimePoint now);
   void send_probe_report(TimePoint now);
@@ -158,6 +164,7 @@ class Agent {
   std::optional<map::proto::StallCause> stall_cause_;  // As of the last measure_health.
   std::map<std::string, TimePoint> queued_peers_;      // When each last waited in the queue.
   std::set<std::string, std::less<>> connected_monitors_;
+  std::vector<SessionStatus> sessions_;  // As of the last sample_sessions.
   OverloadDetector overload_detector_;
   DeliveryStallTracker stall_tracker_;
   TimePoint response_sample_time_;

@@ -51,8 +51,9 @@ MemberRuntime::MemberRuntime(ClusterConfig config, ClusterHandlers cluster_handl
     : MapRuntime(make_process_config(config), std::move(cluster_handlers.on_map_change)),
       config_(std::move(config)),
       cluster_handlers_(std::move(cluster_handlers)),
-      prober_(config_.messenger.listen_address.ip, get_revoked_keys(),
-              [this] { return list_sessions(/*include_round_trip_time=*/true); }) {}
+      prober_(config_.messenger.listen_address.ip, get_revoked_keys(), [this](const std::string& name) {
+        return detail::ProbeAccess::find_session(*messenger_, name);
+      }) {}
 
 MemberRuntime::~MemberRuntime() { shutdown(); }
 
@@ -300,12 +301,11 @@ TimePoint MemberRuntime::run_timers(TimePoint now) {
 }
 
 // The entry of an ended session has no peer_name, because it is no evidence about a path.
-std::vector<SessionStatus> MemberRuntime::list_sessions(bool include_round_trip_time) const {
-  std::vector<SessionStatus> sessions =
-      detail::ProbeAccess::list_active_sessions(*messenger_, include_round_trip_time);
+void MemberRuntime::update_sessions(std::span<const std::string> timed_peers,
+                                    std::vector<SessionStatus>& sessions) {
+  session_sampler_.update_sessions(detail::ProbeAccess::get_runtime(*messenger_), timed_peers, sessions);
   for (SessionStatus& ended_session : messenger_->list_unfinished_sessions())
     sessions.emplace_back(std::move(ended_session)).peer_name.clear();
-  return sessions;
 }
 
 std::vector<session::PeerResponseSample> MemberRuntime::take_response_samples() {

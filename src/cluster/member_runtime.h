@@ -12,6 +12,7 @@
 #include "cluster/agent.h"
 #include "cluster/map_runtime.h"
 #include "common/run_queue_delay.h"
+#include "messenger/session_sampler.h"
 #include "seqlink/metrics.h"
 
 namespace seqlink::cluster {
@@ -75,7 +76,8 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   }
   [[nodiscard]] TimePoint run_timers(TimePoint now) override;
 
-  [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time) const override;
+  void update_sessions(std::span<const std::string> timed_peers,
+                       std::vector<SessionStatus>& sessions) override;
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override {
     return messenger_->get_thread_metrics();
   }
@@ -116,6 +118,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   std::optional<Agent> agent_;
   std::optional<IncarnationWrite> incarnation_write_;
   std::optional<RunQueueDelayReader> delay_reader_;  // It measures the thread that constructs it.
+  detail::SessionSampler session_sampler_;
   AddressProber prober_;
   TimePoint next_address_check_time_;
   std::optional<TimePoint> boot_warning_time_;

@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "cluster/observer_selection.h"
+#include "common/prefetch.h"
 #include "map/daemon_requests.h"
 #include "map/name_hash.h"
 #include "map/timing.h"
@@ -51,22 +52,35 @@ void PeerObserver::set_queried_daemons(const map::proto::Heartbeat& heartbeat) {
   std::ranges::sort(queried_daemons_);
 }
 
+const PeerObserver::PeerState* PeerObserver::find_peer(std::string_view name) const {
+  const auto peer = std::ranges::lower_bound(peers_, name, std::less<>(), &PeerState::name);
+  return peer != peers_.end() && peer->name == name ? &*peer : nullptr;
+}
+
 bool PeerObserver::match_sessions(const std::vector<SessionStatus>& sessions) {
-  for (auto& [name, peer] : peers_) peer.session = nullptr;
-  const std::size_t previous_count = peers_.size();
-  auto next = peers_.begin();  // A messenger lists its sessions by name, so this is usually the match.
+  for (PeerState& peer : peers_) peer.session = nullptr;
+  std::vector<PeerState> new_peers;
+  std::size_t next_index = 0;  // A messenger lists its sessions by name, so this is usually the match.
   for (const SessionStatus& session : sessions) {
-    if (next == peers_.end() || next->first != session.peer_name) {
-      const map::MapEntry* entry = map_.find_entry(session.peer_name);
-      if (entry == nullptr) continue;
-      next = peers_.try_emplace(entry->name, PeerState{.entry = entry, .history = &histories_[entry->name]})
-                 .first;
+    const bool is_next = next_index < peers_.size() && peers_[next_index].name == session.peer_name;
+    if (PeerState* peer = is_next ? &peers_[next_index] : find_peer(session.peer_name)) {
+      peer->session = &session;
+      next_index = static_cast<std::size_t>(peer - peers_.data()) + 1;
+    } else if (const map::MapEntry* entry = map_.find_entry(session.peer_name)) {
+      const auto history = histories_.extract(entry->name);
+      new_peers.push_back({entry->name, entry, &session, history ? history.mapped() : PathHistory()});
     }
-    next++->second.session = &session;
   }
-  const bool has_new_peer = peers_.size() != previous_count;
-  return std::erase_if(peers_, [](const auto& item) { return item.second.session == nullptr; }) > 0 ||
-         has_new_peer;
+  for (const PeerState& peer : peers_) {
+    if (peer.session == nullptr) histories_.emplace(peer.name, peer.history);
+  }
+  const std::size_t ended_count =
+      std::erase_if(peers_, [](const PeerState& peer) { return peer.session == nullptr; });
+  if (new_peers.empty()) return ended_count > 0;
+  peers_.reserve(peers_.size() + new_peers.size());
+  std::ranges::move(new_peers, std::back_inserter(peers_));
+  std::ranges::sort(peers_, {}, &PeerState::name);
+  return true;
 }
 
 void PeerObserver::select_peers(const std::vector<SessionStatus>& sessions) {
@@ -74,7 +88,7 @@ void PeerObserver::select_peers(const std::vector<SessionStatus>& sessions) {
   selection_session_count_ = sessions.size();
   std::vector<const map::MapEntry*> entries;
   std::unordered_set<std::string_view> peer_hosts;
-  for (auto& [name, peer] : peers_) {
+  for (PeerState& peer : peers_) {
     peer.is_selected = false;
     entries.push_back(peer.entry);
     if (peer.entry->state == DaemonState::up && peer.entry->host != self_.host)
@@ -82,7 +96,7 @@ void PeerObserver::select_peers(const std::vector<SessionStatus>& sessions) {
   }
   up_peer_host_count_ = static_cast<std::uint32_t>(peer_hosts.size());
   for (const map::MapEntry* entry : select_observed_peers(self_, entries))
-    peers_.at(entry->name).is_selected = true;
+    find_peer(entry->name)->is_selected = true;
 
   // A session can wait for a daemon that is not in the map yet.
   std::vector<std::uint64_t> hashes{map::hash_name(self_.name)};
@@ -178,28 +192,36 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     select_peers(sessions);
   const Duration elapsed = now - std::exchange(measurement_time_, now);
   for (auto& [name, history] : histories_) history.advance_time(elapsed);
-  for (const SessionStatus& session : std::exchange(unconfirmed_sessions_, {}))
-    histories_[session.peer_name].record_closed_session(session, *map_.find_entry(session.peer_name), now);
+  for (PeerState& peer : peers_) {
+    prefetch_object(peer.entry);
+    peer.history.advance_time(elapsed);
+  }
+  for (const SessionStatus& session : std::exchange(unconfirmed_sessions_, {})) {
+    PeerState* peer = find_peer(session.peer_name);
+    PathHistory& history = peer != nullptr ? peer->history : histories_[session.peer_name];
+    history.record_closed_session(session, *map_.find_entry(session.peer_name), now);
+  }
   std::vector<ObservationChange> changes;
   std::vector<AddressChecker::ObservedPeer> probed_peers;
   std::size_t added_count = 0;
   std::size_t confirming_count = 0;
   up_peer_count_ = 0;
   awaited_peers_ = {};
-  for (auto& [name, peer] : peers_) {
+  for (PeerState& peer : peers_) {
     const SessionStatus& session = *peer.session;
     const map::MapEntry& entry = *peer.entry;
-    PathHistory& history = *peer.history;
+    PathHistory& history = peer.history;
     history.record_session(session, entry, now);
     peer.state_epoch = entry.state_epoch;
     peer.evidence_start_time = history.get_start_time();
-    const bool is_queried = std::ranges::binary_search(queried_daemons_, name);
+    const bool is_queried = std::ranges::binary_search(queried_daemons_, peer.name);
     // The leader must learn of any working session before a mark-down for silence, or a retirement.
     const bool is_staying_down =
         entry.state == DaemonState::down && now - peer.evidence_start_time >= map::kHeardThreshold;
     const bool is_needed =
         (is_queried || is_staying_down) && session.connection.state != ConnectionState::disconnected;
     const bool is_observed = peer.is_selected || (is_needed && ++added_count <= map::kObservedPeerCount);
+    peer.is_observed = is_observed;
     if (is_observed != session.is_closely_observed) changes.push_back({&entry, is_observed});
 
     peer.refusals.record_session(session, now);
@@ -224,7 +246,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
   std::erase_if(histories_, [](const auto& item) { return item.second.is_expired(); });
   address_checker_.set_peers(probed_peers, now);
   for (const AddressChecker::ObservedPeer& peer : probed_peers)
-    peers_.at(peer.entry->name).flags |= address_checker_.get_flags(peer.entry->name, now);
+    find_peer(peer.entry->name)->flags |= address_checker_.get_flags(peer.entry->name, now);
 
   discount_end_time_ = std::max(discount_end_time_, last_pause_end + kPauseDiscountInterval);
   if (is_missing_most_hosts()) discount_end_time_ = now + map::kWitnessHoldTime;
@@ -234,11 +256,11 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
 
 // A slow path marks no daemon down, and still makes the cluster unhealthy.
 void PeerObserver::report_congested_paths_as_slow(TimePoint now) {
-  for (auto& [name, peer] : peers_) {
+  for (PeerState& peer : peers_) {
     PathFlags timeout_flags = peer.flags & (map::kSilent | map::kNoProgress);
     if ((peer.flags & map::kMisaddressed) == 0) timeout_flags |= peer.flags & map::kUnreachable;
     if ((peer.flags & map::kClientMisaddressed) == 0) timeout_flags |= peer.flags & map::kClientUnreachable;
-    PathHistory& history = *peer.history;
+    PathHistory& history = peer.history;
     history.record_path_state(peer.session->round_trip_time,
                               peer.entry->state == DaemonState::up && timeout_flags != 0, now);
     if (!history.may_be_congested(now)) continue;
@@ -249,11 +271,15 @@ void PeerObserver::report_congested_paths_as_slow(TimePoint now) {
 }
 
 // A path is overdue for at least one measurement before it is silent or without progress.
-bool PeerObserver::needs_round_trip_times() const {
-  return address_checker_.has_failed_probe() || std::ranges::any_of(peers_, [](const auto& item) {
-           return item.second.entry->state == DaemonState::up &&
-                  (item.second.flags & map::kImpairedFlags) != 0;
-         });
+std::vector<std::string> PeerObserver::list_timed_peers() const {
+  std::vector<std::string> names;
+  const bool has_failed_probe = address_checker_.has_failed_probe();
+  for (const PeerState& peer : peers_) {
+    if (((peer.flags & map::kImpairedFlags) != 0 && peer.entry->state == DaemonState::up) ||
+        (has_failed_probe && peer.is_observed))
+      names.push_back(peer.name);
+  }
+  return names;
 }
 
 // Hosts are counted, not daemons, so that the loss of one large host does not discount all of its peers.
@@ -262,7 +288,7 @@ bool PeerObserver::needs_round_trip_times() const {
 bool PeerObserver::is_missing_most_hosts() const {
   std::set<std::string_view> hosts;
   std::set<std::string_view> good_hosts;
-  for (const auto& [name, peer] : peers_) {
+  for (const PeerState& peer : peers_) {
     if (!peer.is_selected || peer.entry->state != DaemonState::up || peer.entry->host == self_.host) continue;
     hosts.insert(peer.entry->host);
     if ((peer.flags & map::kImpairedFlags & ~(map::kClientUnreachable | map::kSlow)) == 0)
@@ -272,24 +298,23 @@ bool PeerObserver::is_missing_most_hosts() const {
 }
 
 bool PeerObserver::handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation) {
-  const auto found = peers_.find(peer_name);
-  if (found == peers_.end()) return false;
-  PeerState& peer = found->second;
+  PeerState* found = find_peer(peer_name);
+  if (found == nullptr) return false;
+  PeerState& peer = *found;
   if (peer.entry->state != DaemonState::up || peer.entry->incarnation != peer_incarnation) return false;
   awaited_peers_.has_up_peer = true;
   return (std::exchange(peer.flags, (peer.flags & map::kBadFlags) | map::kRefusing) & map::kRefusing) == 0;
 }
 
 bool PeerObserver::is_up_and_refusing(std::string_view peer_name) const {
-  const auto found = peers_.find(peer_name);
-  return found != peers_.end() && found->second.entry->state == DaemonState::up &&
-         (found->second.flags & map::kRefusing) != 0;
+  const PeerState* peer = find_peer(peer_name);
+  return peer != nullptr && peer->entry->state == DaemonState::up && (peer->flags & map::kRefusing) != 0;
 }
 
 bool PeerObserver::handle_connection(std::string_view peer_name) {
-  const auto found = peers_.find(peer_name);
-  if (found == peers_.end()) return false;
-  PeerState& peer = found->second;
+  PeerState* found = find_peer(peer_name);
+  if (found == nullptr) return false;
+  PeerState& peer = *found;
   const PathFlags withdrawn =
       peer.flags & (peer.entry->state == DaemonState::up ? map::kRefusing : map::kSilent);
   peer.flags ^= withdrawn;
@@ -305,8 +330,8 @@ void PeerObserver::handle_closed_session(ClosedSession session, TimePoint now) {
 }
 
 void PeerObserver::handle_contact_change(std::string_view peer_name) {
-  if (const auto found = peers_.find(peer_name); found != peers_.end())
-    found->second.flags &= static_cast<PathFlags>(~(map::kUnreachable | map::kMisaddressed | map::kRefusing));
+  if (PeerState* peer = find_peer(peer_name))
+    peer->flags &= static_cast<PathFlags>(~(map::kUnreachable | map::kMisaddressed | map::kRefusing));
 }
 
 void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) const {
@@ -316,16 +341,16 @@ void PeerObserver::add_reports(map::proto::DaemonStatus& status, TimePoint now) 
   status.set_is_discounted(now < discount_end_time_);
   address_checker_.get_neighbor_checker().add_reports(status, now);
   address_checker_.get_closed_session_checker().add_reports(status, map_.get_settings().report_timeout);
-  for (const auto& [name, peer] : peers_) {
+  for (const PeerState& peer : peers_) {
     // The status carries the current epoch, and the flags are about the state that was measured.
     if (peer.flags == 0 ||
         (peer.entry->state == DaemonState::up && peer.state_epoch != peer.entry->state_epoch))
       continue;
-    map::add_path_report(status, name, peer.flags);
+    map::add_path_report(status, peer.name, peer.flags);
   }
   // Between two sessions. Only a slow path is reported, because that marks no daemon down.
   for (const auto& [name, history] : histories_) {
-    if (history.get_unconfirmed_age() < get_slow_timeout() || peers_.contains(name)) continue;
+    if (history.get_unconfirmed_age() < get_slow_timeout()) continue;
     const map::MapEntry& entry = *map_.find_entry(name);
     if (entry.state == DaemonState::up && entry.state_epoch == history.get_state_epoch())
       map::add_path_report(status, name, map::kSlow);

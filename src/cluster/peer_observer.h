@@ -5,6 +5,7 @@
 
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/address_checker.h"
@@ -43,8 +44,8 @@ class PeerObserver {
   void discard_evidence();
   void set_queried_daemons(const map::proto::Heartbeat& heartbeat);
 
-  // Whether the sessions of the next measure_paths must have their round_trip_time, which costs system calls.
-  [[nodiscard]] bool needs_round_trip_times() const;
+  // The peers whose sessions must have their round_trip_time in the next measure_paths. Sorted.
+  [[nodiscard]] std::vector<std::string> list_timed_peers() const;
   // Call once in each status interval. The owner passes the result to Messenger::set_closely_observed.
   [[nodiscard]] std::vector<ObservationChange> measure_paths(const std::vector<SessionStatus>& sessions,
                                                              TimePoint last_pause_end, TimePoint now);
@@ -70,12 +71,14 @@ class PeerObserver {
 
  private:
   struct PeerState {
+    std::string name;
     const map::MapEntry* entry = nullptr;
     const SessionStatus* session = nullptr;  // During measure_paths only.
-    PathHistory* history = nullptr;          // In histories_, where it expires only without a session.
+    PathHistory history;
     MapEpoch state_epoch;
     TimePoint evidence_start_time;  // When this daemon first saw the peer at state_epoch.
     bool is_selected = false;       // By select_observed_peers.
+    bool is_observed = false;       // Also because the leader needs to know of its session.
     map::PathFlags flags = 0;
     // The session's totals at the last measurement.
     std::uint64_t connection_count = 0;
@@ -86,6 +89,11 @@ class PeerObserver {
     RefusalTracker refusals;
   };
 
+  // Each returns null if there is no session with that peer.
+  [[nodiscard]] const PeerState* find_peer(std::string_view name) const;
+  [[nodiscard]] PeerState* find_peer(std::string_view name) {
+    return const_cast<PeerState*>(std::as_const(*this).find_peer(name));
+  }
   // Returns whether the set of peers has changed.
   bool match_sessions(const std::vector<SessionStatus>& sessions);
   void select_peers(const std::vector<SessionStatus>& sessions);
@@ -101,10 +109,11 @@ class PeerObserver {
   const DaemonInfo self_;
   const Duration stall_threshold_;
   AddressChecker address_checker_;
-  std::vector<std::string> queried_daemons_;             // Sorted.
-  std::map<std::string, PeerState, std::less<>> peers_;  // Those in the map.
+  std::vector<std::string> queried_daemons_;  // Sorted.
+  // Those in the map, by name. Each status passes over them with cold caches, so they are contiguous.
+  std::vector<PeerState> peers_;
   std::map<std::string, PathHistory, std::less<>>
-      histories_;                                    // Also of the peers whose session has just ended.
+      histories_;                                    // Of other peers, whose session has just ended.
   std::vector<SessionStatus> unconfirmed_sessions_;  // Closed since the last measurement, with a request
                                                      // outstanding or a refused certificate.
   TimePoint measurement_time_;

@@ -21,6 +21,7 @@ seqlink_add_library(messenger
     send_batch.cc
     session.cc
     session_handle.cc
+    session_sampler.cc
     shard.cc
     shard_dispatch.cc
     shard_input.cc

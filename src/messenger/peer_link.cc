@@ -65,9 +65,21 @@ void PeerLink::close_session(SessionHandle& session) {
 std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
                                                   bool include_round_trip_time) const {
   const PeerLock lock(mutex_);
-  const session::SessionState* state = session != nullptr ? session : peer_.get_current_session();
-  if (state == nullptr) return std::nullopt;
-  SessionStatus status = peer_.get_status(*state, shard_.get_last_tick_time());
+  return make_status(session != nullptr ? session : peer_.get_current_session(), include_round_trip_time);
+}
+
+std::optional<SessionStatus> PeerLink::sample_status(bool include_round_trip_time) {
+  const PeerLock lock(mutex_);
+  update_idle_input_time();
+  // The next sample must not keep the kernel's values.
+  if (include_round_trip_time) idle_input_time_.store(kNotIdle, std::memory_order_relaxed);
+  return make_status(peer_.get_current_session(), include_round_trip_time);
+}
+
+std::optional<SessionStatus> PeerLink::make_status(const session::SessionState* session,
+                                                   bool include_round_trip_time) const {
+  if (session == nullptr) return std::nullopt;
+  SessionStatus status = peer_.get_status(*session, shard_.get_last_tick_time());
   status.peer_address = address_;
   if (active_ != nullptr && include_round_trip_time) {
     const int socket = active_->connection.get_socket();
@@ -169,6 +181,7 @@ void PeerLink::set_deadline(TimePoint deadline) {
 }
 
 void PeerLink::queue_events(bool wakes_waiters) {
+  if (idle_input_time_.load(std::memory_order_relaxed) != kNotIdle) update_idle_input_time();
   // A queued transmit ends with another call.
   if (deadline_ != TimePoint::min() && !is_transmit_queued_)
     set_deadline(std::min(deadline_, peer_.get_next_deadline()));

@@ -103,6 +103,18 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // Returns the status of `session`, or of the current session if it is null.
   [[nodiscard]] std::optional<SessionStatus> get_status(const SessionHandle* session,
                                                         bool include_round_trip_time = true) const;
+  // For SessionSampler: get_status for the current session.
+  [[nodiscard]] std::optional<SessionStatus> sample_status(bool include_round_trip_time);
+  // SessionStatus::silence, if the session has been idle since the last sample_status. It takes no lock.
+  [[nodiscard]] std::optional<Duration> get_idle_silence() const {
+    const TimePoint input_time = idle_input_time_.load(std::memory_order_relaxed);
+    if (input_time == kNotIdle) return std::nullopt;
+    return std::max(Duration::zero(), shard_.get_last_tick_time() - input_time);
+  }
+  void prefetch_idle_state() const {
+    prefetch_object(&runtime_);
+    prefetch_object(&idle_input_time_);
+  }
   [[nodiscard]] session::ResponseSample take_response_sample() {
     const PeerLock lock(mutex_);
     return peer_.take_response_sample();
@@ -153,6 +165,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void handle_wakeup(TimePoint now);
 
  private:
+  static constexpr TimePoint kNotIdle = TimePoint::max();
+
   // What the transmit queues of other shards hold of this link. Each shard queues the link by itself, because
   // a handler can keep any other one from its flush.
   struct ForeignTransmitter final : Transmitter {
@@ -191,6 +205,12 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) override;
 
+  [[nodiscard]] std::optional<SessionStatus> make_status(const session::SessionState* session,
+                                                         bool include_round_trip_time) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void update_idle_input_time() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    idle_input_time_.store(peer_.get_idle_input_time().value_or(kNotIdle), std::memory_order_relaxed);
+  }
   void open_submissions(SessionHandle& session, Channel channel) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Can release mutex_ while it writes.
   void finish_update() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -232,7 +252,8 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   const std::shared_ptr<Runtime> runtime_;
   Shard& shard_;
   std::atomic<const session::SessionState*> latest_session_ = nullptr;  // It may have been destroyed.
-  std::atomic<bool> is_blocklisted_ = false;  // Permanent: a client has one link for each session.
+  std::atomic<TimePoint> idle_input_time_ = kNotIdle;  // Changes only under mutex_. See get_idle_silence.
+  std::atomic<bool> is_blocklisted_ = false;           // Permanent: a client has one link for each session.
 
   // A submission changes only these two, so they have cache lines of their own.
   alignas(64) bool is_transmit_queued_ ABSL_GUARDED_BY(mutex_) = false;  // In the queue of shard_.

@@ -12,10 +12,11 @@ class ProbeAccess {
   [[nodiscard]] static session::ProbeResults& get_results(Messenger& messenger);
   // Has no effect without a connection to `peer_name`.
   static void probe_peer(Messenger& messenger, std::string_view peer_name);
-  // Like Messenger::list_sessions, but the clients without work share one last entry, which has only the sum
-  // of their messages_delivered. A daemon can have thousands of them.
-  [[nodiscard]] static std::vector<SessionStatus> list_active_sessions(const Messenger& messenger,
-                                                                       bool include_round_trip_time);
+  // For a SessionSampler.
+  [[nodiscard]] static const Runtime& get_runtime(const Messenger& messenger) { return *messenger.runtime_; }
+  // With the values that the kernel measures.
+  [[nodiscard]] static std::optional<SessionStatus> find_session(const Messenger& messenger,
+                                                                 const std::string& peer_name);
   // Of the sessions with servers that have had requests since the last call.
   [[nodiscard]] static std::vector<session::PeerResponseSample> take_response_samples(Messenger& messenger);
 };

@@ -109,6 +109,7 @@ class LivenessTracker {
   [[nodiscard]] bool is_closely_observed() const { return is_closely_observed_; }
   // True while no frame has arrived for half of connection_timeout.
   [[nodiscard]] bool is_silent() const { return is_silent_; }
+  [[nodiscard]] bool is_input_overdue() const { return probe_started_at_ > last_heard_at_; }
   // Whether an answer is late, and TCP has not delivered everything.
   [[nodiscard]] bool has_send_backlog() const {
     return connection_.send_position.has_backlog() || connection_.write_check.is_write_lost;

@@ -72,6 +72,9 @@ class Peer {
   [[nodiscard]] SessionStatus get_status(const SessionState& session, TimePoint now) const;
   // If the peer is a client whose session has no oldest_work_number, returns its messages_delivered.
   [[nodiscard]] std::optional<std::uint64_t> get_idle_client_delivery_count() const;
+  // When the last frame arrived, if the session is connected, healthy, unobserved, and has no message. Its
+  // SessionStatus then changes only as SessionSampler expects, for as long as each call leaves it so.
+  [[nodiscard]] std::optional<TimePoint> get_idle_input_time() const;
   void add_metrics(MessengerMetrics& metrics) const;
   void add_tenant_status(TenantStatuses& statuses) const { flow_.add_tenant_status(statuses); }
   // Whether it has neither a connection nor a handshake in progress.

@@ -75,6 +75,18 @@ std::optional<std::uint64_t> Peer::get_idle_client_delivery_count() const {
   return context_.counters.messages_delivered;
 }
 
+std::optional<TimePoint> Peer::get_idle_input_time() const {
+  const auto has_work = [](const ChannelState& channel) {
+    return channel.sender.get_queued_count() > 0 || channel.receiver.get_oldest_held().value != 0 ||
+           channel.receiver.has_partial_message() || channel.receiver.is_paused();
+  };
+  if (!connections_.is_streaming() || liveness_.is_closely_observed() || liveness_.is_input_overdue() ||
+      context_.session->has_connection_event || context_.session->deferrals ||
+      context_.session->channels.has_channel(has_work))
+    return std::nullopt;
+  return liveness_.get_last_input_time();
+}
+
 void Peer::add_metrics(MessengerMetrics& metrics) const {
   metrics.messages_accepted += context_.counters.messages_accepted;
   metrics.messages_delivered += context_.counters.messages_delivered;

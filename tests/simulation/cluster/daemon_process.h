@@ -199,7 +199,8 @@ class DaemonProcess final : public AgentHost {
   void send_to_monitor(const std::string& monitor_name, const Message& message) override;
   void close_monitor_session(const std::string& monitor_name) override;
   Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) override;
-  [[nodiscard]] std::vector<SessionStatus> list_sessions(bool include_round_trip_time) const override;
+  void update_sessions(std::span<const std::string> timed_peers,
+                       std::vector<SessionStatus>& sessions) override;
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override;
   [[nodiscard]] Duration get_probe_timeout() const override { return slot_.probe_timeout; }
   [[nodiscard]] std::vector<session::PeerResponseSample> take_response_samples() override;

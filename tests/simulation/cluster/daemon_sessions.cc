@@ -353,8 +353,9 @@ void DaemonProcess::close_or_reopen_session(std::size_t peer_index) {
   if (environment_.get_time() >= peer.reopen_time) open_session(peer_index);
 }
 
-std::vector<SessionStatus> DaemonProcess::list_sessions(bool include_round_trip_time) const {
-  std::vector<SessionStatus> sessions;
+void DaemonProcess::update_sessions(std::span<const std::string> timed_peers,
+                                    std::vector<SessionStatus>& sessions) {
+  sessions.clear();
   sessions.reserve(peers_.size());
   for (std::size_t peer_index = 0; peer_index < peers_.size(); ++peer_index) {
     const Peer& peer = peers_[peer_index];
@@ -370,7 +371,7 @@ std::vector<SessionStatus> DaemonProcess::list_sessions(bool include_round_trip_
         .is_dial_refused = peer.is_dial_refused};
     if (peer.has_met_other_name) session.last_connection_error_code = ErrorCode::not_found;
     session.is_closely_observed = peer.is_observed;
-    if (peer.remote != nullptr && include_round_trip_time)
+    if (peer.remote != nullptr && std::ranges::binary_search(timed_peers, session.peer_name))
       session.round_trip_time = std::max(slot_.round_trip_time, slots_[peer_index].round_trip_time);
     session.queued_messages = has_traffic(peer_index) ? 1 : 0;
     session.unwritten_messages =
@@ -395,7 +396,6 @@ std::vector<SessionStatus> DaemonProcess::list_sessions(bool include_round_trip_
     if (has_traffic(peer_index) && peer.connection_count > 0)
       session.transmit_stall = running_time_ - peer.progress_time;
   }
-  return sessions;
 }
 
 void DaemonProcess::update_peer(const std::string& name, const PeerInfo& info) {

@@ -97,7 +97,11 @@ class AddressProberTest : public testing::Test {
   std::vector<FileDescriptor> sockets_;
   AddressChecker checker_;
   const std::set<std::string> revoked_keys_;
-  AddressProber prober_{"0.0.0.0", revoked_keys_, [this] { return sessions; }};
+  AddressProber prober_{"0.0.0.0", revoked_keys_, [this](const std::string& peer_name) {
+                          const auto session =
+                              std::ranges::find(sessions, peer_name, &SessionStatus::peer_name);
+                          return session == sessions.end() ? std::nullopt : std::optional(*session);
+                        }};
 };
 
 TEST_F(AddressProberTest, OneUnansweredQueryFailsAtTheProbeTimeout) {

@@ -44,8 +44,9 @@ class AgentStatusTest : public testing::Test, public AgentHost {
   void close_monitor_session(const std::string& monitor_name) override { open_sessions.erase(monitor_name); }
   [[nodiscard]] const map::DaemonMap& get_map() const override { return daemon_map; }
   Result<MapChanges> apply_map_update(const map::proto::MapUpdate& /*update*/) override { return {}; }
-  [[nodiscard]] std::vector<SessionStatus> list_sessions(bool /*include_round_trip_time*/) const override {
-    return sessions;
+  void update_sessions(std::span<const std::string> /*timed_peers*/,
+                       std::vector<SessionStatus>& result) override {
+    result = sessions;
   }
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override { return {}; }
   void set_closely_observed(const std::string& /*name*/, bool /*is_observed*/) override {}

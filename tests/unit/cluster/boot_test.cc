@@ -59,9 +59,8 @@ class Process : public AgentHost {
   Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) override {
     return map_.apply_update(update);
   }
-  [[nodiscard]] std::vector<SessionStatus> list_sessions(bool /*include_round_trip_time*/) const override {
-    return {};
-  }
+  void update_sessions(std::span<const std::string> /*timed_peers*/,
+                       std::vector<SessionStatus>& /*sessions*/) override {}
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override { return {}; }
   void set_closely_observed(const std::string& /*name*/, bool /*is_observed*/) override {}
   void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}

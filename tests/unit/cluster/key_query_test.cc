@@ -24,7 +24,8 @@ class KeyQueryTest : public testing::Test {
                               .value();
     const map::MapEntry entry{{.name = "daemon.1", .address = listener->get_listen_address()}};
     AddressChecker checker;
-    AddressProber prober("0.0.0.0", revoked_keys, [] { return std::vector<SessionStatus>(); });
+    AddressProber prober("0.0.0.0", revoked_keys,
+                         [](const std::string& /*peer_name*/) { return std::nullopt; });
     // The time stands still, so no probe times out.
     const TimePoint now = Clock::now();
     checker.set_neighbors({.name = "daemon.0", .host = "host.0"}, {&entry}, now);

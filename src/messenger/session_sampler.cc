@@ -1,0 +1,67 @@
+#include "messenger/session_sampler.h"
+
+#include <algorithm>
+
+#include "messenger/runtime.h"
+
+namespace seqlink::detail {
+namespace {
+
+// Each stage reads what the previous one has prefetched for an earlier index.
+void prefetch_links(const Shard::Links& links, std::size_t index) {
+  constexpr std::size_t kIdleStateDistance = 8;
+  if (index + kIdleStateDistance < links.size()) links[index + kIdleStateDistance]->prefetch_idle_state();
+  if (index + 2 < links.size() && !links[index + 2]->get_idle_silence())
+    prefetch_object(links[index + 2].get());
+  if (index + 1 < links.size() && !links[index + 1]->get_idle_silence()) links[index + 1]->prefetch_session();
+}
+
+}  // namespace
+
+void SessionSampler::update_sessions(const Runtime& runtime, std::span<const std::string> timed_peers,
+                                     std::vector<SessionStatus>& sessions) {
+  SEQLINK_ASSERT(sessions.size() >= server_links_.size(), "{} < {}", sessions.size(), server_links_.size());
+  const auto links = runtime.get_links();
+  const auto is_timed = [&](const std::string& name) {
+    return std::ranges::binary_search(timed_peers, name);
+  };
+  std::vector<SessionStatus> client_sessions;
+  std::uint64_t idle_client_delivery_count = 0;
+  std::size_t server_count = 0;
+  for (std::size_t index = 0; index < links->size(); ++index) {
+    prefetch_links(*links, index);
+    PeerLink& link = *(*links)[index];
+    const bool has_entry = server_count < server_links_.size() && server_links_[server_count] == &link;
+    if (const auto silence = link.get_idle_silence();
+        has_entry && silence && !is_timed(sessions[server_count].peer_name)) {
+      sessions[server_count++].silence = *silence;
+      continue;
+    }
+    if (!has_entry && get_certificate_name(link.get_name()) != link.get_name()) {
+      if (const auto count = link.inspect_peer(std::mem_fn(&session::Peer::get_idle_client_delivery_count))) {
+        idle_client_delivery_count += *count;
+      } else if (auto status = link.get_status(nullptr, /*include_round_trip_time=*/false)) {
+        client_sessions.push_back(std::move(*status));
+      }
+      continue;
+    }
+    std::optional<SessionStatus> status = link.sample_status(is_timed(link.get_name()));
+    if (has_entry && status) {
+      sessions[server_count++] = std::move(*status);
+    } else if (has_entry || status) {
+      // A session has begun or ended, so the later entries are built again.
+      server_links_.resize(server_count);
+      sessions.resize(server_count);
+      if (!status) continue;
+      server_links_.push_back(&link);
+      sessions.push_back(std::move(*status));
+      ++server_count;
+    }
+  }
+  server_links_.resize(server_count);
+  sessions.resize(server_count);
+  std::ranges::move(client_sessions, std::back_inserter(sessions));
+  sessions.push_back({.messages_delivered = idle_client_delivery_count});
+}
+
+}  // namespace seqlink::detail
