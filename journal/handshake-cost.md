@@ -140,3 +140,7 @@ The target was three quarters of release 0.4.0's time, and **it is missed.** 160
 | 0.5.0 | 39.4 | 63.8 | 12,001 | 56% | 33% | 7% |
 
 Each session has exactly one handshake, and no function has over 1.5% of the time. Only a cheaper handshake than OpenSSL's would save a quarter.
+
+## In 0.5.1
+
+[A handshake of our own](own-tls-handshake.md) replaced libssl, and halved the cost.

@@ -1,3 +1,4 @@
+#include <openssl/ssl.h>
 #include <sys/socket.h>
 
 #include <optional>
@@ -12,13 +13,27 @@ constexpr std::array<unsigned char, 16> kKeyId{1};
 
 void check_status(int status) { SEQLINK_ASSERT(status == 1, "{}", take_openssl_error()); }
 
+SSL_CTX* get_ssl_context() {
+  static SSL_CTX* const context = [] {
+    SSL_CTX* created = SSL_CTX_new(TLS_method());
+    SSL_CTX_clear_options(created, SSL_CTX_get_options(created));
+    SSL_CTX_set_session_cache_mode(created, SSL_SESS_CACHE_OFF);
+    check_status(static_cast<int>(SSL_CTX_set_min_proto_version(created, TLS1_3_VERSION)));
+    check_status(SSL_CTX_set_ciphersuites(created, "TLS_AES_128_GCM_SHA256"));
+    check_status(static_cast<int>(SSL_CTX_set1_groups_list(created, "X25519")));
+    check_status(SSL_CTX_set_num_tickets(created, 0));
+    return created;
+  }();
+  return context;
+}
+
 class EarlyDataEndpoint final : public Endpoint {
  public:
-  EarlyDataEndpoint(const TlsContext& context, Secret& key, FileDescriptor socket, bool is_dialer)
+  EarlyDataEndpoint(Secret& key, FileDescriptor socket, bool is_dialer)
       : key_(key),
         socket_(std::move(socket)),
         is_dialer_(is_dialer),
-        ssl_(SSL_new(context.get_ssl_context())) {
+        ssl_(SSL_new(get_ssl_context()), &SSL_free) {
     SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     SSL_set_app_data(ssl_.get(), this);
     SSL_set_options(ssl_.get(), SSL_OP_ALLOW_NO_DHE_KEX);
@@ -67,9 +82,6 @@ class EarlyDataEndpoint final : public Endpoint {
     check_status(SSL_SESSION_set_cipher(*session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())));
     check_status(SSL_SESSION_set_protocol_version(*session, TLS1_3_VERSION));
     check_status(SSL_SESSION_set_max_early_data(*session, wire::kMaxRecordFrameBytes));
-    check_status(SSL_SESSION_set1_alpn_selected(
-        *session, reinterpret_cast<const unsigned char*>(kEncryptedProtocol.data()),
-        kEncryptedProtocol.size()));
     return SSL_SESSION_set1_id_context(*session, kKeyId.data(), kKeyId.size());
   }
 
@@ -102,16 +114,15 @@ class EarlyDataEndpoint final : public Endpoint {
   const FileDescriptor socket_;
   const bool is_dialer_;
   bool has_started_ = false;
-  OpenSslPointer<SSL> ssl_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
   std::optional<RecordCodec> sender_;
   std::optional<RecordCodec> receiver_;
 };
 
 }  // namespace
 
-std::unique_ptr<Endpoint> create_early_data_endpoint(const TlsContext& context, Secret& key,
-                                                     FileDescriptor socket, bool is_dialer) {
-  return std::make_unique<EarlyDataEndpoint>(context, key, std::move(socket), is_dialer);
+std::unique_ptr<Endpoint> create_early_data_endpoint(Secret& key, FileDescriptor socket, bool is_dialer) {
+  return std::make_unique<EarlyDataEndpoint>(key, std::move(socket), is_dialer);
 }
 
 }  // namespace seqlink::transport

@@ -6,7 +6,6 @@
 
 #include "common/file.h"
 #include "transport/secret.h"
-#include "transport/tls_context.h"
 
 namespace seqlink::transport {
 
@@ -23,7 +22,7 @@ class Endpoint {
 // TLS 1.3 with a pre-shared key and early data, through OpenSSL's public API. The handshake replaces `key`.
 // The library does not use this design, which costs several times more CPU time than transport::SecretChain.
 // It is the choice where a policy allows only standard handshakes. See journal/fast-reconnect.md.
-[[nodiscard]] std::unique_ptr<Endpoint> create_early_data_endpoint(const TlsContext& context, Secret& key,
-                                                                   FileDescriptor socket, bool is_dialer);
+[[nodiscard]] std::unique_ptr<Endpoint> create_early_data_endpoint(Secret& key, FileDescriptor socket,
+                                                                   bool is_dialer);
 
 }  // namespace seqlink::transport

@@ -125,8 +125,7 @@ void run_benchmark() {
       {"certificates", create_library_endpoint, erase_secret},
       {"tls early data",
        [&](FileDescriptor socket, bool is_dialer) {
-         return create_early_data_endpoint(*(is_dialer ? dialer : acceptor)->get_tls_context(),
-                                           early_data_keys[is_dialer ? 0 : 1], std::move(socket), is_dialer);
+         return create_early_data_endpoint(early_data_keys[is_dialer ? 0 : 1], std::move(socket), is_dialer);
        }},
       {"resumed", create_library_endpoint},
       {"tcp only",

@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "common/result.h"
-#include "transport/tls_provider.h"
 
 namespace seqlink::transport {
 
@@ -55,8 +54,6 @@ Result<void> Authenticator::replace_credentials(const Credentials& credentials) 
   auto context =
       retry_openssl_call([&] { return TlsContext::create(name_, credentials, security_, is_client_); });
   SEQLINK_RETURN_IF_ERROR(context);
-  if (get_tls_library_context() == nullptr)
-    return make_error(ErrorCode::io_error, "OpenSSL could not load the algorithms of a handshake");
   const MutexLock lock(mutex_);
   const auto previous_context = std::exchange(tls_context_, std::move(*context));
   if (previous_context && previous_context->get_own_chain() != tls_context_->get_own_chain()) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "transport/name_query.h"
+#include "transport/tls_records.h"
 
 namespace seqlink::transport {
 namespace {
@@ -23,10 +24,10 @@ static_assert(kQueueNotice.front() == RetryAnswer::kMagic.front());
 
 // Whether `input` is a proper prefix of a TLS record header, or of a handshake record.
 bool is_partial_tls_record(wire::Bytes input) {
-  if (input.size() < SSL3_RT_HEADER_LENGTH) return true;
+  if (input.size() < kTlsRecordHeaderBytes) return true;
   const auto size = std::to_integer<std::size_t>(input[3]) << 8U | std::to_integer<std::size_t>(input[4]);
-  return input[0] == std::byte{SSL3_RT_HANDSHAKE} && size <= SSL3_RT_MAX_PLAIN_LENGTH &&
-         input.size() < SSL3_RT_HEADER_LENGTH + size;
+  return input[0] == static_cast<std::byte>(TlsContentType::handshake) && size <= kMaxTlsContentBytes &&
+         input.size() < kTlsRecordHeaderBytes + size;
 }
 
 }  // namespace

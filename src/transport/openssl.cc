@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "common/fork_handlers.h"
-#include "transport/tls_provider.h"
+#include "transport/sha256.h"
 
 namespace seqlink::transport {
 namespace {
@@ -69,7 +69,10 @@ void add_open_scope() {
 
 bool initialize_openssl() {
   // OPENSSL_INIT_NO_ATEXIT has an effect only in the first initialization of the process.
-  return OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1 && OPENSSL_init_ssl(0, nullptr) == 1 &&
+  return OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1 &&
+         OPENSSL_init_crypto(
+             OPENSSL_INIT_ADD_ALL_CIPHERS | OPENSSL_INIT_ADD_ALL_DIGESTS | OPENSSL_INIT_LOAD_CONFIG,
+             nullptr) == 1 &&
          OPENSSL_atexit(&wait_for_open_scopes) == 1;
 }
 
@@ -93,15 +96,15 @@ bool enter_scope() {
   return true;
 }
 
-std::string compute_key_fingerprint(const X509* certificate) {
-  unsigned char* encoded_key = nullptr;
-  const int size = i2d_X509_PUBKEY(X509_get_X509_PUBKEY(certificate), &encoded_key);
-  if (size <= 0) return {};
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  const int status = EVP_Digest(encoded_key, static_cast<std::size_t>(size), digest.data(), nullptr,
-                                get_sha256_digest(), nullptr);
-  OPENSSL_free(encoded_key);
-  return status == 1 ? fmt::format("{:02x}", fmt::join(digest, "")) : "";
+// Returns no bytes after a failure.
+template <typename T>
+std::vector<std::byte> encode_object(int (*encode)(const T*, unsigned char**), const T* object) {
+  unsigned char* data = nullptr;
+  const int size = encode(object, &data);
+  const auto bytes = std::as_bytes(std::span(data, static_cast<std::size_t>(std::max(size, 0))));
+  std::vector<std::byte> result(bytes.begin(), bytes.end());
+  OPENSSL_free(data);
+  return result;
 }
 
 }  // namespace
@@ -134,30 +137,42 @@ std::vector<OpenSslPointer<X509>> parse_certificates(std::string_view pem, OSSL_
   return certificates;
 }
 
-namespace {
-
-// Returns UTF-8 for every ASN.1 string type, or an empty string if the name is missing or invalid.
-std::string get_common_name(const X509* certificate) {
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const X509_NAME_ENTRY* entry =
-      X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, NID_commonName, -1));
-  if (entry == nullptr) return {};
-  unsigned char* text = nullptr;
-  const int size = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(entry));
-  if (size < 0) return {};
-  std::string name(reinterpret_cast<const char*>(text), static_cast<std::size_t>(size));
-  OPENSSL_free(text);
-  return name;
+std::vector<std::vector<std::byte>> encode_certificates(std::span<const OpenSslPointer<X509>> certificates) {
+  std::vector<std::vector<std::byte>> encodings;
+  for (const auto& certificate : certificates)
+    encodings.push_back(encode_object(&i2d_X509, certificate.get()));
+  return encodings;
 }
 
-}  // namespace
-
 CertificateInfo describe_certificate(const X509* certificate) {
-  std::tm expiry{};
-  const bool has_expiry = ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) == 1;
-  return {.name = get_common_name(certificate),
-          .key_fingerprint = compute_key_fingerprint(certificate),
-          .expires_at = std::chrono::sys_seconds(std::chrono::seconds(has_expiry ? ::timegm(&expiry) : 0))};
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const auto key_info = encode_object(&i2d_X509_PUBKEY, X509_get_X509_PUBKEY(certificate));
+  return {
+      .name =
+          get_attribute_text(subject, X509_NAME_get_index_by_NID(subject, NID_commonName, -1)).value_or(""),
+      .key_fingerprint = key_info.empty() ? "" : compute_key_fingerprint(key_info),
+      .expires_at = convert_asn1_time(X509_get0_notAfter(certificate)).value_or(std::chrono::sys_seconds())};
+}
+
+std::string compute_key_fingerprint(std::span<const std::byte> key_info) {
+  return fmt::format("{:02x}", fmt::join(compute_sha256(key_info), ""));
+}
+
+std::optional<std::string> get_attribute_text(const X509_NAME* name, int index) {
+  const X509_NAME_ENTRY* entry = X509_NAME_get_entry(name, index);
+  if (entry == nullptr) return std::nullopt;
+  unsigned char* data = nullptr;
+  const int size = ASN1_STRING_to_UTF8(&data, X509_NAME_ENTRY_get_data(entry));
+  if (size < 0) return std::nullopt;
+  std::string text(reinterpret_cast<const char*>(data), static_cast<std::size_t>(size));
+  OPENSSL_free(data);
+  return text;
+}
+
+std::optional<std::chrono::sys_seconds> convert_asn1_time(const ASN1_TIME* time) {
+  std::tm fields{};
+  if (ASN1_TIME_to_tm(time, &fields) != 1) return std::nullopt;
+  return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&fields)));
 }
 
 }  // namespace seqlink::transport

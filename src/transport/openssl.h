@@ -3,10 +3,11 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
-#include <openssl/ssl.h>
 
 #include <cerrno>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,11 +49,11 @@ struct OpenSslDeleter {
 
   static void free_object(BIO* object) { BIO_free(object); }
   static void free_object(EVP_CIPHER_CTX* object) { EVP_CIPHER_CTX_free(object); }
+  static void free_object(EVP_MD_CTX* object) { EVP_MD_CTX_free(object); }
   static void free_object(EVP_PKEY* object) { EVP_PKEY_free(object); }
-  static void free_object(SSL* object) { SSL_free(object); }
-  static void free_object(SSL_CTX* object) { SSL_CTX_free(object); }
   static void free_object(X509* object) { X509_free(object); }
   static void free_object(X509_EXTENSION* object) { X509_EXTENSION_free(object); }
+  static void free_object(X509_STORE* object) { X509_STORE_free(object); }
   static void free_object(X509_STORE_CTX* object) { X509_STORE_CTX_free(object); }
 };
 
@@ -88,7 +89,11 @@ auto retry_openssl_call(const Function& function) {
 inline std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
-  return reason != nullptr ? reason : "the connection was closed";
+  return reason != nullptr ? reason : "OpenSSL gave no cause";
+}
+
+inline const unsigned char* get_unsigned_data(std::span<const std::byte> bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 
 inline OpenSslPointer<BIO> make_memory_bio(std::string_view text) {
@@ -118,6 +123,15 @@ inline OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem) {
 // The certificates in `pem`, up to the first invalid one.
 [[nodiscard]] std::vector<OpenSslPointer<X509>> parse_certificates(std::string_view pem,
                                                                    OSSL_LIB_CTX* library_context);
+// In DER. An entry is empty if an allocation has failed.
+[[nodiscard]] std::vector<std::vector<std::byte>> encode_certificates(
+    std::span<const OpenSslPointer<X509>> certificates);
 [[nodiscard]] CertificateInfo describe_certificate(const X509* certificate);
+
+// `key_info` is a SubjectPublicKeyInfo in DER.
+[[nodiscard]] std::string compute_key_fingerprint(std::span<const std::byte> key_info);
+// UTF-8 for every ASN.1 string type. Returns nothing if the attribute is missing or invalid.
+[[nodiscard]] std::optional<std::string> get_attribute_text(const X509_NAME* name, int index);
+[[nodiscard]] std::optional<std::chrono::sys_seconds> convert_asn1_time(const ASN1_TIME* time);
 
 }  // namespace seqlink::transport

@@ -21,6 +21,11 @@ template <typename T>
   return std::as_bytes(std::span(&object, 1));
 }
 
+template <typename T>
+[[nodiscard]] wire::MutableBytes get_writable_object_bytes(T& object) {
+  return std::as_writable_bytes(std::span(&object, 1));
+}
+
 // HKDF-Expand (RFC 5869) with SHA-256. Its `info` is `label` followed by `context`.
 void expand_secret(const Secret& secret, std::string_view label, wire::Bytes context,
                    wire::MutableBytes output);
@@ -29,7 +34,7 @@ void expand_secret(const Secret& secret, std::string_view label, wire::Bytes con
 template <typename Output>
 [[nodiscard]] Output derive_keys(const Secret& secret, std::string_view label, wire::Bytes context = {}) {
   Output output{};
-  expand_secret(secret, label, context, std::as_writable_bytes(std::span(&output, 1)));
+  expand_secret(secret, label, context, get_writable_object_bytes(output));
   return output;
 }
 

@@ -20,31 +20,30 @@ struct TlsResult {
   SecretChain::Seed accept_seed;
 };
 
+class TlsStateMachine;
+
 class TlsHandshake {
  public:
   // A dialer passes the name that it expects; an acceptor passes an empty name.
-  TlsHandshake(std::shared_ptr<const TlsContext> context, std::string expected_name)
-      : context_(std::move(context)), expected_name_(std::move(expected_name)) {}
+  TlsHandshake(std::shared_ptr<const TlsContext> context, std::string expected_name);
   TlsHandshake(const TlsHandshake&) = delete;
   TlsHandshake& operator=(const TlsHandshake&) = delete;
+  ~TlsHandshake();
 
-  // Removes the handshake's bytes from `input`, and sets `output` to the next flight, or to an alert after an
-  // error. Returns nothing if it needs more input.
-  // Errors: permission_denied (the peer's certificate), not_found (it has another name), protocol_error,
-  // shutting_down.
+  // Removes the handshake's whole records from `input`, and sets `output` to the next flight, or to an alert
+  // after an error. Returns nothing if it needs more input. Errors: permission_denied (the peer's
+  // certificate), not_found (it has another name), protocol_error, resource_exhausted, shutting_down. No call
+  // may follow an error or a result.
   [[nodiscard]] Result<std::optional<TlsResult>> process_input(std::vector<std::byte>& input,
                                                                std::vector<std::byte>& output);
 
  private:
   [[nodiscard]] bool is_dialer() const { return !expected_name_.empty(); }
-  [[nodiscard]] Result<void> create_ssl();
-  [[nodiscard]] Error describe_failure() const;
-  [[nodiscard]] Result<std::optional<TlsResult>> export_result() const;
+  [[nodiscard]] Result<std::optional<TlsResult>> export_result();
 
   std::shared_ptr<const TlsContext> context_;
   std::string expected_name_;
-  std::string refused_protocols_;  // The dialer's ALPN list, if it has no protocol of this process.
-  OpenSslPointer<SSL> ssl_;
+  std::unique_ptr<TlsStateMachine> state_machine_;
 };
 
 }  // namespace seqlink::transport

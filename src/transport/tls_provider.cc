@@ -1,8 +1,6 @@
 #include "transport/tls_provider.h"
 
 #include <openssl/core_dispatch.h>
-#include <openssl/core_names.h>
-#include <openssl/kdf.h>
 #include <openssl/provider.h>
 #include <openssl/rand.h>
 
@@ -17,9 +15,9 @@ namespace seqlink::transport {
 namespace {
 
 // The first name of each algorithm that is offered, whatever the operation.
-constexpr std::array<std::string_view, 16> kAlgorithmNames{
-    "AES-128-GCM", "CTR-DRBG", "EC",   "ECDH",   "ECDSA",    "ED25519",  "HMAC",     "RSA",
-    "RSA-PSS",     "SEED-SRC", "SHA1", "X25519", "SHA2-256", "SHA2-384", "SHA2-512", "TLS13-KDF"};
+constexpr std::array<std::string_view, 12> kAlgorithmNames{"AES-128-GCM", "CTR-DRBG", "EC",       "ECDSA",
+                                                           "ED25519",     "RSA",      "RSA-PSS",  "SEED-SRC",
+                                                           "SHA1",        "SHA2-256", "SHA2-384", "SHA2-512"};
 
 bool is_offered(int operation, const OSSL_ALGORITHM& algorithm) {
   const std::string_view names = algorithm.algorithm_names;
@@ -38,8 +36,6 @@ OSSL_DISPATCH make_dispatch_entry(int function_id, Function* function) {
 // because it may be half initialized.
 bool fetch_lazy_algorithms(OSSL_LIB_CTX* context) {
   EVP_MD_free(EVP_MD_fetch(context, "SHA2-256", nullptr));
-  EVP_MAC_free(EVP_MAC_fetch(context, "HMAC", nullptr));
-  EVP_KDF_free(EVP_KDF_fetch(context, "TLS13-KDF", nullptr));
   return RAND_get0_primary(context) != nullptr;
 }
 
@@ -56,8 +52,8 @@ struct AlgorithmCatalog {
 
   AlgorithmCatalog() {
     if (default_provider == nullptr) return;
-    for (const int operation : {OSSL_OP_DIGEST, OSSL_OP_CIPHER, OSSL_OP_MAC, OSSL_OP_KDF, OSSL_OP_RAND,
-                                OSSL_OP_KEYMGMT, OSSL_OP_KEYEXCH, OSSL_OP_SIGNATURE, OSSL_OP_DECODER}) {
+    for (const int operation : {OSSL_OP_DIGEST, OSSL_OP_CIPHER, OSSL_OP_RAND, OSSL_OP_KEYMGMT,
+                                OSSL_OP_SIGNATURE, OSSL_OP_DECODER}) {
       int is_uncacheable = 0;
       std::vector<OSSL_ALGORITHM>& algorithms = algorithms_by_operation[operation];
       for (const auto* algorithm =
@@ -83,15 +79,10 @@ const OSSL_ALGORITHM* query_operation(void* /*provider_context*/, int operation,
   return found != algorithms.end() ? found->second.data() : nullptr;
 }
 
-int get_capabilities(void* /*provider_context*/, const char* name, OSSL_CALLBACK* callback, void* argument) {
-  return OSSL_PROVIDER_get_capabilities(get_catalog().default_provider, name, callback, argument);
-}
-
 int initialize_provider(const OSSL_CORE_HANDLE* /*handle*/, const OSSL_DISPATCH* /*core_functions*/,
                         const OSSL_DISPATCH** provider_functions, void** provider_context) {
-  static const std::array functions{
-      make_dispatch_entry(OSSL_FUNC_PROVIDER_QUERY_OPERATION, &query_operation),
-      make_dispatch_entry(OSSL_FUNC_PROVIDER_GET_CAPABILITIES, &get_capabilities), OSSL_DISPATCH{}};
+  static const std::array functions{make_dispatch_entry(OSSL_FUNC_PROVIDER_QUERY_OPERATION, &query_operation),
+                                    OSSL_DISPATCH{}};
   *provider_functions = functions.data();
   // The default provider's algorithms expect its context.
   *provider_context = OSSL_PROVIDER_get0_provider_ctx(get_catalog().default_provider);
@@ -101,21 +92,10 @@ int initialize_provider(const OSSL_CORE_HANDLE* /*handle*/, const OSSL_DISPATCH*
 struct LibraryContext {
   OSSL_LIB_CTX* context;
   const EVP_CIPHER* aes_gcm_cipher;
-  const EVP_MD* sha256_digest;
-  const EVP_MAC_CTX* hmac_template;
+  const EC_GROUP* p256_group;
 
   explicit operator bool() const { return context != nullptr; }
 };
-
-const EVP_MAC_CTX* create_hmac_template(OSSL_LIB_CTX* context) {
-  EVP_MAC_CTX* hmac = EVP_MAC_CTX_new(EVP_MAC_fetch(context, "HMAC", nullptr));
-  std::string digest_name = "SHA2-256";
-  const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
-                              OSSL_PARAM_construct_end()};
-  // Only a context with a key can be copied.
-  const unsigned char key = 0;
-  return hmac != nullptr && EVP_MAC_init(hmac, &key, 1, parameters.data()) == 1 ? hmac : nullptr;
-}
 
 // After a failure, its members are null.
 LibraryContext create_library_context() {
@@ -126,10 +106,8 @@ LibraryContext create_library_context() {
       OSSL_PROVIDER_load(context, "seqlink") == nullptr || !fetch_lazy_algorithms(context))
     return {};
   const LibraryContext created{context, EVP_CIPHER_fetch(context, "AES-128-GCM", nullptr),
-                               EVP_MD_fetch(context, "SHA2-256", nullptr), create_hmac_template(context)};
-  const bool is_complete = created.aes_gcm_cipher != nullptr && created.sha256_digest != nullptr &&
-                           created.hmac_template != nullptr;
-  return is_complete ? created : LibraryContext{};
+                               EC_GROUP_new_by_curve_name_ex(context, nullptr, NID_X9_62_prime256v1)};
+  return created.aes_gcm_cipher != nullptr && created.p256_group != nullptr ? created : LibraryContext{};
 }
 
 const LibraryContext& get_library_context() {
@@ -145,8 +123,8 @@ OSSL_LIB_CTX* get_tls_library_context() { return get_library_context().context; 
 
 const EVP_CIPHER* get_aes_gcm_cipher() { return get_library_context().aes_gcm_cipher; }
 
-const EVP_MD* get_sha256_digest() { return get_library_context().sha256_digest; }
+const EC_GROUP* get_p256_group() { return get_library_context().p256_group; }
 
-const EVP_MAC_CTX* get_hmac_template() { return get_library_context().hmac_template; }
+const OSSL_PROVIDER* get_default_provider() { return get_catalog().default_provider; }
 
 }  // namespace seqlink::transport

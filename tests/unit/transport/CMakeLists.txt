@@ -4,6 +4,9 @@ seqlink_add_test(handshake_test LABEL unit
                  SOURCES connection_test.cc connector_test.cc cpu_count_test.cc exit_order_test.cc exit_test.cc
                          openssl_fork_test.cc resumption_test.cc revocation_test.cc send_rate_test.cc socket_limits_test.cc tls_test.cc
                  LIBRARIES seqlink::transport OpenSSL::SSL)
+seqlink_add_test(tls_test LABEL unit
+                 SOURCES certificate_verifier_test.cc tls_libssl_test.cc tls_state_machine_test.cc tls_vectors_test.cc
+                 LIBRARIES seqlink::transport OpenSSL::SSL)
 seqlink_add_test(fork_initialization_test LABEL unit SOURCES fork_initialization_test.cc
                  LIBRARIES seqlink::messenger seqlink::transport OpenSSL::SSL)
 target_link_options(fork_initialization_test PRIVATE

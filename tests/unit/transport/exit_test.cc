@@ -1,4 +1,6 @@
 // Handshakes and sends while the process exits. Each case runs in a new process.
+#include <openssl/ssl.h>
+
 #include <atomic>
 #include <thread>
 

@@ -1,61 +1,30 @@
 // Certificate handshakes: failures, wire versions, kinds of certificates, and unmodified OpenSSL as the peer.
-#include <openssl/x509v3.h>
+#include <openssl/ssl.h>
 
 #include <fstream>
 
 #include "support/temporary_directory.h"
 #include "unit/transport/setup_fixture.h"
+#include "unit/transport/test_certificates.h"
 
 namespace seqlink::transport {
 namespace {
 
-OpenSslPointer<EVP_PKEY> create_key(const std::string& type) {
-  return OpenSslPointer<EVP_PKEY>(type.starts_with("RSA-") ? EVP_RSA_gen(std::stoul(type.substr(4)))
-                                  : type.starts_with("ED") ? EVP_PKEY_Q_keygen(nullptr, nullptr, type.c_str())
-                                                           : EVP_EC_gen(type.c_str()));
-}
-
-using Extensions = std::map<int, const char*>;
-
-// Without an issuer, the certificate is self-signed.
-CertificateAuthority create_certificate(const std::string& name, const CertificateAuthority* issuer,
-                                        const std::string& key_type, const Extensions& extensions = {}) {
-  const auto key = create_key(key_type);
-  const OpenSslPointer<X509> certificate(X509_new());
-  X509_set_version(certificate.get(), X509_VERSION_3);
-  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -3600);
-  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
-  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate.get()), "CN", MBSTRING_UTF8,
-                             reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0);
-  const auto parent =
-      issuer != nullptr ? read_certificate(make_memory_bio(issuer->certificate_pem).get()) : nullptr;
-  const auto parent_key = issuer != nullptr ? parse_private_key(issuer->private_key_pem) : nullptr;
-  X509_set_issuer_name(certificate.get(), X509_get_subject_name((parent ? parent : certificate).get()));
-  X509_set_pubkey(certificate.get(), key.get());
-  for (const auto& [nid, value] : extensions) {
-    const OpenSslPointer<X509_EXTENSION> extension(X509V3_EXT_nconf_nid(nullptr, nullptr, nid, value));
-    X509_add_ext(certificate.get(), extension.get(), -1);
-  }
-  EXPECT_GT(X509_sign(certificate.get(), (parent ? parent_key : key).get(), EVP_sha384()), 0);
-  const OpenSslPointer<BIO> certificate_pem(BIO_new(BIO_s_mem()));
-  const OpenSslPointer<BIO> key_pem(BIO_new(BIO_s_mem()));
-  PEM_write_bio_X509(certificate_pem.get(), certificate.get());
-  PEM_write_bio_PrivateKey(key_pem.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  return {get_bio_text(certificate_pem.get()), get_bio_text(key_pem.get())};
-}
+using SslPointer = std::unique_ptr<SSL, decltype(&SSL_free)>;
 
 class TlsTest : public SetupTest {
  protected:
   [[nodiscard]] Credentials create_credentials(const std::string& key_type,
                                                const Extensions& extensions = {}) const {
-    const auto [certificate, key] = create_certificate("daemon.9", &authority, key_type, extensions);
+    const auto [certificate, key] =
+        create_certificate("daemon.9", &authority, key_type, extensions, {.digest = EVP_sha384()});
     return {authority.certificate_pem, certificate, key};
   }
 
   // A peer with OpenSSL's own providers and one ALPN name.
-  static OpenSslPointer<SSL> create_openssl_peer(const Credentials& credentials, int socket,
-                                                 const std::string& protocol) {
-    const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
+  static SslPointer create_openssl_peer(const Credentials& credentials, int socket,
+                                        const std::string& protocol) {
+    const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_method()), &SSL_CTX_free);
     SSL_CTX_use_cert_and_key(context.get(),
                              read_certificate(make_memory_bio(credentials.certificate_pem).get()).get(),
                              parse_private_key(credentials.private_key_pem).get(), nullptr, 1);
@@ -64,7 +33,7 @@ class TlsTest : public SetupTest {
     SSL_CTX_set_alpn_protos(context.get(), reinterpret_cast<const unsigned char*>(protocols.data()),
                             protocols.size());
     SSL_CTX_set_alpn_select_cb(context.get(), [](auto...) { return SSL_TLSEXT_ERR_ALERT_FATAL; }, nullptr);
-    OpenSslPointer<SSL> ssl(SSL_new(context.get()));
+    SslPointer ssl(SSL_new(context.get()), &SSL_free);
     SSL_set_fd(ssl.get(), socket);
     return ssl;
   }
@@ -146,6 +115,13 @@ TEST_F(TlsTest, UnusableCredentialsAreRefusedWithTheirCause) {
   EXPECT_THAT(
       get_credentials_error({weak_authority.certificate_pem, leaf.certificate_pem, leaf.private_key_pem}),
       HasSubstr("\"weak\": CA certificate key too weak"));
+  const auto sha1_leaf = create_certificate("daemon.9", &authority, "P-256", {}, {.digest = EVP_sha1()});
+  EXPECT_THAT(get_credentials_error(
+                  {authority.certificate_pem, sha1_leaf.certificate_pem, sha1_leaf.private_key_pem}),
+              HasSubstr("\"daemon.9\": ca md too weak"));
+  Credentials with_weak_intermediate = create_credentials("P-256");
+  with_weak_intermediate.certificate_pem += weak_authority.certificate_pem;
+  EXPECT_THAT(get_credentials_error(with_weak_intermediate), HasSubstr("\"weak\": ca key too small"));
 }
 
 // OpenSSL reads the file once, so the handshake runs in a new process.

@@ -1,0 +1,62 @@
+# A TLS 1.3 handshake on libcrypto's primitives
+
+## Problem
+
+A first connection cost 3.0 ms of CPU time in a cold start and 4.5 ms in a restart, both ends summed. That was 55% of the cold start of `storm-full`.
+[Tuning libssl](handshake-cost.md) gave at most 3% at a time: with cold caches the cost follows the code and heap that a handshake touches.
+
+The limit is the arithmetic and the kernel. Four verifications, two signatures and four X25519 operations take 0.37 ms with warm caches on this machine,
+and a TCP connection without a handshake takes 0.05 ms warm and 0.35 ms cold.
+
+## Options
+
+A prototype timed each primitive alone, in us. "Cold" overwrites 96 MiB before each call. Medians of 201 and 31 calls.
+
+| Operation | Interface | Warm | Cold | Chosen |
+| --- | --- | --- | --- | --- |
+| X25519, a key and an agreement | `EVP_PKEY` | 82 | 159 | |
+| | The provider's functions, called directly | 70 | 79 | yes |
+| A P-256 signature | `EVP_DigestSign` | 26 | 152 | |
+| | `ECDSA_sign` | 17 | 51 | yes |
+| A P-256 verification | `EVP_DigestVerify`, with a decoded key | 51 | 98 | |
+| | `ECDSA_verify` | 48 | 81 | yes |
+| | The same, with the import of the key | 50 | 95 | yes |
+| 30 HMACs | A copied `EVP_MAC_CTX` | 18 | 26 | |
+| | `SHA256_Update` | 6 | 6 | yes |
+| 64 random bytes | `RAND_bytes` | 1 | 10 | |
+| | The system call | 1 | 4 | yes |
+
+| Not built | Why |
+| --- | --- |
+| Another library of Debian 12 | Judged by license and version, not measured: wolfSSL is under the GPL, and Mbed TLS 2.28 and BearSSL have no usable TLS 1.3. GnuTLS is as general as libssl |
+| A precomputed table for the authority's key | A multiplication takes 23 us instead of 41 with cold caches, but the table takes 19 ms to build. It pays after 1,000 peers |
+| A cache of verified chains | It saves one of four verifications, only on the surviving side of a restart, and nothing in a cold start |
+| Our own X.509 validation | It would have to interpret extensions. The template below does not |
+
+## Design
+
+- `TlsStateMachine` implements one sequence of messages with one suite and one group. Releases up to 0.5.0 connect to it without negotiation. The library no longer links libssl.
+- `CertificateTemplate` accepts a chain that has the bytes of the process's own chain, apart from six fields of the first certificate. Its header has the safety argument.
+  Every other chain, and so every refusal, goes to `X509_verify_cert`. That includes certificates with their own alternative names, and those of a second authority.
+- All arithmetic is still OpenSSL's. HMAC and HKDF are ours, over its SHA-256. `EC_KEY` and `SHA256_Init` are deprecated since OpenSSL 3.0; each is confined to one file.
+
+The risk is protocol code of our own that no cryptographer has reviewed. Against it stand handshakes with libssl in both roles for each key type, the vectors of RFC 8448,
+a scripted peer that keeps the true transcript while it omits or alters messages, a fuzzer on that peer, and a comparison of each verdict with `X509_verify_cert`.
+
+**A wrong guess:** that no peer needs a HelloRetryRequest. No release does, but the test machine's `openssl.cnf` puts P-384 first, so Python's `ssl` module and libssl with
+its defaults needed one. The acceptor sends it.
+
+What differs from libssl: a dialer refuses an acceptor that asks for no certificate, a peer without ALPN is refused at its hello, a ClientHello may have 16 KiB instead of 128 KiB,
+and the texts after "TLS handshake:" are new. The texts for certificates are unchanged.
+
+## Results
+
+`seqlink-handshake-benchmark`, in us, one run each on a busy machine:
+
+| Caches | Certificates, libssl | Certificates, now | Resumed, before | Resumed, now | TCP only |
+| --- | --- | --- | --- | --- | --- |
+| Warm | 1,137 | 523 | 87 | 58 | 49-54 |
+| 16 MiB overwritten | 1,752 | 606 | 165 | 113 | 81-89 |
+| 128 MiB overwritten | 2,278 | 1,320 | 514 | 305 | 337-349 |
+
+A resumption gains from the HMAC. The benchmark's "tls early data" now uses OpenSSL's default library context.
