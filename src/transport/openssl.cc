@@ -1,6 +1,5 @@
 #include "transport/openssl.h"
 
-#include <fmt/format.h>
 #include <pthread.h>
 
 #include <algorithm>
@@ -155,7 +154,13 @@ CertificateInfo describe_certificate(const X509* certificate) {
 }
 
 std::string compute_key_fingerprint(std::span<const std::byte> key_info) {
-  return fmt::format("{:02x}", fmt::join(compute_sha256(key_info), ""));
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::string text(2 * sizeof(Sha256Digest), '0');
+  for (std::size_t index = 0; const unsigned byte : compute_sha256(key_info)) {
+    text[index++] = kDigits[byte >> 4U];
+    text[index++] = kDigits[byte & 0xfU];
+  }
+  return text;
 }
 
 std::optional<std::string> get_attribute_text(const X509_NAME* name, int index) {

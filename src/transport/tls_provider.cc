@@ -22,8 +22,10 @@ constexpr std::array<std::string_view, 12> kAlgorithmNames{"AES-128-GCM", "CTR-D
 bool is_offered(int operation, const OSSL_ALGORITHM& algorithm) {
   const std::string_view names = algorithm.algorithm_names;
   if (std::ranges::count(kAlgorithmNames, names.substr(0, names.find(':'))) == 0) return false;
-  return operation != OSSL_OP_DECODER ||
-         std::string_view(algorithm.property_definition).ends_with("structure=SubjectPublicKeyInfo");
+  if (operation != OSSL_OP_DECODER) return true;
+  const std::string_view properties = algorithm.property_definition;
+  return properties.ends_with("structure=SubjectPublicKeyInfo") ||
+         (names.starts_with("EC") && properties.ends_with("structure=PrivateKeyInfo"));
 }
 
 template <typename Function>

@@ -14,9 +14,12 @@ constexpr std::size_t kTypicalFlightBytes = 1000;  // With one P-256 certificate
 
 // What a CertificateVerify signs (section 4.4.3).
 std::string make_signed_text(TlsRole signer, const Sha256Digest& transcript_hash) {
-  return fmt::format("{:64}TLS 1.3, {} CertificateVerify{}{}", "",
-                     signer == TlsRole::dialer ? "client" : "server", '\0',
-                     get_bytes_text(get_object_bytes(transcript_hash)));
+  std::string text(64, ' ');
+  text +=
+      signer == TlsRole::dialer ? "TLS 1.3, client CertificateVerify" : "TLS 1.3, server CertificateVerify";
+  text += '\0';
+  text += get_bytes_text(get_object_bytes(transcript_hash));
+  return text;
 }
 
 tl::unexpected<TlsFailure> make_protocol_failure(TlsAlert alert, std::string message) {

@@ -100,6 +100,16 @@ TEST_F(TlsTest, CertificateFileMayHoldItsIntermediate) {
       is_next_dial_resumed({"daemon.4", unwrap_result(issue_credentials(root, "daemon.4"))}, chained));
 }
 
+TEST_F(TlsTest, PrivateKeyMayHaveTheTraditionalFormat) {
+  Credentials credentials = create_credentials("P-256");
+  const OpenSslPointer<BIO> pem(BIO_new(BIO_s_mem()));
+  PEM_write_bio_PrivateKey_traditional(pem.get(), parse_private_key(credentials.private_key_pem).get(),
+                                       nullptr, nullptr, 0, nullptr, nullptr);
+  credentials.private_key_pem = get_bio_text(pem.get());
+  ASSERT_THAT(credentials.private_key_pem, HasSubstr("BEGIN EC PRIVATE KEY"));
+  EXPECT_FALSE(is_next_dial_resumed({"daemon.9", credentials}, first));
+}
+
 TEST_F(TlsTest, UnusableCredentialsAreRefusedWithTheirCause) {
   EXPECT_THAT(get_credentials_error(create_credentials("RSA-1024")), HasSubstr("RSA with 1024 bits"));
   EXPECT_THAT(get_credentials_error(create_credentials("ED448")), HasSubstr("ED448"));
@@ -119,6 +129,11 @@ TEST_F(TlsTest, UnusableCredentialsAreRefusedWithTheirCause) {
   EXPECT_THAT(get_credentials_error(
                   {authority.certificate_pem, sha1_leaf.certificate_pem, sha1_leaf.private_key_pem}),
               HasSubstr("\"daemon.9\": ca md too weak"));
+  Credentials with_other_key = create_credentials("P-256");
+  with_other_key.private_key_pem = first.credentials.private_key_pem;
+  EXPECT_THAT(get_credentials_error(with_other_key), HasSubstr("does not match the certificate"));
+  with_other_key.private_key_pem.erase(40, 20);
+  EXPECT_THAT(get_credentials_error(with_other_key), HasSubstr("holds no unencrypted PEM key"));
   Credentials with_weak_intermediate = create_credentials("P-256");
   with_weak_intermediate.certificate_pem += weak_authority.certificate_pem;
   EXPECT_THAT(get_credentials_error(with_weak_intermediate), HasSubstr("\"weak\": ca key too small"));
