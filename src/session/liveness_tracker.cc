@@ -229,7 +229,17 @@ inline bool LivenessTracker::is_peer_waiting() const {
   });
 }
 
+bool LivenessTracker::has_final_ack() const {
+  return context_.session->channels.has_channel([](const ChannelState& channel) {
+    return channel.receiver.has_waiting_sender() && channel.receiver.get_oldest_held().value == 0 &&
+           !channel.receiver.has_partial_message() && !channel.receiver.has_credit_request();
+  });
+}
+
 TimePoint LivenessTracker::get_keepalive_send_time() const {
+  // One tick early, so that it has arrived before the peer's tick looks for it and samples TCP's counters.
+  if (has_final_ack())
+    return connection_.last_written_at + get_keepalive_delay(keepalive_interval_) - tick_interval_;
   const Duration idle_interval = connection_.is_spreading ? spread_interval_ : idle_interval_;
   return connection_.last_written_at +
          get_keepalive_delay(is_peer_waiting() ? keepalive_interval_ : idle_interval);

@@ -172,6 +172,8 @@ class LivenessTracker {
   [[nodiscard]] Duration get_keepalive_delay(Duration interval) const {
     return interval - tick_interval_ * 3 / 2;
   }
+  // Whether some channel's next ack confirms all that it has received.
+  [[nodiscard]] bool has_final_ack() const;
   [[nodiscard]] TimePoint get_keepalive_send_time() const;
   // Returns true if that keepalive, which is due, is part of a burst.
   [[nodiscard]] bool record_idle_keepalive(TimePoint now) const;
