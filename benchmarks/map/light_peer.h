@@ -52,9 +52,8 @@ class LightPeer final : private cluster::AgentHost {
   void close_monitor_session(const std::string& monitor_name) override;
   [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
   [[nodiscard]] Result<cluster::MapChanges> apply_map_update(const map::proto::MapUpdate& update) override;
-  [[nodiscard]] std::vector<SessionStatus> list_sessions(bool /*include_round_trip_time*/) const override {
-    return {};
-  }
+  void update_sessions(std::span<const std::string> /*timed_peers*/,
+                       std::vector<SessionStatus>& /*sessions*/) override {}
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override { return {}; }
   void set_closely_observed(const std::string& /*name*/, bool /*is_observed*/) override {}
   void update_peer(const std::string& /*name*/, const PeerInfo& /*info*/) override {}

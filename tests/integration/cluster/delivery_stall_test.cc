@@ -4,6 +4,7 @@
 #include "cluster/delivery_stall_tracker.h"
 #include "integration/messenger/fixture.h"
 #include "messenger/probe_access.h"
+#include "messenger/session_sampler.h"
 
 namespace seqlink::test {
 namespace {
@@ -75,8 +76,9 @@ class DeliveryStallTest : public MessengerTest {
     worker_queue.at(index).confirm();
   }
 
-  [[nodiscard]] std::vector<SessionStatus> list_active_sessions() const {
-    return detail::ProbeAccess::list_active_sessions(*server, /*include_round_trip_time=*/false);
+  [[nodiscard]] std::vector<SessionStatus> list_active_sessions() {
+    sampler.update_sessions(detail::ProbeAccess::get_runtime(*server), {}, sampled_sessions);
+    return sampled_sessions;
   }
 
   // Returns the highest stall in that time. `run_step` precedes each measurement.
@@ -98,6 +100,8 @@ class DeliveryStallTest : public MessengerTest {
   std::atomic<int> reset_count = 0;
   std::unique_ptr<Messenger> server;
   std::deque<TestNode> clients;
+  detail::SessionSampler sampler;
+  std::vector<SessionStatus> sampled_sessions;
   cluster::DeliveryStallTracker tracker;
   TimePoint now;
 };
