@@ -11,6 +11,9 @@ namespace {
 constexpr double kPingsPerWait = 0.005;
 constexpr double kPingsPerSecond = 1;
 
+// Its address identifies a thread, without a call into the C library.
+constinit thread_local char thread_marker = 0;
+
 }  // namespace
 
 void ProbeTimers::start_timer(Timer& timer, Kind kind, flow::WakeupHandler& handler, TimePoint now) {
@@ -21,7 +24,9 @@ void ProbeTimers::start_timer(Timer& timer, Kind kind, flow::WakeupHandler& hand
   timer.index_ = static_cast<std::uint32_t>(entries_.size() - 1);
   timer.has_expired_.store(false, std::memory_order_relaxed);
   add_running_count(1);
-  if (kind != Kind::ping) ++new_wait_count_;
+  if (kind == Kind::ping) return;
+  ++new_wait_count_;
+  has_new_foreign_wait_ |= polling_thread_ != &thread_marker;
 }
 
 void ProbeTimers::stop_timer(Timer& timer) {
@@ -65,7 +70,8 @@ void ProbeTimers::scan_timers(TimePoint now) {
 
   const MutexLock lock(mutex_);
   const std::uint32_t wait_count = std::exchange(new_wait_count_, 0);
-  is_busy_ = wait_count > 0 && elapsed <= 2 * kScanInterval;
+  polling_thread_ = &thread_marker;
+  expects_foreign_wait_ = std::exchange(has_new_foreign_wait_, false) && elapsed <= 2 * kScanInterval;
   if (wait_count > 0) results_.record_traffic(now);
   ping_budget_ +=
       kPingsPerWait * wait_count + kPingsPerSecond * std::chrono::duration<double>(elapsed).count();

@@ -50,10 +50,10 @@ class ProbeTimers {
   void expire_timers(TimePoint now) {
     if (now >= next_scan_time_ || now - last_scan_time_ >= kScanInterval / 2) scan_timers(now);
   }
-  // After a quiet period, a timer that another thread starts waits for the next poll or tick.
+  // A timer that another thread starts waits for the next poll or tick, unless such timers are frequent.
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return is_busy_ || running_count_.load(std::memory_order_relaxed) > 0 ? next_scan_time_
-                                                                          : TimePoint::max();
+    return expects_foreign_wait_ || running_count_.load(std::memory_order_relaxed) > 0 ? next_scan_time_
+                                                                                       : TimePoint::max();
   }
 
  private:
@@ -83,11 +83,13 @@ class ProbeTimers {
   // Owned by the polling thread.
   TimePoint last_scan_time_;
   TimePoint next_scan_time_;
-  bool is_busy_ = false;  // Waits start in each interval, possibly on other threads.
+  bool expects_foreign_wait_ = false;  // Other threads start waits in each interval.
 
   Mutex mutex_;
   std::atomic<int> running_count_ = 0;  // The entries that are not limited.
   std::uint32_t new_wait_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  const void* polling_thread_ ABSL_GUARDED_BY(mutex_) = nullptr;  // Identifies the one of the last scan.
+  bool has_new_foreign_wait_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<Entry> entries_ ABSL_GUARDED_BY(mutex_);
   double ping_budget_ ABSL_GUARDED_BY(mutex_) = kMaxPingBurst;
 };
