@@ -54,7 +54,9 @@ void Payload::copy_to(std::size_t offset, std::span<std::byte> destination) cons
 }
 
 PayloadBuffer::PayloadBuffer(std::size_t size, std::size_t alignment_bytes) : size_(size) {
-  SEQLINK_ASSERT(std::has_single_bit(alignment_bytes), "alignment_bytes {}", alignment_bytes);
+  // std::has_single_bit would call libgcc, and be a message's only use of two pages.
+  const bool is_power_of_two = alignment_bytes != 0 && (alignment_bytes & (alignment_bytes - 1)) == 0;
+  SEQLINK_ASSERT(is_power_of_two, "alignment_bytes {}", alignment_bytes);
   SEQLINK_ASSERT(alignment_bytes <= kMaxPayloadAlignmentBytes, "alignment_bytes {}", alignment_bytes);
   if (size > 0) data_ = allocate_payload_memory(size, alignment_bytes);
 }

@@ -19,6 +19,8 @@ enum class HotData : std::uint8_t {
   heap_byte_count,
   reserve_state,
   cipher_functions,
+  encryption_code,
+  decryption_code,
   send_buffer,
   receive_buffer,
   next_task,
@@ -42,10 +44,13 @@ inline void record_hot_address(HotData data, const void* address) {
   detail::hot_addresses[static_cast<std::size_t>(data)] = address;
 }
 
-inline void prefetch_hot_addresses() {
+template <std::size_t kCount>
+void prefetch_addresses(const std::array<const void*, kCount>& addresses) {
 #pragma GCC unroll 32
-  for (const void* address : detail::hot_addresses) __builtin_prefetch(address);
+  for (const void* address : addresses) __builtin_prefetch(address);
   asm volatile("");  // GCC removes the calls to a function that only prefetches.
 }
+
+inline void prefetch_hot_addresses() { prefetch_addresses(detail::hot_addresses); }
 
 }  // namespace seqlink

@@ -70,6 +70,8 @@ AesGcm::Tag AesGcm::transform_with_ipsec_mb(bool is_encrypting, const Nonce& non
   };
   const auto get_output = [](const Part& part) { return reinterpret_cast<std::uint8_t*>(part.output); };
   record_hot_address(HotData::cipher_functions, &functions.encryption);
+  record_hot_address(is_encrypting ? HotData::encryption_code : HotData::decryption_code,
+                     reinterpret_cast<const void*>(direction.transform_message));
   gcm_context_data context;
   Tag tag{};
   if (parts.size() == 1) {

@@ -70,7 +70,10 @@ std::span<const epoll_event> Poller::wait_for_events_until(TimePoint deadline) {
     count =
         ::epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), should_wait ? -1 : 0);
   } while (count < 0 && errno == EINTR);
-  if (should_wait) prefetch_hot_addresses();
+  if (should_wait) {
+    prefetch_addresses(system_library_pages_);
+    prefetch_hot_addresses();
+  }
   SEQLINK_ASSERT(count >= 0, "errno {}", errno);
   const auto end = std::remove_if(events_.begin(), events_.begin() + count,
                                   [](const epoll_event& event) { return event.data.ptr == nullptr; });
