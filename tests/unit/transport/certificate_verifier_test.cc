@@ -207,8 +207,16 @@ TEST_F(CertificateVerifierTest, AgreesOnWhichCommonNameCounts) {
   const CertificateOptions two_names{.edit_certificate = [](X509* certificate) {
     add_attribute(X509_get_subject_name(certificate), "CN", "own", 0);
   }};
-  set_credentials(root.certificate_pem, issue_leaf("own", kLeafExtensions, two_names));
-  EXPECT_THAT(compare_verdicts(issue_leaf("admin.0", kLeafExtensions, two_names)), HasSubstr("accepted own"));
+  for (const CertificateOptions& own_options : {two_names, CertificateOptions()}) {
+    set_credentials(root.certificate_pem, issue_leaf("own", kLeafExtensions, own_options));
+    EXPECT_THAT(compare_verdicts(issue_leaf("admin.0", kLeafExtensions, two_names)),
+                HasSubstr("accepted own"));
+  }
+}
+
+TEST_F(CertificateVerifierTest, AgreesOnALeafWithTheSubjectOfItsIssuer) {
+  set_credentials(root.certificate_pem, issue_leaf("own", {}));
+  EXPECT_THAT(compare_verdicts(issue_leaf("ROOT", {})), HasSubstr("self-signed"));
 }
 
 TEST_F(CertificateVerifierTest, AgreesOnIntermediates) {
@@ -255,7 +263,12 @@ TEST_F(CertificateVerifierTest, AgreesOnAnAuthorityThatWasRenewedWithItsKey) {
 TEST_F(CertificateVerifierTest, AgreesOnEachAlteredByteOfASignedCertificate) {
   set_credentials(root.certificate_pem, issue_leaf("own"));
   const auto root_key = P256Key::import_private_key(parse_private_key(root.private_key_pem).get());
-  const std::vector<std::byte> original = encode_chain(issue_leaf("daemon.1"))[0];
+  // One inverted bit makes its first byte a padding.
+  const auto set_serial_number = [](X509* certificate) {
+    ASN1_INTEGER_set(X509_get_serialNumber(certificate), 0x100);
+  };
+  const std::vector<std::byte> original =
+      encode_chain(issue_leaf("daemon.1", kLeafExtensions, {.edit_certificate = set_serial_number}))[0];
   TlsReader reader(original);
   reader.read_bytes(6);  // Both outer sequences have a size of two bytes.
   const std::size_t signed_size = 4 + reader.read_vector(2).size();
