@@ -21,6 +21,7 @@ static_assert(kLoopRecordsPerSend <= kMaxRecordsPerSend);
 SendResult PeerLink::send_message(SessionHandle& session, const Message& message,
                                   std::optional<TimePoint> deadline, session::Retry retry) {
   runtime_->get_release_owner().mark_message(message);
+  shard_.record_message();
   SequenceNumber sequence;
   if (try_submit(session, &message,
                  [&](SubmissionQueue& queue) { sequence = queue.submit_message(message); }))
@@ -58,6 +59,9 @@ bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
     if (connection.connection.has_unsent_bytes()) connection.connection.send_unsent_bytes();
     set_polling_write(connection, connection.connection.has_unsent_bytes());
   }
+  // A bulk transfer continues after each poll, and must not wait for a hold each time.
+  if (((events & EPOLLOUT) != 0 || connection.is_receiving_bulk) && shard_.is_holding_output())
+    write_records(Writer::loop);
   queue_transmit(shard_);
   queue_events();
   return (events & EPOLLOUT) != 0 || connection.is_receiving_bulk ||
@@ -165,8 +169,10 @@ void PeerLink::finish_update() {
     // While the socket is polled for writing, the shard continues the stream.
     if (SendBatch* batch = SendBatch::get_current()) {
       if (std::exchange(batch_id_, batch->id_) != batch->id_) batch->add_link(shared_from_this());
-    } else if (burst_detector_.record_send(Clock::now())) {
+    } else if (const TimePoint now = Clock::now();
+               burst_detector_.record_send(now) || shard_.is_coalescing()) {
       queue_transmit(shard_);
+      shard_.release_overdue_output(now);
     } else {
       queue_events();  // The dispatch thread must not wait for this send.
       write_records(Writer::caller);

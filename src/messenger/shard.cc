@@ -81,6 +81,10 @@ TimePoint Shard::begin_sleep(TimePoint deadline) {
   if (!own_ready_.empty() || !backlogged_.empty()) return TimePoint::min();
   const MutexLock lock(mutex_);
   deadline = std::min({deadline, assist_at_, tasks_.get_next_time()});
+  // A hold can have begun since coalesce_output.
+  if (transmit_queue_.has_held_links() && !config_.separate_handler_thread &&
+      hold_deadline_ == TimePoint::max())
+    deadline = TimePoint::min();
   if (!ready_.empty() || transmit_queue_.has_links() || is_stopping_) deadline = TimePoint::min();
   return sleep_deadline_ = deadline;
 }
@@ -93,6 +97,12 @@ void Shard::wait_for_work() {
   }
   sleep_deadline_ = TimePoint::min();
   collect_work(Clock::now());
+}
+
+bool Shard::try_collect_work() {
+  const MutexLock lock(mutex_);
+  collect_work(Clock::now());
+  return has_collected_work();
 }
 
 void Shard::queue_dispatch(std::shared_ptr<PeerLink> link) {
@@ -109,7 +119,7 @@ void Shard::queue_dispatch(std::shared_ptr<PeerLink> link) {
 void Shard::queue_transmit(std::shared_ptr<Transmitter> link) {
   const bool was_empty = transmit_queue_.add_link(std::move(link));
   if (polled_shard == this || (current_shard == this && !is_standby_active())) return;
-  if (transmit_queue_.can_start_threads())
+  if (transmit_queue_.can_start_threads() && transmit_queue_.has_links())
     transmit_queue_.activate_thread_if_behind(is_flush_delayed(kMaxQueueDelay));
   if (!was_empty) return;
   if (!is_standby_active()) {
@@ -117,6 +127,12 @@ void Shard::queue_transmit(std::shared_ptr<Transmitter> link) {
     if (std::exchange(sleep_deadline_, TimePoint::min()) == TimePoint::min() && !is_standby_active()) return;
   }
   poller_.wake_waiter();
+}
+
+void Shard::release_overdue_output(TimePoint now) {
+  if (now < transmit_queue_.get_release_time()) return;
+  transmit_queue_.release_links();
+  transmit_queue_.activate_thread_if_behind(/*is_loop_delayed=*/true);
 }
 
 void Shard::queue_ended_holds(session::Holds holds) {

@@ -39,15 +39,21 @@ void Shard::collect_work(TimePoint now) {
   is_batching_ = dispatching_.size() + backlogged_.size() + due_tasks_.size() >= kMinBatchedTurnCount ||
                  handler_count >= kMinBatchedHandlerCount || flush_limiter_.has_backlog();
   round_work_ = 0;
+  direct_update_count_ = 0;
 }
 
-void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer) {
+TimePoint Shard::get_run_time(TimePoint now) {
+  return run_clock_.get_time(now, [this] { return delay_reader_->read_delay(); });
+}
+
+void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer, const RunQueueDelayReader& delay_reader) {
   if (now >= assist_at_) assist_delayed_shards(now);
   if (!has_collected_work()) {
     if (transmit_queue_.has_links()) transmit_queue_.transmit_next_link();
     return;
   }
   flushed_at_.store(now, std::memory_order_relaxed);
+  delay_reader_ = &delay_reader;
   ++dispatch_phase_;
   if (stall_timer != nullptr) stall_timer->begin_phase(now);
   if (!releases_.empty()) run_handler([&] { releases_.run_callbacks(); });
@@ -57,19 +63,20 @@ void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer) {
     now = dispatch_turn(std::move(link), Turn::regular, now);
   }
   dispatching_.clear();
-  const TimePoint tasks_started_at = now;
+  const TimePoint tasks_started_at = get_run_time(now);
   for (const TaskKey key : due_tasks_) {
     // An earlier handler or task of this phase may have cancelled it.
     if (Task task = take_task(key); task && !is_stopping_) run_handler(task);
     now = flush_output_if_due(Clock::now());
   }
   due_tasks_.clear();
-  turn_allocator_.record_task_time(now - tasks_started_at);
+  turn_allocator_.record_task_time(get_run_time(now) - tasks_started_at);
   // A backlog that has begun in this round has had its slice.
-  for (const TimePoint deadline = turn_allocator_.get_backlog_deadline(now);
-       !backlogged_.empty() && (std::exchange(has_old_backlog, false) || now < deadline) && !is_stopping_;)
+  for (const TimePoint deadline = turn_allocator_.get_backlog_deadline(get_run_time(now));
+       !backlogged_.empty() && (std::exchange(has_old_backlog, false) || get_run_time(now) < deadline) &&
+       !is_stopping_;)
     now = dispatch_turn(backlogged_.pop_front(), Turn::backlog, now);
-  turn_allocator_.end_round(now);
+  turn_allocator_.end_round(get_run_time(now));
   flush_oldest_output();
   ++dispatch_phase_;
   if (stall_timer != nullptr) stall_timer->end_phase();
@@ -78,10 +85,10 @@ void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer) {
 // A link gets one time slice for each multiple of the lowest weight in its channel's weight. What the
 // handlers of a full slice have sent leaves at its end.
 TimePoint Shard::dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePoint now) {
-  const TimePoint started_at = now;
+  const TimePoint started_at = get_run_time(now);
   const bool is_short = turn == Turn::regular && !backlogged_.empty();
   const Duration slice = is_short ? TurnAllocator::kShortTimeSlice : TurnAllocator::kTimeSlice;
-  TimePoint slice_end = now + slice;
+  TimePoint slice_end = started_at + slice;
   std::uint32_t event_count = 0;
   std::uint32_t slice_count = 0;
   bool is_turn_over = false;
@@ -91,15 +98,18 @@ TimePoint Shard::dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePo
     run_handler([&] { dispatch_event(handlers_, *event); });
     now = Clock::now();
     ++event_count;
-    if (now < slice_end || (is_short && event_count < TurnAllocator::kMinShortTurnEventCount)) continue;
+    if (get_run_time(now) < slice_end || (is_short && event_count < TurnAllocator::kMinShortTurnEventCount))
+      continue;
     if (!is_short) now = flush_output();
-    slice_end = now + slice;
+    slice_end = get_run_time(now) + slice;
+    run_clock_.activate_correction([this] { return delay_reader_->read_delay(); });
     const std::uint32_t relative_weight =
         config_.channel_weights[channel] / std::ranges::min(config_.channel_weights);
     is_turn_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices);
   }
   if (needs_backlog_turn) backlogged_.push_back(std::move(link));
-  if (needs_backlog_turn && turn == Turn::regular) turn_allocator_.record_new_backlog(now - started_at);
+  if (needs_backlog_turn && turn == Turn::regular)
+    turn_allocator_.record_new_backlog(get_run_time(now) - started_at);
   return flush_output_if_due(now);
 }
 
@@ -126,6 +136,8 @@ void Shard::flush_oldest_output() {
 }
 
 TimePoint Shard::flush_output() {
+  if (transmit_queue_.has_held_links() && Clock::now() >= transmit_queue_.get_release_time())
+    transmit_queue_.release_links();
   flush_all_output();
   const TimePoint now = Clock::now();
   flushed_at_.store(now, std::memory_order_relaxed);

@@ -4,6 +4,7 @@
 #include "common/prefetch.h"
 #include "messenger/shard.h"
 #include "messenger/visit_links.h"
+#include "messenger/wakeup_limiter.h"
 
 namespace seqlink::detail {
 namespace {
@@ -45,8 +46,38 @@ void Shard::poll_beside_handler(Duration max_wait) {
   transmit_queue_.flush_links(round_work);
 }
 
+void Shard::coalesce_output(const RunQueueDelayReader& delay_reader) {
+  const std::size_t link_count = link_table_.get_link_count();
+  const bool was_coalescing = send_coalescer_.is_coalescing();
+  if (config_.limit_wakeups && link_count >= WakeupLimiter::kMinPeerCount) {
+    send_coalescer_.update_hold_time(transmit_queue_.get_output_counts(), link_count, last_poll_at_,
+                                     [&] { return delay_reader.read_delay(); });
+  } else if (was_coalescing) {
+    send_coalescer_.stop_coalescing();
+  }
+  if (was_coalescing || send_coalescer_.is_coalescing()) {
+    is_coalescing_ = send_coalescer_.is_coalescing() && transmit_queue_.can_start_threads();
+    transmit_queue_.set_hold_time(send_coalescer_.get_hold_time());
+  }
+  hold_deadline_ = TimePoint::max();
+  if (!transmit_queue_.has_held_links()) return;
+  const TimePoint now = Clock::now();
+  const OutputCounts held = transmit_queue_.get_held_counts();
+  const TimePoint deadline = std::min(
+      transmit_queue_.get_release_time(),
+      send_coalescer_.update_early_deadline(transmit_queue_.get_output_counts().message_count, held, now));
+  if (now < deadline) {
+    hold_deadline_ = deadline;
+    return;
+  }
+  transmit_queue_.release_links();
+  std::size_t round_work = 0;
+  transmit_queue_.flush_links(round_work, transmit_queue_.get_link_count());
+}
+
 TimePoint Shard::get_next_timer_time() {
-  return std::min({get_next_tick_time(), next_wakeup_at_.load(), probe_timers_.get_next_deadline(),
+  return std::min({get_next_tick_time(), hold_deadline_, transmit_queue_.get_release_time(),
+                   next_wakeup_at_.load(), probe_timers_.get_next_deadline(),
                    closing_connections_.get_next_deadline()});
 }
 
