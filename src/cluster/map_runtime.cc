@@ -45,6 +45,22 @@ Result<void> apply_fences(Messenger& messenger, const map::DaemonMap& known_map,
   return {};
 }
 
+// Both are sorted by name. An entry of `changes` replaces that of `entries`.
+void merge_entries(std::vector<map::MapEntry>& entries, std::vector<map::MapEntry> changes) {
+  if (entries.empty()) return entries.swap(changes);
+  std::vector<map::MapEntry> merged;
+  merged.reserve(entries.size() + changes.size());
+  auto next = entries.begin();
+  for (map::MapEntry& change : changes) {
+    for (; next != entries.end() && next->name <= change.name; ++next) {
+      if (next->name != change.name) merged.push_back(std::move(*next));
+    }
+    merged.push_back(std::move(change));
+  }
+  std::move(next, entries.end(), std::back_inserter(merged));
+  entries = std::move(merged);
+}
+
 }  // namespace
 
 MapRuntime::MapRuntime(ProcessConfig config, std::function<void(const DaemonList&)> on_map_change)
@@ -465,13 +481,12 @@ Result<MapChanges> MapRuntime::apply_map_update(const map::proto::MapUpdate& upd
 void MapRuntime::queue_map_changes(const MapChanges& changes) {
   detail::MapAccess::set_received_map_epoch(*messenger_, map_.get_epoch());
   if (!on_map_change_) detail::MapAccess::set_map_epoch(*messenger_, map_.get_epoch());
-  const auto entries = on_map_change_ ? map::decode_rows(changes.rows) : std::vector<map::MapEntry>();
+  auto entries = on_map_change_ ? map::decode_rows(changes.rows) : std::vector<map::MapEntry>();
   std::unique_lock lock(mutex_);
   reported_epoch_ = map_.get_epoch();
   state_changed_.notify_all();
   if (!on_map_change_ || map_.get_epoch() == MapEpoch{}) return;
-  for (const map::MapEntry& entry : entries)
-    unreported_changes_.insert_or_assign(unreported_changes_.end(), entry.name, entry);
+  merge_entries(unreported_changes_, std::move(entries));
   for (const MapValue& value : changes.values) unreported_values_.insert_or_assign(value.key, value);
   for (const BlocklistEntry& entry : changes.blocklist)
     unreported_blocklist_.insert_or_assign(entry.client_id, entry);
@@ -487,7 +502,7 @@ void MapRuntime::repeat_map_change(std::string_view name, MapEpoch epoch) {
   const map::MapEntry* entry = map_.find_entry(name);
   // A change after reported_epoch_ is about to be queued.
   if (entry == nullptr || entry->changed_epoch <= epoch || entry->changed_epoch > reported_epoch_) return;
-  unreported_changes_.insert_or_assign(entry->name, *entry);
+  merge_entries(unreported_changes_, {*entry});
   if (std::exchange(is_dispatch_posted_, true)) return;
   lock.unlock();
   messenger_->post_task([this] { dispatch_map_changes(); });
@@ -502,10 +517,7 @@ void MapRuntime::dispatch_map_changes() {
     changes.blocklist.push_back(std::move(entry));
   is_dispatch_posted_ = false;
   lock.unlock();
-  std::vector<map::MapEntry> sorted_entries;
-  sorted_entries.reserve(entries.size());
-  for (auto& [name, entry] : entries) sorted_entries.push_back(std::move(entry));
-  map::separate_removed_daemons(std::move(sorted_entries), changes.daemons, changes.removed_daemons);
+  map::separate_removed_daemons(std::move(entries), changes.daemons, changes.removed_daemons);
   on_map_change_(changes);
   // Only now, because the handlers may check messages against what on_map_change has stored.
   detail::MapAccess::set_map_epoch(*messenger_, changes.epoch);

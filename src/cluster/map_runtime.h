@@ -122,7 +122,7 @@ class MapRuntime : public virtual SubscriberHost {
   map::DaemonMap map_;
   std::map<std::string, SessionStatus> refused_monitor_sessions_;  // The latest of each, which is closed.
   // What on_map_change receives next. The entries are copies, because map_ may be at a later epoch by then.
-  map::DaemonMap::Entries unreported_changes_;
+  std::vector<map::MapEntry> unreported_changes_;  // Sorted by name.
   map::ValuesByKey unreported_values_;
   map::BlocklistEntries unreported_blocklist_;
   ClusterSettings reported_settings_;

@@ -62,10 +62,10 @@ Result<StateChange> read_state(const CompactRecords::States& states, int index,
 }
 
 Result<void> read_rows(const CompactRecords& records, const proto::MapUpdate& update,
-                       std::vector<DaemonRow>& rows) {
+                       const DaemonTable& table, std::vector<DaemonRow>& rows) {
   std::vector<std::shared_ptr<const SharedFields>> shared_fields;
   for (const std::string& record : records.shared_records()) {
-    auto fields = decode_shared_fields(record);
+    auto fields = table.get_shared_fields(record);
     SEQLINK_RETURN_IF_ERROR(fields);
     shared_fields.push_back(std::move(*fields));
   }
@@ -153,7 +153,7 @@ Result<TableUpdate> decode_compact_records(const proto::MapUpdate& update, const
   if (!records.ParseFromString(update.compact_records()))
     return make_format_error(fmt::format("{} bytes are malformed", update.compact_records().size()));
   TableUpdate decoded;
-  SEQLINK_RETURN_IF_ERROR(read_rows(records, update, decoded.rows));
+  SEQLINK_RETURN_IF_ERROR(read_rows(records, update, table, decoded.rows));
   if (const std::size_t row_count = table.count_rows_after(decoded); row_count != records.row_count())
     return make_format_error(fmt::format("row_count is {}, expected {}", records.row_count(), row_count));
   SEQLINK_RETURN_IF_ERROR(read_state_changes(records, update, decoded.state_changes));

@@ -89,7 +89,13 @@ Result<MapChanges> DaemonMap::apply_update(const proto::MapUpdate& update) {
   blocklist_.apply_changes(update, changes.blocklist);
   if (update.has_compact_records()) {
     for (const DaemonRow* row : changes.rows) {
-      if (decoded_.index.contains(row->name)) decoded_.store_entry(decode_row(*row));
+      const auto found = decoded_.index.find(row->name);
+      if (found == decoded_.index.end()) continue;
+      if (row->description_epoch > epoch_) {
+        *found->second = decode_row(*row);
+      } else {
+        copy_row_state(*row, *found->second);
+      }
     }
   }
   for (auto& [name, entry] : *entries) decoded_.store_entry(std::move(entry));

@@ -11,6 +11,7 @@ namespace seqlink::map {
 namespace {
 
 constexpr unsigned kDaemonStateBitCount = 2;
+constexpr std::size_t kRowsPerSpareRow = 8;
 
 static_assert(sizeof(DaemonRow) <= 96, "a process may use 150 bytes for each daemon, with the SharedFields");
 
@@ -54,9 +55,7 @@ MapEntry set_row_fields(MapEntry entry, const DaemonRow& row) {
   entry.incarnation = row.incarnation;
   entry.address.port = row.port;
   if (entry.client_address) entry.client_address->port = row.client_port;
-  unpack_state(row.state_bits, entry);
-  entry.state_epoch = row.state_epoch;
-  entry.changed_epoch = row.changed_epoch;
+  copy_row_state(row, entry);
   return entry;
 }
 
@@ -84,6 +83,12 @@ DaemonState DaemonRow::get_state() const {
   return static_cast<DaemonState>(state_bits % (1U << kDaemonStateBitCount));
 }
 
+void copy_row_state(const DaemonRow& row, MapEntry& entry) {
+  unpack_state(row.state_bits, entry);
+  entry.state_epoch = row.state_epoch;
+  entry.changed_epoch = row.changed_epoch;
+}
+
 MapEntry decode_row(const DaemonRow& row) {
   return set_row_fields(decode_record(row.shared->record).value(), row);
 }
@@ -105,13 +110,9 @@ DaemonRow DaemonTable::make_row(const MapEntry& entry) {
   shared_entry.boot_nonce = 0;
   shared_entry.boot_start_time_us = 0;
   shared_entry.superseded_boots.clear();
-  std::string record = encode_record(shared_entry);
-  const auto known = fields_by_record_.find(record);
   return {.name_hash = hash_name(entry.name),
           .name = entry.name,
-          .shared = known != fields_by_record_.end()
-                        ? known->second
-                        : intern_fields(decode_shared_fields(std::move(record)).value()),
+          .shared = intern_fields(get_shared_fields(encode_record(shared_entry)).value()),
           .incarnation = entry.incarnation,
           .port = entry.address.port,
           .client_port = entry.client_address.value_or(Address()).port,
@@ -129,47 +130,77 @@ std::shared_ptr<const SharedFields> DaemonTable::intern_fields(
   return fields_by_record_.try_emplace(fields->record, fields).first->second;
 }
 
+Result<std::shared_ptr<const SharedFields>> DaemonTable::get_shared_fields(const std::string& record) const {
+  const auto known = fields_by_record_.find(record);
+  return known != fields_by_record_.end() ? known->second : decode_shared_fields(record);
+}
+
+std::size_t DaemonTable::find_index(const DaemonRow::Key& key) const {
+  auto index =
+      static_cast<std::size_t>(std::ranges::lower_bound(name_hashes_, key.first) - name_hashes_.begin());
+  while (index < rows_.size() && name_hashes_[index] == key.first && rows_[index].name < key.second) ++index;
+  return index;
+}
+
 std::size_t DaemonTable::find_index(std::string_view name) const {
-  return static_cast<std::size_t>(
-      std::ranges::lower_bound(rows_, std::pair(hash_name(name), name), {}, &DaemonRow::get_key) -
-      rows_.begin());
+  return find_index({hash_name(name), name});
+}
+
+const DaemonRow* DaemonTable::find_row(const DaemonRow::Key& key) const {
+  const std::size_t index = find_index(key);
+  return index < rows_.size() && name_hashes_[index] == key.first && rows_[index].name == key.second
+             ? &rows_[index]
+             : nullptr;
 }
 
 const DaemonRow* DaemonTable::find_row(std::string_view name) const {
-  const std::size_t index = find_index(name);
-  return index < rows_.size() && rows_[index].name == name ? &rows_[index] : nullptr;
+  return find_row({hash_name(name), name});
 }
 
 std::size_t DaemonTable::count_rows_after(const TableUpdate& update) const {
-  const auto is_new = [this](const DaemonRow& row) { return find_row(row.name) == nullptr; };
+  const auto is_new = [this](const DaemonRow& row) { return find_row(row.get_key()) == nullptr; };
   return rows_.size() + static_cast<std::size_t>(std::ranges::count_if(update.rows, is_new));
 }
 
+// Merges in place, from the end. A new array for each epoch of a growing cluster would cost page faults.
 void DaemonTable::add_missing_rows(const TableUpdate& update) {
-  const std::size_t row_count = count_rows_after(update);
-  if (row_count == rows_.size()) return;
-  std::vector<DaemonRow> merged;
-  merged.reserve(row_count);
-  auto next = rows_.begin();
+  std::vector<std::pair<std::size_t, const DaemonRow*>> insertions;  // By the index of the following row.
   for (const DaemonRow& row : update.rows) {
-    while (next != rows_.end() && next->get_key() < row.get_key()) merged.push_back(std::move(*next++));
-    if (next == rows_.end() || next->name != row.name) merged.push_back({row.name_hash, row.name});
+    if (find_row(row.get_key()) == nullptr) insertions.emplace_back(find_index(row.get_key()), &row);
   }
-  std::move(next, rows_.end(), std::back_inserter(merged));
-  rows_ = std::move(merged);
+  std::size_t end_index = rows_.size();
+  const std::size_t row_count = end_index + insertions.size();
+  if (row_count > rows_.capacity()) {
+    const std::size_t capacity = row_count + end_index / kRowsPerSpareRow;
+    rows_.reserve(capacity);
+    name_hashes_.reserve(capacity);
+  }
+  rows_.resize(row_count);
+  name_hashes_.resize(row_count);
+  for (; !insertions.empty(); insertions.pop_back()) {
+    const auto [index, row] = insertions.back();
+    const std::size_t shift = insertions.size();
+    std::move_backward(rows_.data() + index, rows_.data() + end_index, rows_.data() + end_index + shift);
+    std::move_backward(name_hashes_.data() + index, name_hashes_.data() + end_index,
+                       name_hashes_.data() + end_index + shift);
+    rows_[index + shift - 1] = {row->name_hash, row->name};
+    name_hashes_[index + shift - 1] = row->name_hash;
+    end_index = index;
+  }
 }
 
 TableChanges DaemonTable::apply_update(TableUpdate update, MapEpoch known_epoch) {
   add_missing_rows(update);
   TableChanges changes;
+  changes.rows.reserve(update.rows.size() + update.state_changes.size());
   const auto record_change = [&](const DaemonRow& row, bool is_same_contact) {
     changes.rows.push_back(&row);
     if (!is_same_contact || row.get_state() == DaemonState::retired) changes.contact_changes.push_back(&row);
   };
   for (DaemonRow& new_row : update.rows) {
-    DaemonRow& row = rows_[find_index(new_row.name)];
+    DaemonRow& row = rows_[find_index(new_row.get_key())];
     if (row.shared && new_row.changed_epoch <= known_epoch) continue;
-    new_row.shared = intern_fields(new_row.shared);
+    if (new_row.shared != row.shared) new_row.shared = intern_fields(new_row.shared);
     const bool is_same_contact = has_same_contact(row, new_row);
     const bool is_same_description =
         is_same_contact && row.shared == new_row.shared && row.client_port == new_row.client_port;

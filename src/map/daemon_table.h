@@ -6,11 +6,11 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -35,6 +35,8 @@ using StateBits = std::uint32_t;
 [[nodiscard]] bool are_state_bits_valid(StateBits bits);
 
 struct DaemonRow {
+  using Key = std::pair<std::uint64_t, std::string_view>;
+
   std::uint64_t name_hash = 0;
   std::string name;
   // The description, which a change of state leaves alone.
@@ -48,7 +50,7 @@ struct DaemonRow {
   MapEpoch changed_epoch;
   MapEpoch description_epoch;  // The description has not changed after it.
 
-  [[nodiscard]] std::pair<std::uint64_t, std::string_view> get_key() const { return {name_hash, name}; }
+  [[nodiscard]] Key get_key() const { return {name_hash, name}; }
   [[nodiscard]] DaemonState get_state() const;
   [[nodiscard]] Address get_address() const { return {shared->ip, port}; }
   [[nodiscard]] Address get_address_for_clients() const {
@@ -57,6 +59,8 @@ struct DaemonRow {
 };
 
 [[nodiscard]] MapEntry decode_row(const DaemonRow& row);
+// Precondition: `entry` was decoded from this row, whose description has not changed since.
+void copy_row_state(const DaemonRow& row, MapEntry& entry);
 // Sorted by name.
 [[nodiscard]] std::vector<MapEntry> decode_rows(std::vector<const DaemonRow*> rows);
 
@@ -94,14 +98,20 @@ class DaemonTable {
   [[nodiscard]] const DaemonRow* find_row(std::string_view name) const;
   // That of `name`, or the one that it would get.
   [[nodiscard]] std::size_t find_index(std::string_view name) const;
+  // Like decode_shared_fields, but it decodes only a record that the table does not hold.
+  [[nodiscard]] Result<std::shared_ptr<const SharedFields>> get_shared_fields(
+      const std::string& record) const;
 
  private:
+  [[nodiscard]] std::size_t find_index(const DaemonRow::Key& key) const;
+  [[nodiscard]] const DaemonRow* find_row(const DaemonRow::Key& key) const;
   void add_missing_rows(const TableUpdate& update);
   [[nodiscard]] std::shared_ptr<const SharedFields> intern_fields(
       const std::shared_ptr<const SharedFields>& fields);
 
   std::vector<DaemonRow> rows_;
-  std::map<std::string_view, std::shared_ptr<const SharedFields>> fields_by_record_;
+  std::vector<std::uint64_t> name_hashes_;  // Of rows_. A search of these misses the cache far less often.
+  std::unordered_map<std::string_view, std::shared_ptr<const SharedFields>> fields_by_record_;
   std::size_t used_field_count_ = 0;  // The size of fields_by_record_ when it last had no unused element.
 };
 
