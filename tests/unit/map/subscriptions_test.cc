@@ -1,4 +1,5 @@
 // Which subscribers a follower sends each epoch to, and in which format.
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include "map/blocklist.h"
@@ -9,6 +10,7 @@
 namespace seqlink::map {
 namespace {
 
+using namespace std::chrono_literals;
 using Names = std::vector<std::string>;
 
 class SubscriptionsTest : public testing::Test, public MapHost {
@@ -113,6 +115,74 @@ TEST_F(SubscriptionsTest, OtherChangesOfTheFlagGoOnlyToPeersAtOnce) {
   EXPECT_EQ(commit_flag(UnresponsiveCause::connecting), Names{"daemon.2"});
   EXPECT_EQ(commit_flag(std::nullopt), Names{"daemon.2"});
   EXPECT_EQ(commit_flag(std::nullopt, /*is_stalled=*/true), Names{});
+}
+
+// More peers of daemon.500 than get its arrival at once.
+class ManySubscriptionsTest : public SubscriptionsTest {
+ protected:
+  static constexpr std::size_t kPeerCount = 60;
+
+  ManySubscriptionsTest() { send_statuses(); }
+
+  // Returns the number of updates that answer them.
+  std::size_t send_statuses() {
+    recipients.clear();
+    for (std::size_t index = 0; index < kPeerCount; ++index)
+      send_status(fmt::format("daemon.{}", 100 + index), "daemon.500");
+    return recipients.size();
+  }
+
+  // Returns the number of updates that go at once.
+  std::size_t commit_state(std::uint64_t incarnation, StateCause cause,
+                           std::optional<UnresponsiveCause> flag = std::nullopt) {
+    const MapEpoch epoch = service.get_epoch().get_next();
+    const DaemonState state = cause == StateCause::boot ? DaemonState::up : DaemonState::down;
+    if (state != entry_.state || incarnation != entry_.incarnation.value) entry_.state_epoch = epoch;
+    entry_.incarnation = {incarnation};
+    entry_.state = state;
+    entry_.cause = cause;
+    entry_.changed_epoch = epoch;
+    set_unresponsive(entry_, flag);
+    proto::MapUpdate update;
+    update.add_records(encode_record(entry_));
+    return commit_update(update).size();
+  }
+
+  // Returns the number of updates.
+  std::size_t advance_time(std::chrono::milliseconds duration) {
+    recipients.clear();
+    service.handle_tick(now += duration);
+    return recipients.size();
+  }
+
+ private:
+  MapEntry entry_{{.name = "daemon.500", .host = "host.50", .address = {"192.0.2.50", 7000}}};
+};
+
+TEST_F(ManySubscriptionsTest, FirstBootAndReadinessAnswerTheNextStatus) {
+  EXPECT_EQ(commit_state(1, StateCause::boot, UnresponsiveCause::connecting), 0);
+  EXPECT_EQ(advance_time(400ms), 0);
+  EXPECT_EQ(send_statuses(), kPeerCount);
+  EXPECT_EQ(commit_state(1, StateCause::boot), 0);
+  EXPECT_EQ(send_statuses(), kPeerCount);
+}
+
+TEST_F(ManySubscriptionsTest, RestartsOfSeveralEpochsReachEachPeerOnceAndInTurn) {
+  std::ignore = commit_state(1, StateCause::boot);
+  for (const std::uint64_t incarnation : {1, 2}) {
+    EXPECT_EQ(commit_state(incarnation, StateCause::crash), kPeerCount);
+    EXPECT_EQ(commit_state(incarnation + 1, StateCause::boot, UnresponsiveCause::connecting), 0);
+  }
+  EXPECT_EQ(advance_time(100ms), kPeerCount / 3);
+  EXPECT_EQ(advance_time(200ms), kPeerCount * 2 / 3);
+  EXPECT_EQ(advance_time(300ms), 0);
+}
+
+TEST_F(ManySubscriptionsTest, ChangesThatRequestsWaitForGoAtOnce) {
+  std::ignore = commit_state(1, StateCause::boot, UnresponsiveCause::connecting);
+  EXPECT_EQ(commit_state(2, StateCause::boot), kPeerCount) << "it replaces a process that is up";
+  EXPECT_EQ(commit_state(2, StateCause::boot, UnresponsiveCause::unanswered_probes), kPeerCount);
+  EXPECT_EQ(commit_state(2, StateCause::boot), kPeerCount);
 }
 
 TEST_F(SubscriptionsTest, DaemonThatArrivesDuringAnElectionGetsTheNextLeadersFirstEpoch) {
