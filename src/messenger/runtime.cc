@@ -86,10 +86,13 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
                                                       std::move(callbacks));
   connector_->set_joined(may_connect_to_any_peer());
   // A first start usually has no traffic to protect, and a monitor has few peers that are servers.
-  if (has_restarted && get_peer_role(config_.name) != PeerRole::monitor) {
-    connector_->start_pacing();
-    for (const auto& group : groups_)
-      group->peer_settings.dial_spread->restart_end_time = Clock::now() + transport::StartupPacer::kDuration;
+  if (get_peer_role(config_.name) != PeerRole::monitor) {
+    if (has_restarted) connector_->start_pacing();
+    for (const auto& group : groups_) {
+      session::DialSpread& spread = *group->peer_settings.dial_spread;
+      (has_restarted ? spread.restart_end_time : spread.first_start_end_time) =
+          Clock::now() + transport::StartupPacer::kDuration;
+    }
   }
   if (!config_.is_client) {
     auto address = connector_->replace_listener(config_.listen_address);
@@ -311,6 +314,12 @@ void Runtime::update_peer(std::string_view peer_name, const PeerInfo& info) {
     return;
   }
   const MutexLock lock(peer_update_mutex_);
+  {
+    // Most changes of the map are about other daemons' peers.
+    const MutexLock table_lock(table_mutex_);
+    if (!links_.contains(peer_name) && !address_book_.contains(peer_name) && look_up_peer(peer_name) == info)
+      return;
+  }
   if (info.incarnation.value != 0 && info.incarnation < get_known_incarnation(peer_name)) return;
   PeerInfo resolved = info;
   if (info.address && resolver_.set_peer_address(std::string(peer_name), *info.address))

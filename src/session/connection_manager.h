@@ -93,6 +93,12 @@ class ConnectionManager {
   [[nodiscard]] TimePoint get_next_deadline() const {
     return !candidates_.empty() || (context_.session && !is_streaming()) ? kNextTick : TimePoint::max();
   }
+  // The session has had no connection, and cannot dial: the peer is not in the map yet, or this process is
+  // not.
+  [[nodiscard]] bool is_awaiting_address() const {
+    return !dialer_.is_enabled() && candidates_.empty() && !has_active_connection() &&
+           !context_.is_peer_client && context_.session->connection.connection_count == 0;
+  }
   void expire_candidates(TimePoint now);
   // Returns why the active connection must be closed, if its handshake has timed out.
   [[nodiscard]] Result<void> check_handshake(TimePoint now) const;

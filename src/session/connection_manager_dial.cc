@@ -34,12 +34,20 @@ DialScheduler::Side ConnectionManager::get_dial_side() const {
   const std::optional<ResetReason> reason = sessions_.get_last_reset_reason();
   if (is_first_connection && (reason == ResetReason::peer_restarted || reason == ResetReason::peer_retired))
     return Side::last;
-  if (is_first_connection && context_.host.get_time() < context_.settings.dial_spread->restart_end_time)
-    return Side::first;
+  const DialSpread& spread = *context_.settings.dial_spread;
+  const bool is_new_pair = is_first_connection && !reason && dialer_.has_many_peers();
+  // The later process is the first to learn the other's address. Both sides see one order in the map.
+  const Incarnation own_incarnation = handshake_.get_identity().incarnation;
+  if (const Incarnation peer_incarnation = handshake_.get_peer_incarnation();
+      is_new_pair && peer_incarnation != Incarnation{} && peer_incarnation != own_incarnation) {
+    if (own_incarnation < peer_incarnation) return Side::second;
+    return context_.host.get_time() < spread.first_start_end_time ? Side::starting : Side::first;
+  }
+  if (is_first_connection && context_.host.get_time() < spread.restart_end_time) return Side::first;
   // By the order of names alone, some new processes would have nothing to dial in the first part of the
   // window.
-  const bool is_reversed = is_first_connection && !reason && dialer_.has_many_peers() &&
-                           has_odd_sum(context_.settings.local_name) != has_odd_sum(context_.peer_name);
+  const bool is_reversed =
+      is_new_pair && has_odd_sum(context_.settings.local_name) != has_odd_sum(context_.peer_name);
   return handshake_.is_controller() != is_reversed ? Side::first : Side::second;
 }
 

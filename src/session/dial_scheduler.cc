@@ -23,6 +23,7 @@ Duration DialScheduler::draw_backoff() {
 }
 
 Duration DialScheduler::draw_idle_delay(Side side) {
+  if (side == Side::starting) return {};
   const Duration window = get_window();
   const Duration spread = window - DialSpread::kMinWindow;
   if (side == Side::first) return draw_duration(spread * 3 / 4);

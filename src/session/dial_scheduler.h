@@ -19,15 +19,18 @@ struct DialSpread {
 
   Duration window_per_peer = kMaxWindow / 200;
   std::atomic<int> peer_count = 0;
-  // Until then the process has just restarted, so its peers wait for its dials. Set before any peer exists.
+  // Until then the process has just started for the first time. Set before any peer exists.
+  TimePoint first_start_end_time = TimePoint::min();
+  // Likewise after a restart. Its peers wait for its dials.
   TimePoint restart_end_time = TimePoint::min();
 };
 
 class DialScheduler {
  public:
   // Usually only the first side dials, because its connection cancels the dial of the second.
-  // The last one waits for a peer that has just started, and dials at its own pace.
-  enum class Side { first, second, last };
+  // The last one waits for a peer that has just restarted, and dials at its own pace.
+  // In its first start, a process has no traffic to protect, and dials without a delay.
+  enum class Side { starting, first, second, last };
 
   DialScheduler(Dialer& host, std::minstd_rand& random, std::shared_ptr<DialSpread> spread);
   DialScheduler(const DialScheduler&) = delete;
@@ -71,6 +74,7 @@ class DialScheduler {
     return max * static_cast<int>(1 + random_() % 1024) / 1024;
   }
   [[nodiscard]] bool has_many_peers() const { return get_window() > DialSpread::kMinWindow; }
+  [[nodiscard]] bool is_enabled() const { return is_enabled_; }
   [[nodiscard]] bool is_dialing() const { return is_dialing_; }
 
  private:

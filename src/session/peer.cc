@@ -19,6 +19,11 @@ ResetReason get_reset_reason(const wire::Close& close) {
   return ResetReason::peer_closed;
 }
 
+bool has_work(const ChannelState& channel) {
+  return channel.sender.get_confirmed() < channel.sender.get_last_accepted() ||
+         channel.sender.has_refusal() || channel.sender.needs_tick() || channel.receiver.needs_tick();
+}
+
 }  // namespace
 
 Peer::Peer(const PeerSettings& settings, PeerHost& host, std::string peer_name, Identity identity,
@@ -157,6 +162,12 @@ void Peer::handle_local_pause(Duration duration, TimePoint now) {
 TimePoint Peer::get_next_deadline() const {
   // The host removes a client instance without a session at a tick.
   if (!context_.session) return context_.is_peer_client ? kNextTick : connections_.get_next_deadline();
+  // In a cold start, most sessions wait like this.
+  if (connections_.is_awaiting_address() && !context_.session->channels.has_channel(has_work)) {
+    return std::min({liveness_.get_last_tick_time() + liveness_.get_keepalive_interval(),
+                     calls_.get_next_deadline(),
+                     context_.session->disconnected_at + context_.settings.session_timeout});
+  }
   TimePoint deadline = std::min(connections_.get_next_deadline(), calls_.get_next_deadline());
   if (deadline != kNextTick) deadline = std::min(deadline, flow_.get_next_deadline());
   return deadline != kNextTick ? std::min(deadline, liveness_.get_next_deadline()) : deadline;
@@ -182,6 +193,7 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   record_message_ages(now);
   if (dispatch_stall >= flow::kStallTimeout) flow_.handle_blocked_handler();
   // A late tick shows that this process waited for a CPU, and may not have read the peer's progress.
+  liveness_.advance_probe(connections_.is_awaiting_address() ? elapsed : std::min(elapsed, kMaxTickInterval));
   handle_memory_tick(std::min(elapsed, kMaxTickInterval), now);
   if (connections_.is_streaming()) {
     liveness_.update_keepalive(now);
@@ -192,7 +204,6 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
 
 void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
   using Revocation = FlowController::Revocation;
-  liveness_.advance_probe(elapsed);
   flow_.update_recent_message_time(elapsed);
   const Revocation revocation = flow_.get_revocation();
   // Credit belongs to a connection, so closing that is the only way to take it back. The session continues.

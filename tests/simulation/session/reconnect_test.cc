@@ -308,5 +308,30 @@ TEST(SessionCrossingTest, NeitherSideReportsAnOutageWhenFirstDialsCross) {
 INSTANTIATE_TEST_SUITE_P(Sender, SessionReconnectTest, testing::Values(0, 1),
                          testing::PrintToStringParamName());
 
+TEST(SessionWithoutAddressTest, TicksRarelyUntilItHasAMessageAndExpiresOnTime) {
+  Simulation simulation{1, {.send_interval = 1'000'000h}};
+  Process& process = simulation.get_process(0);
+  process.may_connect = false;
+  Link& link = process.get_link("daemon.1");
+  const auto open_session = [&] {
+    link.update_peer([&](Peer& peer) { std::ignore = peer.open_session(link.get_time()); });
+  };
+  const auto count_ticks = [&](Duration duration) {
+    const std::uint64_t first_count = simulation.get_statistics().link_ticks;
+    simulation.run_for(duration);
+    return simulation.get_statistics().link_ticks - first_count;
+  };
+  open_session();
+  EXPECT_LE(count_ticks(10s), 5);
+  simulation.run_for(process.settings.session_timeout - 10s - 100ms);
+  EXPECT_NE(link.peer.get_current_session(), nullptr);
+  simulation.run_for(400ms);
+  EXPECT_EQ(link.peer.get_current_session(), nullptr);
+
+  open_session();
+  process.application.send_message(link, 0, 100);
+  EXPECT_GE(count_ticks(1s), 4);
+}
+
 }  // namespace
 }  // namespace seqlink::session::simulation

@@ -100,6 +100,48 @@ TEST_P(SessionUrgencyTest, RestartedProcessDialsAllItsPeersInTheFirstPartOfTheWi
   EXPECT_EQ(std::ranges::count_if(successor.list_links(), is_connected), peers.size());
 }
 
+// The hub's incarnation is above those of the peers, or below them.
+class SessionFirstStartTest : public testing::TestWithParam<bool> {};
+
+TEST_P(SessionFirstStartTest, OnlyTheLaterProcessDialsAtOnce) {
+  const bool is_hub_later = GetParam();
+  constexpr std::size_t kDaemonCount = 12;
+  Simulation simulation{1,
+                        {.daemon_count = kDaemonCount,
+                         .dial_window_per_peer = DialSpread::kMaxWindow,
+                         .send_interval = 1'000'000h}};
+  for (std::size_t index = 0; index < kDaemonCount; ++index) {
+    for (int count = 0; count < 2 && (index == 5) == is_hub_later; ++count) {
+      simulation.get_process(index).crash_process(/*is_silent=*/true);
+      simulation.start_process(index);
+    }
+  }
+  Process& hub = simulation.get_process(5);
+  hub.settings.dial_spread->first_start_end_time = hub.world.scheduler.get_time() + 5s;
+  for (std::size_t index = 0; index < kDaemonCount; ++index) {
+    const Process* process = &simulation.get_process(index);
+    if (process == &hub) continue;
+    Link& link = hub.get_link(process->name);
+    link.update_peer([&](Peer& peer) {
+      peer.observe_incarnation(process->stored_incarnation, false, link.get_time());
+      std::ignore = peer.open_session(link.get_time());
+    });
+  }
+  const auto count_connected_sessions = [&] {
+    return std::ranges::count_if(hub.list_links(), [](const Link* link) {
+      return link->current_session->connection.state != ConnectionState::disconnected;
+    });
+  };
+  simulation.run_for(50ms);
+  EXPECT_EQ(count_connected_sessions(), is_hub_later ? kDaemonCount - 1 : 0);
+  simulation.run_for(1400ms);
+  EXPECT_EQ(count_connected_sessions(), is_hub_later ? kDaemonCount - 1 : 0);
+  simulation.run_for(700ms);
+  EXPECT_EQ(count_connected_sessions(), kDaemonCount - 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsHubLater, SessionFirstStartTest, testing::Bool());
+
 TEST_P(SessionUrgencyTest, MessageExpeditesItsRedialAndItsReopening) {
   simulation.cut_all_connections();
   simulation.run_for(10ms);
