@@ -14,8 +14,9 @@ constexpr double kMinLimit = 2;
 constexpr double kLimitIncrement = 0.25;
 constexpr double kCapFactor = 1.125;
 constexpr double kMaxCapMargin = 8;
-// The backlog that an overload must reach before anything is refused, in target delays.
-constexpr int kToleratedTargetCount = 5;
+// What a waiting sender may queue, in target delays. Its thread and the reports add delays of their own,
+// during which the peer must not run out of messages.
+constexpr int kWaiterTargetCount = 2;
 // The delay of a loop that shares its core varies a hundredfold, so one short sample must not add much.
 constexpr double kMaxGrowthFactor = 1.25;
 constexpr double kStallGrowthFactor = 4;
@@ -81,17 +82,23 @@ void AdmissionWindow::update_window(const Position& position, TimePoint now) {
   const bool has_progress = advance_position(position);
   throughput_.record_completions(completed_count_ - previous_count, now);
   if (has_progress) {
+    sample_.max_gap = std::max(sample_.max_gap, now - std::max(progress_at_, sample_.started_at));
     progress_at_ = now;
+    has_moved_ = true;
     if (has_sample()) update_sample(now);
-  } else if (!is_open() && get_backlog_count() > 0 &&
-             now - progress_at_ >= kLimitTimeout + kDelaysPerStall * last_delay_) {
-    handle_stall(now);
+  } else if ((!is_open() || has_waiter_) && get_backlog_count() > 0) {
+    // An application that has released nothing yet may first need all of the messages.
+    const Duration timeout = has_moved_ ? kLimitTimeout + kDelaysPerStall * last_delay_ : target_delay_;
+    if (now - progress_at_ >= timeout) handle_stall(now);
   }
   if (is_limited()) update_limited_state(now);
   const std::uint64_t outstanding_count = count_outstanding_messages(position.accepted_count);
+  if (state_ == State::capped && queue_state_ && queue_state_->is_draining)
+    limit_ = std::max(limit_, kCapFactor * static_cast<double>(outstanding_count) + kMaxCapMargin);
   if (has_sample() || !has_new_message || get_backlog_count() == 0) return;
-  if (!is_open() || (outstanding_count >= kMinSampledCount && now - sample_.started_at >= target_delay_ / 4))
-    sample_ = {position.accepted_count, outstanding_count, now, outstanding_count};
+  if (!is_open() || has_waiter_ ||
+      (outstanding_count >= kMinSampledCount && now - sample_.started_at >= target_delay_ / 4))
+    sample_ = {position.accepted_count, outstanding_count, now, outstanding_count, completed_count_};
 }
 
 void AdmissionWindow::update_refusal(const Position& position, TimePoint now) {
@@ -123,8 +130,10 @@ bool AdmissionWindow::advance_position(const Position& position) {
 
 void AdmissionWindow::update_sample(TimePoint now) {
   const Duration delay = std::max(now - sample_.started_at, Duration(1));
-  const bool is_late = delay > get_timely_delay();
+  update_reported_delay();
+  const bool is_late = delay > (is_limited() ? get_base_delay() : get_max_base_delay()) + target_delay_;
   const bool is_complete = completed_count_ >= sample_.end_count;
+  update_waiter_limit(delay, is_complete);
   if (is_late && !is_limited()) {
     // The margin is for the noise of small counts. Summed over many sessions it is seconds of work, so it
     // shrinks as the evidence grows.
@@ -143,6 +152,28 @@ void AdmissionWindow::update_sample(TimePoint now) {
   start_limiting();
   refused_at_ = now;
   last_refused_count_ = position_.accepted_count;
+}
+
+// A session is served in bursts both by a loop that waits for a CPU and by one that is busy with other
+// sessions. Only the second has a queue. That is its dispatch time, so reading and writing can take as long
+// again.
+void AdmissionWindow::update_reported_delay() {
+  if (!queue_state_) return;
+  const Duration idle_gap = std::min(sample_.max_gap - 2 * queue_state_->queue_wait, kMaxPathDelay);
+  reported_delay_ = std::max(idle_gap, std::min(queue_state_->service_time, kMaxLearnedDelay));
+}
+
+void AdmissionWindow::update_waiter_limit(Duration delay, bool is_complete) {
+  const Duration allowed_delay = get_base_delay() + kWaiterTargetCount * target_delay_;
+  const double timely_count = static_cast<double>(completed_count_ - sample_.initial_completed_count) *
+                              to_seconds(allowed_delay) / to_seconds(delay);
+  if (delay > allowed_delay) {
+    waiter_limit_ = std::max(kMinLimit, timely_count);
+  } else if (is_complete) {
+    // A small sample shows only a lower bound of the rate, and other sessions may take their part of it.
+    const double max_count = kStallGrowthFactor * static_cast<double>(sample_.max_outstanding_count);
+    waiter_limit_ = std::max(waiter_limit_, std::min(timely_count, max_count));
+  }
 }
 
 // A backlog that the memory limits keep from growing would never reach its cap. Unlike that of an outage, it
@@ -217,12 +248,22 @@ void AdmissionWindow::handle_stall(TimePoint now) {
   if (!has_refusal_) state_ = State::open;
   last_delay_ = {};
   record_inbox_stall();
+  if (has_waiter_) {
+    waiter_limit_ =
+        kStallGrowthFactor * static_cast<double>(count_outstanding_messages(position_.accepted_count));
+  }
   limit_ = kStallGrowthFactor *
            std::max(limit_, static_cast<double>(count_outstanding_messages(position_.accepted_count)));
 }
 
 Duration AdmissionWindow::get_tolerated_delay() const {
-  return get_base_delay() + kToleratedTargetCount * target_delay_;
+  return get_max_base_delay() + kToleratedTargetCount * target_delay_;
+}
+
+Duration AdmissionWindow::get_max_base_delay() const {
+  if (!queue_state_) return get_base_delay();
+  return std::max(get_base_delay(),
+                  kServiceTimeFactor * std::min(queue_state_->service_time, kMaxLearnedDelay));
 }
 
 double AdmissionWindow::get_limit() const {
@@ -231,14 +272,15 @@ double AdmissionWindow::get_limit() const {
 
 // Replies and forwards are in the backlog too, but are never refused. They cannot starve new messages,
 // because one of those is always admitted.
-bool AdmissionWindow::has_room(std::uint64_t accepted_count, double limit_factor) const {
+bool AdmissionWindow::has_room(std::uint64_t accepted_count) const {
   return is_open() || last_admitted_count_ <= completed_count_ ||
-         static_cast<double>(count_outstanding_messages(accepted_count)) < limit_factor * get_limit();
+         static_cast<double>(count_outstanding_messages(accepted_count)) < get_limit();
 }
 
 bool AdmissionWindow::try_admit_message(std::uint64_t accepted_count) {
-  if (has_room(accepted_count, 1)) {
+  if (has_room(accepted_count)) {
     last_admitted_count_ = accepted_count + 1;
+    has_waiter_turn_ = is_limited();
     return true;
   }
   if (!is_limited()) start_limiting();
@@ -247,9 +289,28 @@ bool AdmissionWindow::try_admit_message(std::uint64_t accepted_count) {
   return false;
 }
 
-// The hysteresis lets a sender with a large limit retry with many messages.
+bool AdmissionWindow::has_room_for_waiter(std::uint64_t accepted_count, double limit_factor) const {
+  const double limit = is_limited() ? std::min(waiter_limit_, limit_ / 2) : waiter_limit_;
+  return has_waiter_turn_ || last_waiter_count_ <= completed_count_ ||
+         static_cast<double>(count_outstanding_messages(accepted_count)) < limit_factor * limit;
+}
+
+bool AdmissionWindow::try_admit_waiter(std::uint64_t accepted_count) {
+  if (!has_room_for_waiter(accepted_count, 1)) {
+    has_waiter_ = true;
+    return false;
+  }
+  last_waiter_count_ = accepted_count + 1;
+  has_waiter_turn_ = false;
+  return true;
+}
+
+// The hysteresis lets a waiting sender with a large limit retry with many messages. Any other one must be
+// told of all room, which senders that do not wait for the event would otherwise keep filled.
 bool AdmissionWindow::try_end_refusal() {
-  return has_room(position_.accepted_count, 7.0 / 8) && std::exchange(has_refusal_, false);
+  const bool has_wait_ended = has_waiter_ && has_room_for_waiter(position_.accepted_count, 7.0 / 8) &&
+                              std::exchange(has_waiter_, false);
+  return (has_room(position_.accepted_count) && std::exchange(has_refusal_, false)) || has_wait_ended;
 }
 
 }  // namespace seqlink::flow

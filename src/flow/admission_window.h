@@ -1,34 +1,36 @@
 // Limits the new messages on one channel of one session by their queueing delay. See
 // docs/internals/sessions.md#admission. Guarded like its Peer.
 //
-// A message is in the backlog from its acceptance until the peer has dispatched it, and this process has
-// dispatched what the peer had sent by then. So its delay covers every queue of a request and of its answer,
-// and no time that an application spends on a dispatched message.
-//
-// That delay decides the limit. What the limit counts also includes the messages that are dispatched and not
-// confirmed, because their forwards may wait in further queues.
+// A message is in the backlog from its acceptance until the peer has released it or a later one, and this
+// process has dispatched its answer. So its delay covers every queue of a request and of its answer.
 //
 // A message is late if it takes longer than the target delay plus the base delay, which is the part that no
 // refusal can shorten.
 //
 //   open    No limit. Becomes capped when the backlog moves, and its timed message is late.
-//   capped  The limit is just above the largest count so far, and at least what the session completes in five
-//           times the target. So a burst, a pause or a short overload drains without a refusal. Becomes open
-//           with a timely sample, and limited with a refusal.
+//   capped  The limit is just above the largest count so far, and at least what the session completes in the
+//           tolerated delay. So a burst, a pause or a short overload drains without a refusal. Becomes open
+//           with a timely sample or while the peer's queue drains, and limited with a refusal.
 //   limited The limit is cut at once, and each sample then moves it toward the target delay. Becomes capped
 //   or
 //           open once the sender stays below it.
 //
+// A sender that waits loses nothing by a refusal, and can offer any load. So it gets no tolerance: it may
+// queue only what the last sample has shown to be timely. That leaves the rest of the window to the other
+// senders. While those are refused too, both kinds take turns.
+//
 // Invariant: a limit that does not shorten the delay does not last. TCP reports the path's part of the base
-// delay. Any other part shows when messages stay late although the limit is far below the earlier throughput.
-// And a backlog that does not move is no queue: the limit then grows until the memory limits apply alone. So
-// this class adds no deadlock, and refuses nothing for a peer that has merely stopped.
+// delay, and the peer its service time. A gap in the progress counts too, unless a shared queue explains it.
+// Any other part shows when messages stay late although the limit is far below the earlier throughput. And a
+// backlog that does not move is no queue: the limits then grow until the memory limits apply alone. So this
+// class adds no deadlock, and refuses nothing for a peer that has merely stopped.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
 #include <optional>
 
+#include "flow/queue_meter.h"
 #include "flow/throughput_meter.h"
 
 namespace seqlink::flow {
@@ -37,13 +39,15 @@ class AdmissionWindow {
  public:
   // An open window takes no sample of a smaller backlog.
   static constexpr std::uint64_t kMinSampledCount = 8;
+  // What a waiting sender may queue before the first sample.
+  static constexpr std::uint64_t kInitialWaiterLimit = 64;
 
   // All are message counts since the start of the session, except inbox_count.
   struct Position {
     std::uint64_t accepted_count = 0;
     std::uint64_t peer_dispatched_count = 0;
     std::uint64_t confirmed_count = 0;
-    // Of this session's inbox, on the channels that can carry answers: waiting for dispatch, and dispatched.
+    // Of this session's inbox, on the channels that carry answers: waiting for dispatch, and dispatched.
     std::uint64_t inbox_count = 0;
     std::uint64_t inbox_dispatched_count = 0;
     bool has_memory_refusal = false;
@@ -57,10 +61,13 @@ class AdmissionWindow {
     return has_sample() && now - std::max(sample_.started_at, round_trip_measured_at_) >= target_delay_;
   }
   void set_round_trip_time(Duration time, TimePoint now);
-  // For these two, `accepted_count` excludes the new message.
+  // Its queue_wait includes that of the answers in this process.
+  void set_queue_state(const QueueState& state) { queue_state_ = state; }
+  // For these three, `accepted_count` excludes the new message.
+  [[nodiscard]] bool try_admit_waiter(std::uint64_t accepted_count);
   [[nodiscard]] bool try_admit_message(std::uint64_t accepted_count);
   [[nodiscard]] bool is_full(std::uint64_t accepted_count) const {
-    return is_limited() && !has_room(accepted_count, 1);
+    return is_limited() && !has_room(accepted_count);
   }
   // The inbox is no queue until its next dispatch, so its messages do not count as answers until then.
   void record_inbox_stall() { stalled_dispatched_count_ = position_.inbox_dispatched_count; }
@@ -72,10 +79,11 @@ class AdmissionWindow {
   // Whether the throughput is high enough to raise a cap, so that the window is worth keeping.
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool has_refusal() const { return has_refusal_; }
+  [[nodiscard]] bool has_waiter() const { return has_waiter_; }
   [[nodiscard]] bool has_sample() const { return sample_.end_count > 0; }
   // The accepted_count up to which the peer must report its dispatches without delay.
   [[nodiscard]] std::uint64_t get_report_end() const {
-    return is_open() ? sample_.end_count : position_.accepted_count;
+    return has_sample() || (is_open() && !has_waiter_) ? sample_.end_count : position_.accepted_count;
   }
   [[nodiscard]] std::uint64_t get_backlog_count() const {
     return position_.accepted_count - completed_count_;
@@ -94,6 +102,8 @@ class AdmissionWindow {
     std::uint64_t max_outstanding_count = 0;
     TimePoint started_at;
     std::uint64_t initial_outstanding_count = 0;
+    std::uint64_t initial_completed_count = 0;
+    Duration max_gap{};  // Without progress.
     bool has_memory_refusal = false;
   };
 
@@ -102,11 +112,17 @@ class AdmissionWindow {
   }
   // Returns whether a message has left the backlog.
   [[nodiscard]] bool advance_position(const Position& position);
-  [[nodiscard]] Duration get_base_delay() const { return std::max(path_delay_, learned_delay_); }
+  [[nodiscard]] Duration get_base_delay() const {
+    return std::max({path_delay_, reported_delay_, learned_delay_});
+  }
   [[nodiscard]] Duration get_timely_delay() const { return get_base_delay() + target_delay_; }
+  // The reported service time is that of the fastest of the messages that run in parallel.
+  [[nodiscard]] Duration get_max_base_delay() const;
   [[nodiscard]] Duration get_tolerated_delay() const;
   void update_refusal(const Position& position, TimePoint now);
   void update_sample(TimePoint now);
+  void update_reported_delay();
+  void update_waiter_limit(Duration delay, bool is_complete);
   [[nodiscard]] bool is_held_by_memory() const;
   void start_limiting();
   void update_limit(Duration delay);
@@ -115,7 +131,8 @@ class AdmissionWindow {
   void update_limited_state(TimePoint now);
   void handle_stall(TimePoint now);
   [[nodiscard]] double get_limit() const;
-  [[nodiscard]] bool has_room(std::uint64_t accepted_count, double limit_factor) const;
+  [[nodiscard]] bool has_room(std::uint64_t accepted_count) const;
+  [[nodiscard]] bool has_room_for_waiter(std::uint64_t accepted_count, double limit_factor) const;
 
   Duration target_delay_;
   Position position_;
@@ -127,8 +144,15 @@ class AdmissionWindow {
   std::optional<std::uint64_t> stalled_dispatched_count_;  // inbox_dispatched_count at the last stall.
   Sample sample_;
   ThroughputMeter throughput_;
-  // The base delay is the larger of these two.
+  double waiter_limit_ = kInitialWaiterLimit;
+  std::uint64_t last_waiter_count_ = 0;  // accepted_count after the last message of a waiting sender.
+  bool has_waiter_turn_ = false;
+  bool has_waiter_ = false;
+  bool has_moved_ = false;                 // A message has left the backlog.
+  std::optional<QueueState> queue_state_;  // A peer of release 0.5.0 reports none.
+  // The base delay is the largest of these three.
   Duration path_delay_{};
+  Duration reported_delay_{};
   Duration learned_delay_{};
   Duration excess_delay_{};  // A cumulative sum over the samples that a low limit has not made timely.
   Duration last_delay_{};    // Of the last sample, up to a second.

@@ -28,7 +28,7 @@ SendResult Session::send_wait(const Message& message, Duration timeout) const {
   if (detail::is_waiting_forbidden()) return tl::unexpected(ErrorCode::called_in_handler);
   if (!restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
   const FallbackScope fallback_scope;
-  return handle_->link->send_message(*handle_, message, make_deadline(timeout));
+  return handle_->link->send_message(*handle_, message, make_deadline(timeout), session::Retry::by_waiting);
 }
 
 CallHandle Session::call(const Message& request, Duration timeout, CallCallback callback) const {

@@ -16,6 +16,7 @@ seqlink_add_library(session
     peer_status.cc
     probe_timeout.cc
     probe_timers.cc
+    queue_reporter.cc
     receive_channel.cc
     replay_limiter.cc
     send_channel.cc

@@ -2,35 +2,57 @@
 
 #include <algorithm>
 
+#include "common/result.h"
+
 namespace seqlink::session {
 namespace {
 
-// While a request is pending, progress gets a packet of its own this often. It shows the sender that the
-// backlog is a queue, and no stall.
-constexpr Duration kReportInterval = std::chrono::milliseconds(50);
+using flow::AdmissionWindow;
+
 // A session that reaches start_samples this often has a window without a backlog too, to measure its
 // throughput.
 constexpr Duration kMaxBusyInterval = std::chrono::milliseconds(250);
+// For how long the memory limits refuse before that is an overload, in target delays. At twice the capacity,
+// a source has queued as much by then.
+constexpr int kMemoryRefusalTargetCount = 4;
+// Further refusals within this time belong to the same overload.
+constexpr Duration kMemoryOverloadTimeout = std::chrono::seconds(1);
+constexpr Duration kAnswerChannelsLifetime = std::chrono::seconds(1);
 
 }  // namespace
 
-void AdmissionController::set_peer_frame_types(std::uint64_t frame_types) {
-  const bool has_reports = (frame_types >> wire::kFrameType<wire::DispatchRequest> & 1U) != 0;
-  const bool is_enabled = has_reports && context_.settings.target_queueing_delay > Duration::zero();
-  next_sample_at_ = is_enabled ? TimePoint::min() : TimePoint::max();
+// Waiting senders are limited from the start, or they would fill the memory limits during the first
+// handshake.
+void AdmissionController::start_session() {
+  reporter_.start_session();
+  if (context_.settings.target_queueing_delay > Duration::zero()) next_sample_at_ = TimePoint::min();
 }
 
-void AdmissionController::end_session() {
+void AdmissionController::set_peer_frame_types(std::uint64_t frame_types) {
+  reporter_.set_peer_frame_types(frame_types);
+  has_queue_reports_ = wire::has_frame_type<wire::QueueReport>(frame_types);
+  if (wire::has_frame_type<wire::DispatchRequest>(frame_types)) return;
+  next_sample_at_ = TimePoint::max();
+  context_.session->has_writable_event |= has_waiter_;
+  channels_ = decltype(channels_)();
+  update_flags();
+}
+
+void AdmissionController::end_session(SessionState& session) {
+  reporter_.end_session(session);
   channels_ = decltype(channels_)();
   next_sample_at_ = TimePoint::max();
   sending_channels_ = 0;
-  update_flags({});
+  update_flags();
 }
 
 void AdmissionController::end_connection() {
-  for (ChannelAdmission& admission : channels_)
-    admission.sent_request = admission.peer_request = admission.sent_report = {};
-  update_flags({});
+  reporter_.end_connection();
+  for (ChannelAdmission& admission : channels_) {
+    admission.sent_request = {};
+    admission.peer_limit.reset();
+  }
+  update_flags();
 }
 
 AdmissionController::ChannelAdmission& AdmissionController::use_channel(Channel channel) {
@@ -40,13 +62,53 @@ AdmissionController::ChannelAdmission& AdmissionController::use_channel(Channel 
   return channels_.emplace_back(ChannelAdmission{&context_.use_channel(*context_.session, channel)});
 }
 
-bool AdmissionController::is_overloaded(Channel channel) const {
-  return !is_open(channel) && std::ranges::any_of(channels_, [&](const ChannelAdmission& admission) {
-    return admission.channel->index == channel &&
-           (admission.window->has_refusal() ||
-            (admission.window->is_full(admission.channel->sender.get_last_accepted().value) &&
-             !is_exempt(admission)));
+bool AdmissionController::is_at_peer_limit(Channel channel) const {
+  return std::ranges::any_of(channels_, [&](const ChannelAdmission& admission) {
+    return admission.channel->index == channel && admission.is_at_peer_limit();
   });
+}
+
+bool AdmissionController::is_overloaded(Channel channel) const {
+  return std::ranges::any_of(channels_, [&](const ChannelAdmission& admission) {
+    if (admission.channel->index != channel) return false;
+    if (admission.is_at_peer_limit() || is_overloaded_by_memory(admission)) return true;
+    return admission.window &&
+           (admission.window->has_refusal() ||
+            (admission.window->is_full(admission.get_accepted_count()) && !is_exempt(admission)));
+  });
+}
+
+// A source that has a queue of its own is refused again soon after each writable event.
+bool AdmissionController::is_overloaded_by_memory(const ChannelAdmission& admission) const {
+  const auto [overloaded_at, last_refused_at] = admission.memory_refusals;
+  if (last_refused_at < overloaded_at) return false;
+  return admission.channel->sender.has_refusal() ||
+         context_.host.get_time() - last_refused_at < context_.settings.target_queueing_delay / 4;
+}
+
+void AdmissionController::record_memory_refusal(Channel channel) {
+  if (is_enabled())
+    update_memory_refusals(use_channel(channel), /*is_pending=*/false, context_.host.get_time());
+}
+
+void AdmissionController::extend_memory_refusal(const SendChannel& sender, TimePoint now) {
+  if (is_enabled()) update_memory_refusals(use_channel(sender.get_account().get_channel()), true, now);
+}
+
+void AdmissionController::update_memory_refusals(ChannelAdmission& admission, bool is_pending,
+                                                 TimePoint now) const {
+  auto& [overloaded_at, last_refused_at] = admission.memory_refusals;
+  const Duration target_delay = context_.settings.target_queueing_delay;
+  // The backlog of an outage or of a stopped peer is no overload.
+  if (context_.session->connection.state != ConnectionState::connected ||
+      admission.channel->sender.get_quota().get_stall_time() >= flow::kProbeTimeout) {
+    overloaded_at = TimePoint::max();
+  } else if (const Duration gap = now - last_refused_at;
+             overloaded_at == TimePoint::max() || (!is_pending && gap >= target_delay / 4)) {
+    const bool is_repeated = last_refused_at >= overloaded_at && gap < kMemoryOverloadTimeout;
+    overloaded_at = now + (is_repeated ? 1 : kMemoryRefusalTargetCount) * target_delay;
+  }
+  last_refused_at = now;
 }
 
 bool AdmissionController::is_exempt(const ChannelAdmission& admission) const {
@@ -62,47 +124,97 @@ bool AdmissionController::is_exempt(const ChannelAdmission& admission) const {
          account.get_budget().get_share_bytes(admission.channel->index);
 }
 
-bool AdmissionController::try_admit_to_window(const Message& message) {
+bool AdmissionController::try_admit_to_channel(const Message& message, bool is_waiter) {
+  if (!is_enabled()) return true;
+  if (channels_.empty()) {
+    const SendChannel& sender = context_.use_channel(*context_.session, message.channel).sender;
+    if (sender.get_queued_count() < AdmissionWindow::kInitialWaiterLimit) return true;
+  }
   ChannelAdmission& admission = use_channel(message.channel);
   admission.last_cost = flow::get_message_cost(message);
-  if (is_exempt(admission)) return true;
-  const bool had_refusal = admission.window->has_refusal();
-  if (admission.window->try_admit_message(admission.channel->sender.get_last_accepted().value)) return true;
-  if (!had_refusal) update_channels(context_.host.get_time());
+  if (admission.is_at_peer_limit()) {
+    admission.has_peer_refusal = true;
+  } else if (try_admit_to_window(admission, is_waiter)) {
+    if (admission.peer_limit) admission.peer_limit->has_turn = false;
+    return true;
+  }
   ++context_.counters.would_block_count;
-  ++context_.counters.overload_refusal_count;
+  if (!is_waiter) ++context_.counters.overload_refusal_count;
   return false;
 }
 
-void AdmissionController::handle_request(const wire::DispatchRequest& request, TimePoint now) {
-  ChannelAdmission& admission = use_channel(request.channel);
-  if (!admission.owes_report()) admission.next_report_at = now + kReportInterval;
-  admission.peer_request = request.sequence;
-  is_timing_ = true;
+bool AdmissionController::try_admit_to_window(ChannelAdmission& admission, bool is_waiter) {
+  if (!admission.window && is_waiter) update_window(admission, context_.host.get_time());
+  if (!admission.window) return true;
+  AdmissionWindow& window = *admission.window;
+  const bool had_refusal = is_waiter ? window.has_waiter() : window.has_refusal();
+  const std::uint64_t count = admission.get_accepted_count();
+  if (is_waiter ? window.try_admit_waiter(count) : is_exempt(admission) || window.try_admit_message(count))
+    return true;
+  if (!had_refusal) update_channels(context_.host.get_time());
+  return false;
 }
 
 Result<void> AdmissionController::handle_report(const wire::DispatchReport& report) {
   ChannelAdmission& admission = use_channel(report.channel);
-  if (const SequenceNumber accepted = admission.channel->sender.get_last_accepted();
-      report.dispatched > accepted) {
-    return wire::make_protocol_error("DISPATCH_REPORT {} on channel {} exceeds the last message, {}",
-                                     report.dispatched.value, report.channel, accepted.value);
+  if (report.dispatched.value > admission.get_accepted_count()) {
+    return wire::make_protocol_error("a report of message {} on channel {} exceeds the last message, {}",
+                                     report.dispatched.value, report.channel, admission.get_accepted_count());
   }
-  admission.peer_dispatched = std::max(admission.peer_dispatched, report.dispatched);
+  admission.reported_position = std::max(admission.reported_position, report.dispatched);
   return {};
 }
 
-// By the channel rule, only a backlog on the same or a higher channel may slow a sender. Messages that are
-// paused or wait for a worker do not show that the dispatch thread is behind.
-flow::AdmissionWindow::Position AdmissionController::get_position(const ChannelAdmission& admission) const {
+Result<void> AdmissionController::handle_report(const wire::QueueReport& report, TimePoint now) {
+  using Limit = wire::QueueReport::Limit;
+  ChannelAdmission& admission = use_channel(report.channel);
+  const bool has_progress = report.released > admission.reported_position;
+  SEQLINK_RETURN_IF_ERROR(handle_report(wire::DispatchReport{report.channel, report.released}));
+  if (!is_enabled()) return {};
+  if (has_progress) set_answer_channels(admission, report.answer_channels, now);
+  if (admission.window) {
+    admission.window->set_queue_state({.queue_wait = std::chrono::microseconds(report.queue_wait_us) +
+                                                     reporter_.get_queue_wait(admission.answer_channels, now),
+                                       .service_time = std::chrono::microseconds(report.service_time_us),
+                                       .is_draining = report.is_draining != 0});
+  }
+  const TimePoint expires_at = now + wire::QueueReport::kLimitLifetime;
+  if (report.limit == Limit::turn) {
+    admission.peer_limit = {.has_turn = true, .expires_at = expires_at};
+  } else if (report.limit == Limit::backlog && report.backlog_limit == wire::QueueReport::kNoLimit) {
+    admission.peer_limit.reset();
+  } else if (report.limit == Limit::backlog) {
+    admission.peer_limit = {.backlog_count = report.backlog_limit,
+                            .expires_at = report.backlog_limit == 0 ? TimePoint::max() : expires_at};
+  }
+  is_timing_ = true;  // Until the update that follows this record.
+  return {};
+}
+
+void AdmissionController::set_answer_channels(ChannelAdmission& admission, std::uint8_t channels,
+                                              TimePoint now) {
+  const std::uint64_t dispatched_count = get_position(admission).inbox_dispatched_count;
+  admission.answer_channels = channels;
+  admission.answer_channels_set_at = now;
+  admission.dispatched_count_offset += dispatched_count - get_position(admission).inbox_dispatched_count;
+}
+
+// By the channel rule, only a backlog on the same or a higher channel may slow a sender. A peer of release
+// 0.5.0 does not say which of them carry its answers. Messages that are paused or wait for a worker do not
+// show that the dispatch thread is behind.
+AdmissionWindow::Position AdmissionController::get_position(const ChannelAdmission& admission) const {
   const SendChannel& sender = admission.channel->sender;
   const bool is_connected = context_.session->connection.state == ConnectionState::connected;
-  flow::AdmissionWindow::Position position{.accepted_count = sender.get_last_accepted().value,
-                                           .peer_dispatched_count = admission.get_peer_dispatched().value,
-                                           .confirmed_count = sender.get_highest_confirmed().value,
-                                           .has_memory_refusal = is_connected && sender.has_refusal()};
+  const SequenceNumber peer_position = admission.get_peer_position();
+  AdmissionWindow::Position position{
+      .accepted_count = admission.get_accepted_count(),
+      .peer_dispatched_count = peer_position.value,
+      .confirmed_count = (has_queue_reports_ ? peer_position : sender.get_highest_confirmed()).value,
+      .inbox_dispatched_count = admission.dispatched_count_offset,
+      .has_memory_refusal = is_connected && sender.has_refusal()};
   for (const ChannelState& channel : std::as_const(context_.session->channels)) {
-    if (channel.index < admission.channel->index) continue;
+    if (channel.index < admission.channel->index || (admission.answer_channels >> channel.index & 1U) == 0)
+      continue;
     position.inbox_dispatched_count += channel.receiver.get_dispatched().value;
     if (channel.receiver.can_dispatch()) position.inbox_count += channel.receiver.get_undispatched_count();
   }
@@ -113,8 +225,7 @@ bool AdmissionController::has_backlog() const {
   return context_.session->channels.has_channel([](const ChannelState& channel) {
     const std::uint64_t unconfirmed_count =
         channel.sender.get_last_accepted().value - channel.sender.get_confirmed().value;
-    return unconfirmed_count + channel.receiver.get_undispatched_count() >=
-           flow::AdmissionWindow::kMinSampledCount;
+    return unconfirmed_count + channel.receiver.get_undispatched_count() >= AdmissionWindow::kMinSampledCount;
   });
 }
 
@@ -126,18 +237,27 @@ void AdmissionController::start_samples(TimePoint now) {
 }
 
 void AdmissionController::update_channels(TimePoint now) {
-  if (next_sample_at_ != TimePoint::max()) {
+  if (is_enabled()) {
     for (const ChannelState& channel : std::as_const(context_.session->channels)) {
       if ((sending_channels_ >> channel.index & 1U) != 0) update_window(use_channel(channel.index), now);
     }
   }
-  update_flags(now);
+  for (ChannelAdmission& admission : channels_) {
+    if (admission.peer_limit && now >= admission.peer_limit->expires_at) admission.peer_limit.reset();
+    if (!admission.is_at_peer_limit() && std::exchange(admission.has_peer_refusal, false))
+      context_.session->has_writable_event = true;
+  }
+  update_flags();
 }
 
 void AdmissionController::update_window(ChannelAdmission& admission, TimePoint now) {
-  const flow::AdmissionWindow::Position position = get_position(admission);
+  // Answers on another channel would never start a sample, and so never be reported.
+  if (!(admission.window && admission.window->has_sample()) &&
+      now - admission.answer_channels_set_at >= kAnswerChannelsLifetime)
+    set_answer_channels(admission, kAllChannels, now);
+  const AdmissionWindow::Position position = get_position(admission);
   const Duration target_delay = context_.settings.target_queueing_delay;
-  flow::AdmissionWindow& window =
+  AdmissionWindow& window =
       admission.window ? *admission.window : admission.window.emplace(position, target_delay, now);
   if (window.needs_round_trip_time(now)) window.set_round_trip_time(context_.host.get_round_trip_time(), now);
   window.update_window(position, now);
@@ -145,43 +265,34 @@ void AdmissionController::update_window(ChannelAdmission& admission, TimePoint n
   if (window.has_sample() && now >= next_sample_at_) next_sample_at_ = now + target_delay / 4;
 }
 
-void AdmissionController::update_flags(TimePoint now) {
+void AdmissionController::update_flags() {
   closed_channels_ = 0;
-  is_timing_ = has_output_ = false;
+  is_timing_ = has_waiter_ = has_output_ = false;
   for (const ChannelAdmission& admission : channels_) {
     is_timing_ |= admission.is_timing();
-    if (admission.has_report()) {
-      has_output_ |= now >= admission.next_report_at ||
-                     admission.channel->receiver.get_dispatched() >= admission.peer_request;
-    }
+    has_waiter_ |= admission.has_waiter();
     // While an earlier request is pending, the next message or report brings another record.
-    has_output_ |= admission.has_request() && admission.sent_request <= admission.get_peer_dispatched();
-    if (admission.window && !admission.window->is_open())
-      closed_channels_ |= static_cast<std::uint8_t>(1U << admission.channel->index);
+    has_output_ |= admission.has_request() && admission.sent_request <= admission.get_peer_position();
+    if (admission.is_closed()) closed_channels_ |= static_cast<std::uint8_t>(1U << admission.channel->index);
   }
 }
 
-void AdmissionController::write_pending_frames(wire::FrameWriter& writer, TimePoint now) {
+void AdmissionController::write_requests(wire::FrameWriter& writer) {
   for (ChannelAdmission& admission : channels_) {
-    if (admission.has_request()) {
-      admission.sent_request = {admission.window->get_report_end()};
-      writer.write_frame(wire::DispatchRequest{admission.channel->index, admission.sent_request});
-    }
-    if (admission.has_report()) {
-      admission.sent_report = admission.channel->receiver.get_dispatched();
-      admission.next_report_at = now + kReportInterval;
-      writer.write_frame(wire::DispatchReport{admission.channel->index, admission.sent_report});
-    }
+    if (!admission.has_request()) continue;
+    admission.sent_request = {admission.get_report_end()};
+    writer.write_frame(wire::DispatchRequest{admission.channel->index, admission.sent_request});
   }
-  update_flags(now);
+  update_flags();
 }
 
 void AdmissionController::handle_local_pause() {
   for (ChannelAdmission& admission : channels_) {
     // A loop that is far behind also has long gaps between its polls.
-    if (admission.window && !admission.window->is_limited()) admission.window.reset();
+    if (admission.window && !admission.window->is_limited() && !admission.has_waiter())
+      admission.window.reset();
   }
-  update_flags({});
+  update_flags();
 }
 
 void AdmissionController::handle_blocked_handler() {
@@ -191,10 +302,12 @@ void AdmissionController::handle_blocked_handler() {
 }
 
 void AdmissionController::handle_tick(TimePoint now) {
+  reporter_.handle_tick(now);
   if (channels_.empty()) return;
   update_channels(now);
-  const bool is_busy = std::ranges::any_of(channels_, [](const ChannelAdmission& admission) {
-    return admission.window && admission.window->is_busy();
+  const bool is_busy = std::ranges::any_of(channels_, [&](const ChannelAdmission& admission) {
+    return (admission.window && admission.window->is_busy()) ||
+           now - admission.memory_refusals.last_refused_at < kMemoryOverloadTimeout;
   });
   if (!is_timing_ && !is_busy && !has_backlog()) channels_ = decltype(channels_)();
 }

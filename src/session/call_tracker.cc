@@ -104,12 +104,17 @@ SendResult CallTracker::send_message(SessionState& session, const Message& messa
       return tl::unexpected(ErrorCode::protocol_error);
     session.max_sent_map_epoch = std::max(session.max_sent_map_epoch, message.min_map_epoch);
   }
+  const bool is_admission_needed = retry == Retry::when_writable || retry == Retry::by_waiting;
   if (session.deferrals && !session.deferrals->queues[message.channel].messages.empty()) {
-    if (retry == Retry::when_writable) return send_behind_deferrals(session, message);
+    if (is_admission_needed) return send_behind_deferrals(session, message);
     return tl::unexpected(flow_.get_refusal_code(session, message.channel));
   }
-  if (retry == Retry::when_writable && !flow_.get_admission().try_admit_message(message))
+  // A handler continues admitted work, and runs only as often as this process dispatches.
+  if (!is_admission_needed || context_.settings.is_in_message_handler()) {
+    flow_.get_queue_reporter().record_answer(message.channel);
+  } else if (!flow_.get_admission().try_admit_message(message, retry == Retry::by_waiting)) {
     return tl::unexpected(ErrorCode::would_block);
+  }
   if (retry != Retry::unneeded && !context_.use_channel(session, message.channel).sender.try_reserve_slot())
     return tl::unexpected(ErrorCode::resource_exhausted);
   return accept_message(session, message);

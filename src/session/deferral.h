@@ -24,8 +24,9 @@ enum class Overdraft : std::uint8_t {
   unlimited,  // For the handler of a lower channel. The host then calls DeferralGate::extend_closure.
 };
 
-// What a sender does after a refusal. `unneeded`: Peer::reserve_send_capacity has ruled one out.
-enum class Retry : std::uint8_t { when_writable, by_deferral, unneeded };
+// What a sender does after a refusal. `by_waiting`: it blocks until the writable event, so a refusal loses no
+// work. `unneeded`: Peer::reserve_send_capacity has ruled one out.
+enum class Retry : std::uint8_t { when_writable, by_waiting, by_deferral, unneeded };
 
 struct DeferredMessage {
   Message message;

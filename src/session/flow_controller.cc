@@ -65,15 +65,16 @@ void FlowController::start_session(TimePoint now) {
   session_created_at_ = now;
   context_.settings.send_budget->add_session();
   context_.settings.inbox_budget->add_session();
+  admission_.start_session();
   if (!context_.is_peer_client || context_.settings.target_queueing_delay == Duration::zero()) return;
   tenant_client_ = std::make_unique<flow::RequestScheduler::Client>(
       *context_.settings.request_scheduler, *context_.session->channels.get_tenant(), context_.host);
 }
 
-void FlowController::end_session() {
+void FlowController::end_session(SessionState& session) {
   context_.settings.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
   refused_deferral_channel_ = 0;
-  admission_.end_session();
+  admission_.end_session(session);
   tenant_client_.reset();
   context_.settings.send_budget->remove_session();
   context_.settings.inbox_budget->remove_session();
@@ -89,6 +90,7 @@ bool FlowController::try_accept_message(SendChannel& sender, const Message& mess
   const bool had_refusal = sender.has_refusal();
   if (!sender.try_accept_message(message, get_condition())) {
     ++context_.counters.would_block_count;
+    admission_.record_memory_refusal(message.channel);
     probe_for_waiter(sender);
     return false;
   }
@@ -165,6 +167,7 @@ void FlowController::update_sender(SendChannel& sender, TimePoint now) {
   if (const auto latency = sender.take_latency_sample(now))
     add_sample(context_.counters.confirmation_latency, *latency);
   if (!sender.has_refusal()) return;
+  admission_.extend_memory_refusal(sender, now);
   if (sender.try_end_refusal(get_condition(), now)) context_.session->has_writable_event = true;
   probe_for_waiter(sender);
 }
@@ -180,6 +183,7 @@ void FlowController::record_answer(SessionState& session, CallTag tag) {
 }
 
 void FlowController::update_channels(TimePoint now) {
+  get_queue_reporter().handle_wakeup(now);
   for (ChannelState& channel : context_.session->channels) {
     update_sender(channel.sender, now);
     update_receiver(channel.receiver);
@@ -194,6 +198,7 @@ void FlowController::update_channels(TimePoint now) {
 void FlowController::sample_delays(TimePoint now) {
   admission_.update_windows(now);
   context_.session->channels.visit_changed_channels(Scan::delays, [&](ChannelState& channel) {
+    get_queue_reporter().update_entry(channel, now);
     channel.sender.get_account().sample_delay(now);
     if (get_condition().last_answer != flow::Answer::rejection)
       channel.receiver.get_account().sample_delay(now);

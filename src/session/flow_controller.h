@@ -25,6 +25,7 @@ class FlowController {
 
   [[nodiscard]] AdmissionController& get_admission() { return admission_; }
   [[nodiscard]] const AdmissionController& get_admission() const { return admission_; }
+  [[nodiscard]] QueueReporter& get_queue_reporter() { return admission_.get_reporter(); }
 
   // Has no effect unless the peer is a client with a session.
   void add_tenant_status(TenantStatuses& statuses) const;
@@ -32,7 +33,7 @@ class FlowController {
   // Sessions and connections.
 
   void start_session(TimePoint now);
-  void end_session();
+  void end_session(SessionState& session);
   void end_connection();
   void set_peer_limits(const wire::MessageLimits& limits) {
     send_limits_ = wire::get_common_limits(context_.settings.limits, limits);
@@ -90,15 +91,18 @@ class FlowController {
       context_.settings.send_budget->get_deferral_gate().cancel_wait(gate_ticket_);
     const SequenceNumber sequence = channel.receiver.take_message(
         message, context_.is_peer_client ? take_ticket(session, channel) : 0, &verdict);
-    admission_.record_dispatch();
+    if (!session.reset_reason) admission_.record_dispatch(channel.index);
     return sequence;
   }
   void release_message(SessionState& session, Channel channel, SequenceNumber sequence,
                        ReleasedBy released_by) {
-    ReceiveChannel& receiver = context_.use_channel(session, channel).receiver;
+    ChannelState& state = context_.use_channel(session, channel);
+    ReceiveChannel& receiver = state.receiver;
     if (context_.is_peer_client) release_ticket(channel, receiver.take_ticket(sequence), released_by);
     receiver.release_message(sequence, released_by);
-    if (!session.reset_reason) update_receiver(receiver);
+    if (session.reset_reason) return;
+    update_receiver(receiver);
+    get_queue_reporter().record_release(state);
   }
 
   // Both directions. These need a session.

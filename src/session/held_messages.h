@@ -38,6 +38,8 @@ class HeldMessages {
   [[nodiscard]] SequenceNumber get_dispatched() const { return newest_.sequence; }
   // Every message up to this one is released.
   [[nodiscard]] SequenceNumber get_delivered() const { return delivered_; }
+  // The highest one.
+  [[nodiscard]] SequenceNumber get_last_released() const { return last_released_; }
   [[nodiscard]] std::size_t get_count() const { return count_; }
   // The cost of the held messages that precede a released one.
   [[nodiscard]] std::size_t get_overtaken_bytes() const { return overtaken_bytes_; }

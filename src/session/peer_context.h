@@ -41,6 +41,7 @@ struct PeerSettings {
   std::shared_ptr<SlowCallLog> slow_calls =
       std::make_shared<SlowCallLog>(MessengerConfig().slow_call_threshold);
   std::shared_ptr<flow::RequestScheduler> request_scheduler = std::make_shared<flow::RequestScheduler>();
+  std::shared_ptr<flow::ReceiveQueueTable> receive_queues = std::make_shared<flow::ReceiveQueueTable>();
   std::shared_ptr<flow::TenantRegistry> tenants = std::make_shared<flow::TenantRegistry>();
 
   std::shared_ptr<DialSpread> dial_spread = std::make_shared<DialSpread>();

@@ -22,7 +22,7 @@ void SessionLifecycle::end_session(ResetReason reason, TimePoint now) {
   std::shared_ptr<SessionState> session = std::move(context_.session);
   session->reset_reason = last_reset_reason_ = reason;
   ++context_.counters.session_resets;
-  flow_.end_session();
+  flow_.end_session(*session);
   liveness_.get_peer_probe().reset_state();
   for (ChannelState& channel : session->channels) {
     channel.sender.close_channel();

@@ -13,7 +13,7 @@ class SessionLifecycle {
   SessionLifecycle(const SessionLifecycle&) = delete;
   SessionLifecycle& operator=(const SessionLifecycle&) = delete;
   ~SessionLifecycle() {
-    if (context_.session) flow_.end_session();
+    if (context_.session) flow_.end_session(*context_.session);
   }
 
   // Precondition: there is no current session.

@@ -8,6 +8,7 @@
 
 #include "common/assert.h"
 #include "common/prefetch.h"
+#include "flow/receive_queues.h"
 #include "session/age_tracker.h"
 #include "session/deferral.h"
 #include "session/receive_channel.h"
@@ -39,6 +40,7 @@ struct ChannelState {
   bool is_paused_for_deferral = false;  // And not by the application.
   std::unique_ptr<ChannelState> next;
   std::array<std::uint64_t, 2> virtual_times{};  // For each Resource: the service received, over the weight.
+  flow::QueueEntry queue_entry;
   ReceiveChannel receiver;
   SendChannel sender;
   AgeTracker send_ages;
@@ -103,6 +105,7 @@ class ChannelList {
   }
   // Before the first channel.
   void set_shard_index(std::size_t shard_index) { shard_index_ = static_cast<std::uint16_t>(shard_index); }
+  [[nodiscard]] std::size_t get_shard_index() const { return shard_index_; }
   // For a client's session, before its first channel. `handler` must exist until the session ends.
   void set_tenant(std::shared_ptr<flow::Tenant> tenant, flow::WakeupHandler& handler) {
     tenant_ = std::move(tenant);

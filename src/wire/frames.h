@@ -256,14 +256,47 @@ struct DispatchReport {
   void visit_fields(auto&& visit) { visit(channel, dispatched); }
 };
 
+// In place of a DispatchReport, for a peer that lists this frame's type. It describes the queue that all
+// sessions share, and also comes without a request if it has a new limit.
+struct QueueReport {
+  enum class Limit : std::uint8_t {
+    unchanged,
+    backlog,  // New messages may bring the unreleased ones up to `backlog_limit`.
+    turn,     // One new message may follow.
+  };
+  static constexpr std::uint32_t kNoLimit = ~std::uint32_t{0};
+  // A backlog_limit of 0 lasts until the next limit, or until the connection ends. Any other limit expires.
+  static constexpr Duration kLimitLifetime = std::chrono::seconds(2);
+
+  Channel channel = 0;
+  SequenceNumber released;  // The highest one, also if an earlier message is still held.
+  std::uint32_t queue_wait_us = 0;
+  std::uint32_t service_time_us = 0;
+  std::uint8_t is_draining = 0;
+  std::uint8_t answer_channels =
+      0;  // Bit c: since the last report, a message has been answered on channel c.
+  Limit limit = Limit::unchanged;
+  std::uint32_t backlog_limit = kNoLimit;
+  void visit_fields(auto&& visit) {
+    visit(channel, released, queue_wait_us, service_time_us, is_draining, answer_channels, limit,
+          backlog_limit);
+  }
+};
+
 // A frame's type byte is its index here. Those before Resume belong to the handshake.
-using Frame =
-    std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
-                 Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping, Pong,
-                 Close, CallData, SelectiveAck, Observe, DispatchRequest, DispatchReport, EpochData>;
+using Frame = std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
+                           Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping,
+                           Pong, Close, CallData, SelectiveAck, Observe, DispatchRequest, DispatchReport,
+                           EpochData, QueueReport>;
 
 template <typename FrameType>
 inline constexpr auto kFrameType = static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index());
+
+// `frame_types` is the parameter of that name.
+template <typename FrameType>
+[[nodiscard]] constexpr bool has_frame_type(std::uint64_t frame_types) {
+  return (frame_types >> kFrameType<FrameType> & 1U) != 0;
+}
 
 [[nodiscard]] inline bool is_handshake_frame(const Frame& frame) {
   return frame.index() < kFrameType<Resume>;

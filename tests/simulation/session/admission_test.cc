@@ -1,6 +1,4 @@
-// Which loads admission refuses, and which it must serve. Each scenario runs as an expected failure, and as
-// an ordinary test without its trigger.
-#include <gtest/gtest-spi.h>
+// Which loads admission refuses, and which it must serve. Most scenarios also run without their trigger.
 #include <gtest/gtest.h>
 
 #include "simulation/session/load_cluster.h"
@@ -50,10 +48,7 @@ TEST(AdmissionTest, BackfillFromAThirdDaemonRefusesNoCall) {
 }
 
 // Bug 690.
-TEST(AdmissionKnownIssueTest, BackfillFromTheTargetRefusesNoCall) {
-  const std::size_t refused_count = count_refusals_beside_backfill(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
-}
+TEST(AdmissionTest, BackfillFromTheTargetRefusesNoCall) { EXPECT_EQ(count_refusals_beside_backfill(1), 0); }
 
 // The load is 0.8 times the capacity, and the code that answers it blocks twice for 2 s.
 std::size_t count_refusals_during_stalls(LoadPattern pattern) {
@@ -79,9 +74,8 @@ TEST(AdmissionTest, StallOfAHandlerRefusesNoCall) {
 }
 
 // Bug 691.
-TEST(AdmissionKnownIssueTest, StallOfAWorkerRefusesNoCall) {
-  const std::size_t refused_count = count_refusals_during_stalls(LoadPattern::worker_call);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+TEST(AdmissionTest, StallOfAWorkerRefusesNoCall) {
+  EXPECT_EQ(count_refusals_during_stalls(LoadPattern::worker_call), 0);
 }
 
 // The tenants together offer twice the capacity of a worker.
@@ -104,9 +98,8 @@ TEST(AdmissionTest, OverloadByThreeTenantsKeepsWaitsShort) {
 }
 
 // Bug 692. A tenth of the 3,000 tenants already shows it, in a fraction of the run time.
-TEST(AdmissionKnownIssueTest, OverloadByHundredsOfTenantsKeepsWaitsShort) {
-  const std::int64_t p99_ms = measure_overload_by_tenants(300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+TEST(AdmissionTest, OverloadByHundredsOfTenantsKeepsWaitsShort) {
+  EXPECT_LE(measure_overload_by_tenants(300), kMaxAdmittedP99Ms);
 }
 
 // Daemon 1 sends plain messages to daemon 0, whose handler or worker takes 1 ms for each.
@@ -125,17 +118,16 @@ TEST(AdmissionTest, OpenLoopAtTwiceTheCapacityKeepsWaitsShort) {
 }
 
 // Bug 693. The source sends until it is refused, and continues at each writable event, as send_wait does.
-TEST(AdmissionKnownIssueTest, SendWaitLoopKeepsWaitsShort) {
-  const std::int64_t p99_ms =
-      measure_plain_messages({.pattern = LoadPattern::handler_message, .concurrency = SIZE_MAX});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+TEST(AdmissionTest, SendWaitLoopKeepsWaitsShort) {
+  EXPECT_LE(measure_plain_messages(
+                {.pattern = LoadPattern::handler_message, .concurrency = SIZE_MAX, .is_waiting = true}),
+            kMaxAdmittedP99Ms);
 }
 
-// The measured delay ends at the dispatch, and no limit applies to a daemon's plain messages after it.
-TEST(AdmissionKnownIssueTest, PlainMessagesForAWorkerKeepWaitsShort) {
-  const std::int64_t p99_ms =
-      measure_plain_messages({.pattern = LoadPattern::worker_message, .operations_per_second = 2000});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+// max_requests_in_progress does not apply to these, so their queue is behind the dispatch.
+TEST(AdmissionTest, PlainMessagesForAWorkerKeepWaitsShort) {
+  EXPECT_LE(measure_plain_messages({.pattern = LoadPattern::worker_message, .operations_per_second = 2000}),
+            kMaxAdmittedP99Ms);
 }
 
 // One source offers ten times the capacity, and another sends one message at a time on channel 0, as with
@@ -149,8 +141,11 @@ std::size_t measure_min_completion_count(Channel flooded_channel) {
                       .operations_per_second = 10'000,
                       .channel = flooded_channel});
   cluster.run_for(10s);
-  cluster.add_source(
-      {.process_index = 1, .stream_index = 1, .pattern = LoadPattern::handler_message, .concurrency = 1});
+  cluster.add_source({.process_index = 1,
+                      .stream_index = 1,
+                      .pattern = LoadPattern::handler_message,
+                      .concurrency = 1,
+                      .is_waiting = true});
   std::size_t min_count = SIZE_MAX;
   for (int interval_index = 0; interval_index < 5; ++interval_index) {
     cluster.run_for(4s);
@@ -165,9 +160,8 @@ TEST(AdmissionTest, WaitingSenderContinuesBesideAFloodOfAnotherChannel) {
 }
 
 // Bug 694. Senders that take turns complete a message within the admitted wait of 1 s.
-TEST(AdmissionKnownIssueTest, WaitingSenderContinuesBesideAFloodOfItsChannel) {
-  const std::size_t min_count = measure_min_completion_count(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_count, 4), "min_count");
+TEST(AdmissionTest, WaitingSenderContinuesBesideAFloodOfItsChannel) {
+  EXPECT_GE(measure_min_completion_count(0), 4);
 }
 
 // Five sources offer daemon 0 twice its capacity, and drop work only while is_overloaded is true.
@@ -191,9 +185,139 @@ TEST(AdmissionTest, IsOverloadedKeepsWaitsShortWithTheDefaultMemoryLimits) {
 }
 
 // Bug 695.
-TEST(AdmissionKnownIssueTest, IsOverloadedKeepsWaitsShortWithSmallMemoryLimits) {
-  const std::int64_t p99_ms = measure_sources_that_ask_is_overloaded(4 << 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+TEST(AdmissionTest, IsOverloadedKeepsWaitsShortWithSmallMemoryLimits) {
+  EXPECT_LE(measure_sources_that_ask_is_overloaded(4 << 20), kMaxAdmittedP99Ms);
+}
+
+enum class Sending { call, send, send_wait };
+
+// The tenants together offer twice the capacity of a handler or of a worker, which is 500 messages a second.
+class TwiceTheCapacityTest : public testing::TestWithParam<std::tuple<std::size_t, Sending, bool>> {};
+
+TEST_P(TwiceTheCapacityTest, KeepsGoodputAndShortWaitsFromTheThirdSecond) {
+  const auto [tenant_count, sending, has_worker] = GetParam();
+  LoadOptions options = make_options(1);
+  options.worker_time = 2ms;
+  options.has_standby_thread = true;
+  for (std::size_t index = 0; index < tenant_count; ++index)
+    options.client_names.push_back(fmt::format("client.{}", index));
+  LoadCluster cluster(1, options);
+  const LoadPattern call_pattern = has_worker ? LoadPattern::worker_call : LoadPattern::handler_call;
+  const LoadPattern plain_pattern = has_worker ? LoadPattern::worker_message : LoadPattern::handler_message;
+  for (std::size_t index = 1; index <= tenant_count; ++index) {
+    cluster.add_source({.process_index = index,
+                        .pattern = sending == Sending::call ? call_pattern : plain_pattern,
+                        .operations_per_second = 1000.0 / static_cast<double>(tenant_count),
+                        .payload_bytes = 100,
+                        .target_index = 0,
+                        .added_handler_cost = has_worker ? 0ms : 2ms,
+                        .is_waiting = sending == Sending::send_wait});
+  }
+  cluster.run_for(2s);
+  std::ignore = cluster.take_results();
+  const TimePoint start_time = cluster.get_time();
+  cluster.run_for(6s);
+  LoadResults results = cluster.take_results();
+  EXPECT_GE(results.waits.size(), 0.9 * 6 * 500);
+  EXPECT_LE(results.get_wait_percentile(99, start_time) / 1ms, kMaxAdmittedP99Ms);
+  EXPECT_LE(cluster.count_unfinished_operations(), 500);
+  fmt::print("{} completed, {} refused, p99 {} ms\n", results.waits.size(), results.refused_count,
+             results.get_wait_percentile(99, start_time) / 1ms);
+}
+
+std::string format_load_name(const testing::TestParamInfo<TwiceTheCapacityTest::ParamType>& test) {
+  constexpr std::array kNames{"Call", "Send", "SendWait"};
+  const auto [tenant_count, sending, has_worker] = test.param;
+  return fmt::format("{}Tenants{}To{}", tenant_count, kNames[static_cast<std::size_t>(sending)],
+                     has_worker ? "Worker" : "Handler");
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, TwiceTheCapacityTest,
+                         testing::Combine(testing::Values(3, 30, 100, 1000),
+                                          testing::Values(Sending::call, Sending::send, Sending::send_wait),
+                                          testing::Bool()),
+                         format_load_name);
+
+// The shared backlog drains, while that of a single session can grow.
+TEST(AdmissionTest, StallOfAWorkerRefusesNoneOfManyTenants) {
+  for (const std::size_t tenant_count : {3, 30, 300}) {
+    LoadOptions options = make_options(1);
+    options.worker_time = 2ms;
+    for (std::size_t index = 0; index < tenant_count; ++index)
+      options.client_names.push_back(fmt::format("client.{}", index));
+    LoadCluster cluster(1, options);
+    for (std::size_t index = 1; index <= tenant_count; ++index) {
+      cluster.add_source({.process_index = index,
+                          .pattern = LoadPattern::worker_call,
+                          .operations_per_second = 400.0 / static_cast<double>(tenant_count)});
+    }
+    cluster.run_for(1s);
+    cluster.block_workers(2s);
+    cluster.run_for(12s);
+    EXPECT_EQ(cluster.take_results().refused_count, 0) << tenant_count << " tenants";
+  }
+}
+
+// The backfill takes all the capacity that the calls leave.
+TEST(AdmissionTest, WaitingBackfillRefusesNoCallOfItsOwnChannel) {
+  LoadCluster cluster(1, make_options(2));
+  cluster.set_handler_cost(0, 1ms);
+  cluster.enable_sender_threads(1);
+  cluster.add_source(
+      {.process_index = 1, .pattern = LoadPattern::handler_call, .operations_per_second = 800});
+  cluster.add_source({.process_index = 1,
+                      .stream_index = 1,
+                      .pattern = LoadPattern::handler_message,
+                      .concurrency = SIZE_MAX,
+                      .is_waiting = true});
+  cluster.run_for(10s);
+  const LoadResults results = cluster.take_results();
+  EXPECT_EQ(results.refused_count, 0);
+  EXPECT_LE(results.get_wait_percentile(99) / 1ms, kMaxAdmittedP99Ms);
+  EXPECT_GE(cluster.take_results(1).waits.size(), 1500);
+}
+
+// Each message takes long, and none waits for another.
+TEST(AdmissionTest, ParallelWorkersAreNoQueue) {
+  for (const int range_percent : {0, 150}) {
+    for (const std::size_t sender_count : {1, 30}) {
+      SCOPED_TRACE(fmt::format("range_percent {}, sender_count {}", range_percent, sender_count));
+      LoadOptions options = make_options(1 + sender_count);
+      options.worker_kind = WorkerKind::parallel;
+      options.worker_time = 1s;
+      options.worker_time_range_percent = range_percent;
+      LoadCluster cluster(1, options);
+      for (int step = 0; step < 3; ++step) {
+        for (std::size_t index = 1; index <= sender_count; ++index) {
+          cluster.add_source({.process_index = index,
+                              .pattern = LoadPattern::worker_message,
+                              .operations_per_second = 100.0 / static_cast<double>(sender_count),
+                              .target_index = 0});
+        }
+        cluster.run_for(4s);
+      }
+      EXPECT_EQ(cluster.take_results().refused_count, 0);
+    }
+  }
+}
+
+TEST(AdmissionTest, WaitingSenderFillsALongPathAndParallelWorkers) {
+  for (const bool has_long_path : {true, false}) {
+    LoadOptions options = make_options(2);
+    options.worker_kind = WorkerKind::parallel;
+    options.worker_time = has_long_path ? 1ms : 500ms;
+    options.worker_time_range_percent = 0;
+    LoadCluster cluster(1, options);
+    if (has_long_path) cluster.set_round_trip_time(500ms);
+    cluster.add_source({.process_index = 1,
+                        .pattern = LoadPattern::worker_message,
+                        .operations_per_second = 3000,
+                        .payload_bytes = 16,
+                        .target_index = 0,
+                        .is_waiting = true});
+    cluster.run_for(10s);
+    EXPECT_GE(cluster.take_results().waits.size(), 0.9 * 3000 * 10) << has_long_path;
+  }
 }
 
 }  // namespace

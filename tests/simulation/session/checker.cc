@@ -419,7 +419,7 @@ Message Checker::make_message(const SessionRecord& session, Channel channel, std
 }
 
 void Checker::record_send(SessionRecord& session, const Message& message, const SendResult& result,
-                          const flow::MemoryBudget& budget) {
+                          const flow::MemoryBudget& budget, bool is_at_peer_limit) {
   LinkRecord& link = *session.link;
   SessionRecord::Stream& stream = session.streams[message.channel];
   const std::size_t cost = flow::get_message_cost(message);
@@ -450,8 +450,10 @@ void Checker::record_send(SessionRecord& session, const Message& message, const 
     for (const ChannelState& channel : std::as_const(session.channels)) {
       if (channel.index >= message.channel) bytes += cost * channel.receiver.get_undispatched_count();
     }
-    check_that(!stream.deferred.empty() || bytes > budget.get_share_bytes(message.channel),
-               "P3: session {} is refused within its guaranteed share", session.id);
+    // The shares of thousands of sessions are an overload too, which only their receiver can see.
+    check_that(
+        !stream.deferred.empty() || is_at_peer_limit || bytes > budget.get_share_bytes(message.channel),
+        "P3: session {} is refused within its guaranteed share", session.id);
   }
 }
 

@@ -166,7 +166,7 @@ class Checker {
                                             std::size_t payload_bytes, std::size_t metadata_bytes,
                                             std::uint32_t remaining_hops);
   void record_send(SessionRecord& session, const Message& message, const SendResult& result,
-                   const flow::MemoryBudget& budget);
+                   const flow::MemoryBudget& budget, bool is_at_peer_limit);
   // send_or_defer or start_call has succeeded.
   void record_submission(SessionRecord& session, const Message& message);
   void record_call_failure(SessionRecord& session, const FailedCall& failure);

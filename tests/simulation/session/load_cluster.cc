@@ -49,6 +49,7 @@ class LoadLink final : public PeerHost {
   LoadProcess& owner;
   Peer peer;
   bool needs_wakeup = false;
+  bool is_ready = false;                  // It is in the queue of a process with a standby thread.
   std::optional<Channel> paused_channel;  // Until no reply is deferred.
 };
 
@@ -234,13 +235,27 @@ class LoadProcess final : public SocketOwner {
     return get_time() >= blocked_until && link.peer.has_event();
   }
 
+  void dispatch_turn(LoadLink& link) {
+    while (used_cpu_time_ < kTimeSlice && can_dispatch_event(link))
+      dispatch_event(link, link.peer.take_event());
+  }
+
   void dispatch_links(std::map<std::string, LoadLink>::iterator position) {
     for (; position != links_.end(); ++position) {
       LoadLink& link = position->second;
-      while (used_cpu_time_ < kTimeSlice && can_dispatch_event(link))
-        dispatch_event(link, link.peer.take_event());
+      if (cluster.options_.has_standby_thread) {
+        if (can_dispatch_event(link) && !std::exchange(link.is_ready, true)) ready_links_.push_back(&link);
+        continue;
+      }
+      dispatch_turn(link);
       if (used_cpu_time_ > Duration::zero())
         return continue_loop([this, position] { dispatch_links(std::next(position)); });
+    }
+    if (!ready_links_.empty()) {
+      LoadLink& link = *ready_links_.front();
+      ready_links_.pop_front();
+      link.is_ready = false;
+      dispatch_turn(link);
     }
     for (std::size_t source_index = 0; source_index < sources.size(); ++source_index)
       start_due_operations(source_index);
@@ -282,13 +297,15 @@ class LoadProcess final : public SocketOwner {
   void start_due_operations(std::size_t source_index) {
     Source& source = sources[source_index];
     for (; source.next_start_at <= get_time(); advance_arrival(source_index)) {
-      const bool is_admitted = source.queues_until_overloaded
+      const bool is_admitted = source.queues_until_overloaded || source.is_waiting
                                    ? try_queue_operation(source)
                                    : try_start_operation(source_index, source.next_start_at);
       if (!is_admitted) ++cluster.results_[source.stream_index].refused_count;
     }
-    while (!source.queued_operations.empty() &&
-           try_start_operation(source_index, source.queued_operations.front()))
+    // The wait of a waiting source starts when it is admitted.
+    while (
+        !source.queued_operations.empty() &&
+        try_start_operation(source_index, source.is_waiting ? get_time() : source.queued_operations.front()))
       source.queued_operations.pop_front();
     while (source.running_count < source.concurrency && source.operation_count > 0 && !source.is_refused)
       source.is_refused = !try_start_operation(source_index, get_time());
@@ -296,7 +313,7 @@ class LoadProcess final : public SocketOwner {
 
   bool try_queue_operation(Source& source) {
     const Peer& peer = get_link(get_daemon_name(source.target_index.value_or(0))).peer;
-    if (peer.is_overloaded(*peer.get_current_session(), source.channel)) return false;
+    if (!source.is_waiting && peer.is_overloaded(*peer.get_current_session(), source.channel)) return false;
     source.queued_operations.push_back(source.next_start_at);
     return true;
   }
@@ -316,7 +333,10 @@ class LoadProcess final : public SocketOwner {
         source.pattern == LoadPattern::worker_call || source.pattern == LoadPattern::handler_call
             ? link.peer.start_call(session, message, TimePoint::max(), callback, nullptr, Overdraft::none)
                   .has_value()
-            : link.peer.send_message(session, message).has_value();
+            : link.peer
+                  .send_message(session, message,
+                                source.is_waiting ? Retry::by_waiting : Retry::when_writable)
+                  .has_value();
     if (has_sender_threads) write_output(link);
     source.running_count += is_accepted ? 1 : 0;
     source.operation_count -= is_accepted ? 1 : 0;
@@ -403,6 +423,7 @@ class LoadProcess final : public SocketOwner {
     --cluster.unfinished_count_;
     LoadResults& results = cluster.results_[source.stream_index];
     results.waits.push_back(get_time() - header.scheduled_at);
+    results.scheduled_times.push_back(header.scheduled_at);
     results.served_sessions.emplace(index, link.peer.get_name());
   }
 
@@ -506,6 +527,7 @@ class LoadProcess final : public SocketOwner {
 
   std::map<std::string, LoadLink> links_;
   std::map<ConnectionId, LoadLink*> socket_links_;
+  std::deque<LoadLink*> ready_links_;
   std::vector<std::pair<ConnectionId, std::vector<std::byte>>> unread_records_;
   std::map<std::size_t, std::pair<HeldRequest, int>> writes_;  // By ID, with the count of replicas' replies.
   std::size_t last_write_id_ = 0;
@@ -550,11 +572,14 @@ void LoadLink::schedule_wakeup() {
   owner.wake_loop();
 }
 
-Duration LoadResults::get_wait_percentile(double percent) const {
-  if (waits.empty()) return Duration::max();
-  std::vector<Duration> sorted_waits = waits;
+Duration LoadResults::get_wait_percentile(double percent, TimePoint start_time) const {
+  std::vector<Duration> sorted_waits;
+  for (std::size_t index = 0; index < waits.size(); ++index) {
+    if (scheduled_times[index] >= start_time) sorted_waits.push_back(waits[index]);
+  }
+  if (sorted_waits.empty()) return Duration::max();
   std::ranges::sort(sorted_waits);
-  return sorted_waits[static_cast<std::size_t>(static_cast<double>(waits.size() - 1) * percent / 100)];
+  return sorted_waits[static_cast<std::size_t>(static_cast<double>(sorted_waits.size() - 1) * percent / 100)];
 }
 
 LoadCluster::LoadCluster(std::uint64_t seed, LoadOptions options)

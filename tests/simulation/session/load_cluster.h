@@ -33,6 +33,9 @@ struct LoadOptions {
   int worker_time_range_percent = 50;  // Of a parallel worker's worker_time.
   std::size_t limit_bytes = MessengerConfig().inbox_limit_bytes;
   Duration target_queueing_delay = MessengerConfig().target_queueing_delay;
+  // Reads and writes continue between the turns of slow handlers, and links get turns in the order of their
+  // events.
+  bool has_standby_thread = false;
 };
 
 // Operations from one process. One that the library refuses is dropped, except in a closed loop. An
@@ -51,12 +54,15 @@ struct LoadSource {
   Duration added_handler_cost{};  // For the request.
   // An open loop queues its refused operations, and drops new ones while target_index is overloaded.
   bool queues_until_overloaded = false;
+  bool is_waiting = false;  // It sends plain messages as send_wait does. An open loop then drops nothing.
 };
 
 struct LoadResults {
-  [[nodiscard]] Duration get_wait_percentile(double percent) const;
+  // Of the operations that were scheduled from `start_time` on.
+  [[nodiscard]] Duration get_wait_percentile(double percent, TimePoint start_time = {}) const;
 
-  std::vector<Duration> waits;  // Of the completed operations, from their scheduled times.
+  std::vector<Duration> waits;             // Of the completed operations, from their scheduled times.
+  std::vector<TimePoint> scheduled_times;  // One for each wait.
   std::size_t refused_count = 0;
   std::size_t rejected_count = 0;  // By a tenant's limit. A closed loop does not replace such a call.
   std::set<std::pair<std::size_t, std::string>> served_sessions;
@@ -75,6 +81,7 @@ class LoadCluster {
   void add_source(const LoadSource& source);
   void remove_sources();
   void run_for(Duration duration) { scheduler_.run_for(duration); }
+  [[nodiscard]] TimePoint get_time() const { return scheduler_.get_time(); }
   // Only its loop stops. Its open-loop sources keep sending if they have threads.
   void pause_loop(std::size_t process_index, Duration duration);
   // The process still reads and ticks, as the messenger's standby thread does.

@@ -113,8 +113,8 @@ TEST(SuddenOverloadKnownIssueTest, FirstWritesWaitForAtMostOneSecond) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_wait / 1ms, 1000), "p99_wait");
 }
 
-// With so few messages in flight, the session looks like one of a dense overload.
-TEST(LightSessionKnownIssueTest, LimitThatDoesNotShortenTheDelayEnds) {
+// With so few messages in flight, only the peer's report tells this session from one of a dense overload.
+TEST(LightSessionTest, PeerThatWaitsForACpuRefusesNothing) {
   LoadCluster cluster(1, {.record_cost = 5us, .handler_cost = 5us});
   cluster.enable_sender_threads(0);
   cluster.add_source({.operations_per_second = 60});
@@ -123,8 +123,7 @@ TEST(LightSessionKnownIssueTest, LimitThatDoesNotShortenTheDelayEnds) {
     cluster.set_scheduling_delay(1, delay);
     cluster.run_for(4s);
   }
-  const std::size_t refused_count = cluster.take_results().refused_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+  EXPECT_EQ(cluster.take_results().refused_count, 0);
 }
 
 // Each round of a loop takes about a second.

@@ -50,7 +50,8 @@ std::string format_frames(wire::Bytes frames) {
                                                                                             "Observe",
                                                                                             "DispatchRequest",
                                                                                             "DispatchReport",
-                                                                                            "EpochData"};
+                                                                                            "EpochData",
+                                                                                            "QueueReport"};
   std::string text;
   while (!frames.empty()) {
     wire::Frame frame = wire::decode_frame(frames).value();

@@ -1,0 +1,171 @@
+#include "flow/queue_meter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace seqlink::flow {
+namespace {
+
+using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
+
+// An interval has this many releases, or else lasts kLongInterval and has kMinReleaseCount.
+constexpr std::uint64_t kIntervalReleaseCount = 16;
+constexpr std::uint64_t kMinReleaseCount = 3;
+constexpr Duration kLongInterval = 1s;
+// The time constant with which the maximum wait is forgotten.
+constexpr Duration kWaitLifetime = 1s;
+// A count has grown once it exceeds its lowest value by this factor and this margin.
+constexpr double kGrowthFactor = 1.125;
+constexpr std::uint64_t kCountMargin = 8;
+// A backlog drains if it loses this many messages for each release.
+constexpr double kMinDrainRatio = 1.0 / 16;
+// A loop that is behind has a long gap in each round. So a stall is much longer than any gap in the time
+// before.
+constexpr int kStallGapFactor = 4;
+constexpr Duration kStallLifetime = 4s;
+// These two are in target delays.
+constexpr int kMinStallTargetCount = 3;
+constexpr int kLimitedTargetCount = 3;  // The wait of a session that uses its whole backlog limit.
+// From this limit on, a session has enough messages for its own window.
+constexpr std::int64_t kMaxBacklogLimit = 32;
+// Fewer sessions add a bounded wait with one message each, and turns would refuse a light one for nothing.
+constexpr std::uint64_t kMinTurnSessionCount = 16;
+// The mean head wait lags behind a queue that grows by this factor faster than it is served.
+constexpr int kHeadWaitFactor = 4;
+constexpr Duration kOverloadTimeout = 2s;
+// A turn's message takes about this long to arrive, so the room is given away once in that time.
+constexpr Duration kTurnInterval = 20ms;
+// Without a release for this long, the application may need more messages.
+constexpr Duration kStallTimeout = 1s;
+
+double get_growth_threshold(std::uint64_t count) {
+  return kGrowthFactor * static_cast<double>(count) + kCountMargin;
+}
+
+}  // namespace
+
+bool QueueMeter::record_release(const Counts& counts, TimePoint started_at, TimePoint head_since,
+                                TimePoint now) {
+  now = std::max(now, released_at_);  // Threads read the clock before they take the owner's lock.
+  const Duration gap = now - std::exchange(released_at_, now);
+  update_drain(counts, gap, now);
+  const Duration busy_gap = std::clamp(now - started_at, Duration::zero(), gap);
+  if (busy_gap < gap) record_service_time(busy_gap);
+  interval_.idle_time += gap - busy_gap;
+  interval_.max_gap = std::max(interval_.max_gap, busy_gap);
+  interval_.max_unpassed_count =
+      std::max(interval_.max_unpassed_count, std::min(counts.queued_count, counts.unpassed_count));
+  interval_.total_head_wait += std::max(Duration::zero(), now - head_since);
+  ++interval_.head_wait_count;
+  const std::uint64_t release_count = counts.released_count - interval_.initial_released_count;
+  const Duration duration = now - interval_.started_at;
+  const bool is_complete =
+      release_count >= kIntervalReleaseCount
+          ? duration >= target_delay_ / 2
+          : release_count >= kMinReleaseCount && duration - interval_.max_gap >= kLongInterval;
+  return is_complete && finish_interval(counts, now);
+}
+
+void QueueMeter::record_service_time(Duration time) {
+  // A limit that has emptied the queue has cut messages that ran in parallel, so it must not wait for two.
+  const Duration previous = std::exchange(last_service_time_, time);
+  service_time_ = backlog_limit_ ? time : std::min(previous, time);
+}
+
+void QueueMeter::update_drain(const Counts& counts, Duration gap, TimePoint now) {
+  const auto release_count =
+      static_cast<double>(counts.released_count - std::exchange(released_count_, counts.released_count));
+  const double threshold = get_growth_threshold(counts.queued_count + kCountMargin);
+  min_queued_count_ = std::min(min_queued_count_, counts.queued_count);
+  if (gap >= target_delay_ / 2 && counts.queued_count >= kCountMargin) {
+    const bool is_stall =
+        gap >= kMinStallTargetCount * target_delay_ &&
+        (gap >= kStallGapFactor * stall_duration_ || now - stall_ended_at_ >= kStallLifetime);
+    if (is_stall) drain_ceiling_ = threshold;
+    if (is_stall || 2 * gap >= stall_duration_) {
+      stall_duration_ = std::min(gap, kStallLifetime);
+      stall_ended_at_ = now;
+    }
+  }
+  if (drain_ceiling_ == 0) return;
+  // A process that has been paused needs a few rounds to read its backlog.
+  if (now - stall_ended_at_ < target_delay_ / 2) {
+    drain_ceiling_ = threshold;
+    min_queued_count_ = counts.queued_count;
+  }
+  drain_ceiling_ = std::min(drain_ceiling_ - kMinDrainRatio * release_count, threshold);
+  if (counts.queued_count == 0 || static_cast<double>(counts.queued_count) > drain_ceiling_)
+    drain_ceiling_ = 0;
+}
+
+bool QueueMeter::finish_interval(const Counts& counts, TimePoint now) {
+  queue_wait_ = get_state(now).queue_wait;
+  const Interval interval = std::exchange(interval_, {now, counts.released_count, counts.queued_count});
+  const auto release_count = static_cast<double>(counts.released_count - interval.initial_released_count);
+  const Duration busy_time =
+      std::max<Duration>(now - interval.started_at - interval.idle_time - interval.max_gap, 1us);
+  // A limit can leave the application idle, which says nothing about its capacity.
+  const bool was_overloaded = now < overloaded_until_;
+  const Duration previous_wait = get_wait(counts.queued_count);
+  releases_per_second_ = std::max((release_count - 1) / Seconds(busy_time).count(),
+                                  was_overloaded ? releases_per_second_ * 0.9 : 0);
+  queue_wait_ = std::max(queue_wait_, get_wait(interval.max_unpassed_count));
+
+  // The time in which each session with a queued message has one released.
+  const Duration head_wait = interval.total_head_wait / interval.head_wait_count;
+  const Duration round_time =
+      std::min(get_wait(std::min(counts.session_count, counts.unpassed_count)) - service_time_,
+               kHeadWaitFactor * (head_wait - std::max(service_time_, get_wait(1))));
+  const bool is_growing = drain_ceiling_ == 0 && counts.queued_count > interval.initial_queued_count &&
+                          static_cast<double>(counts.queued_count) > get_growth_threshold(min_queued_count_);
+  // One rate is noisy.
+  const Duration wait = std::min(previous_wait, get_wait(counts.queued_count));
+  const bool is_overloaded = was_overloaded || (is_growing && wait - kServiceTimeFactor * service_time_ >
+                                                                  kToleratedTargetCount * target_delay_);
+  backlog_limit_.reset();
+  if (!is_overloaded || round_time * kMaxBacklogLimit <= kLimitedTargetCount * target_delay_) return false;
+  if (!was_overloaded || round_time >= target_delay_ / 4) overloaded_until_ = now + kOverloadTimeout;
+  backlog_limit_ = std::max<std::int64_t>(1, kLimitedTargetCount * target_delay_ / round_time);
+  // A session learns the limit from its next message. At the start, those messages would delay the backlog
+  // further.
+  return round_time > (was_overloaded ? kLimitedTargetCount : 1) * target_delay_ &&
+         counts.session_count >= kMinTurnSessionCount;
+}
+
+std::uint64_t QueueMeter::take_turn_count(const Counts& counts, TimePoint now) {
+  const std::uint64_t queued_count = std::min(counts.session_count, counts.unpassed_count);
+  const double room = std::max(1.0, releases_per_second_ * Seconds(target_delay_ + service_time_).count()) -
+                      static_cast<double>(queued_count);
+  // Nothing but ticks follows while the queue is empty or has stopped, so each of them doubles the turns.
+  if (now - released_at_ >= (queued_count == 0 ? kTurnInterval : kStallTimeout)) {
+    if (now - turns_taken_at_ < target_delay_) return 0;
+    turns_taken_at_ = now;
+    constexpr std::uint64_t kMaxTurnCount = std::uint64_t{1} << 32;
+    idle_turn_count_ = std::max(2 * idle_turn_count_, static_cast<std::uint64_t>(std::max(1.0, room)));
+    return idle_turn_count_ = std::min(idle_turn_count_, kMaxTurnCount);
+  }
+  if (now <= turns_taken_at_) return 0;
+  idle_turn_count_ = 0;
+  const Duration elapsed = std::min(now - std::exchange(turns_taken_at_, now), kTurnInterval);
+  turn_credit_ += std::max(0.0, room) * Seconds(elapsed) / kTurnInterval;
+  const double count = std::floor(turn_credit_);
+  turn_credit_ -= count;
+  return static_cast<std::uint64_t>(count);
+}
+
+QueueState QueueMeter::get_state(TimePoint now) const {
+  const double age = std::max(0.0, Seconds(now - interval_.started_at) / kWaitLifetime);
+  return {.queue_wait = std::chrono::duration_cast<Duration>(queue_wait_ * std::exp(-age)),
+          .service_time = service_time_,
+          .is_draining = drain_ceiling_ > 0};
+}
+
+Duration QueueMeter::get_wait(std::uint64_t count) const {
+  constexpr double kMaxSeconds = 1000;
+  return std::chrono::duration_cast<Duration>(
+      Seconds(std::min(kMaxSeconds, static_cast<double>(count) / releases_per_second_)));
+}
+
+}  // namespace seqlink::flow

@@ -1,0 +1,99 @@
+// Measures the queue that all sessions of one shard form on one channel: the messages that are received and
+// not yet released. See docs/internals/sessions.md#admission. The owner serializes all calls.
+//
+// A session's own counts cannot show three things, which this class derives from the shared ones:
+// - Whether a delay is a queue at all. A loop that waits for a CPU, or a group commit, releases its messages
+//   late but all at once.
+// - Whether the backlog of a stall drains. Single sessions can grow meanwhile.
+// - An overload by so many sessions that each has too few messages for a window of its own.
+//
+// Messages that wait for something else, such as a pause or a stuck replica, must limit no other session. So
+// each wait is the lowest of several estimates, and a message that a later one has overtaken does not count.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "seqlink/types.h"
+
+namespace seqlink::flow {
+
+// The backlog that an overload must reach before anything is refused, in target delays.
+inline constexpr int kToleratedTargetCount = 6;
+// And in service times. Messages that run in parallel look like a queue of one service time, times the factor
+// by which their rate has just risen.
+inline constexpr int kServiceTimeFactor = 3;
+
+// What a receiver tells each sender about a channel's queue.
+struct QueueState {
+  Duration queue_wait{};    // The recent maximum, for a session that has nothing queued.
+  Duration service_time{};  // Of a message that finds the queue empty.
+  bool is_draining = false;
+};
+
+class QueueMeter {
+ public:
+  struct Counts {
+    std::uint64_t released_count = 0;  // Since the start.
+    std::uint64_t queued_count = 0;
+    // The arrivals since the newest released message that was its session's only one.
+    std::uint64_t unpassed_count = 0;
+    std::uint64_t session_count = 0;  // Of those with a queued message.
+  };
+
+  explicit QueueMeter(Duration target_delay = {}) : target_delay_(target_delay) {}
+
+  // `started_at` is when the queue last stopped being empty. `head_since` is when the message became the
+  // oldest of its session, or the last release of its tenant. Calls may be left out while releases are
+  // frequent. Returns true if every session must wait for a turn.
+  [[nodiscard]] bool record_release(const Counts& counts, TimePoint started_at, TimePoint head_since,
+                                    TimePoint now);
+  // For how many of the waiting sessions the queue has room. Called at releases and ticks.
+  [[nodiscard]] std::uint64_t take_turn_count(const Counts& counts, TimePoint now);
+
+  [[nodiscard]] QueueState get_state(TimePoint now) const;
+  // The messages that each session may have queued. It is at least 1, and empty without an overload.
+  [[nodiscard]] std::optional<std::uint32_t> get_backlog_limit() const { return backlog_limit_; }
+
+ private:
+  // The releases from which the next rate is computed.
+  struct Interval {
+    TimePoint started_at;
+    std::uint64_t initial_released_count = 0;
+    std::uint64_t initial_queued_count = 0;
+    std::uint64_t max_unpassed_count = 0;
+    Duration idle_time{};  // With an empty queue.
+    Duration max_gap{};    // Without a release, and without that time.
+    Duration total_head_wait{};
+    Duration::rep head_wait_count = 0;
+  };
+
+  void record_service_time(Duration time);
+  void update_drain(const Counts& counts, Duration gap, TimePoint now);
+  [[nodiscard]] bool finish_interval(const Counts& counts, TimePoint now);
+  [[nodiscard]] Duration get_wait(std::uint64_t count) const;
+
+  Duration target_delay_;
+  TimePoint released_at_;
+  std::uint64_t released_count_ = 0;
+  Interval interval_;
+  double releases_per_second_ = 1;
+  Duration queue_wait_{};  // As of interval_.started_at.
+  // The lower of the last two samples counts, because one may have met a stall.
+  Duration service_time_{};
+  Duration last_service_time_ = Duration::max();
+
+  // The last long gap that left a backlog.
+  Duration stall_duration_{};
+  TimePoint stall_ended_at_;
+  double drain_ceiling_ = 0;            // That backlog drains while it stays below this.
+  std::uint64_t min_queued_count_ = 0;  // Since the last stall.
+
+  TimePoint overloaded_until_;
+  std::optional<std::uint32_t> backlog_limit_;
+  TimePoint turns_taken_at_;
+  double turn_credit_ = 0;
+  std::uint64_t idle_turn_count_ = 0;  // Of the last tick that has followed no release.
+};
+
+}  // namespace seqlink::flow

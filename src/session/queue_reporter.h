@@ -1,0 +1,108 @@
+// The receiver's half of admission for the current session of one peer: it counts the session's messages in
+// the flow::ReceiveQueues of its shard, and writes the reports for the peer's AdmissionController. A report
+// answers a DispatchRequest or carries a limit, so a session without a queue has none. Guarded like its Peer.
+#pragma once
+
+#include "session/peer_context.h"
+
+namespace seqlink::session {
+
+class QueueReporter {
+ public:
+  explicit QueueReporter(PeerContext& context) : context_(context) {}
+
+  // Sessions and connections.
+
+  void start_session();
+  // `session` has ended. What remains of its messages no longer counts.
+  void end_session(SessionState& session);
+  // A peer of release 0.5.0 gets DispatchReports, and no limits.
+  void set_peer_frame_types(std::uint64_t frame_types);
+  void end_connection();
+
+  // Messages. These need a session.
+
+  // Call soon after messages have arrived or have been discarded.
+  void update_entry(ChannelState& channel, TimePoint now) {
+    const std::uint64_t count = channel.receiver.get_held_count() + channel.receiver.get_undispatched_count();
+    if (count == channel.queue_entry.count || queues_ == nullptr) return;
+    queues_->update_entry(channel.index, channel.queue_entry, count, now);
+    if (queues_->is_limiting(channel.index) || limited_channels_ != 0) [[unlikely]]
+      renew_limit(channel.index, now);
+  }
+  void record_dispatch(Channel channel) {
+    held_channels_ |= static_cast<std::uint8_t>(1U << channel);
+    if (owes_report_ && !member_) update_flags(context_.host.get_time());
+  }
+  void record_release(ChannelState& channel) {
+    if (channel.receiver.get_held_count() == 0)
+      held_channels_ &= static_cast<std::uint8_t>(~(1U << channel.index));
+    if (channel.queue_entry.count == 0) return;
+    const bool is_reported = owes_report_ && is_report_complete(channel);
+    queues_->record_release(channel.index, channel.queue_entry, context_.session->channels.get_tenant(),
+                            is_reported, [this] { return context_.host.get_time(); });
+    if (owes_report_) update_flags(queues_->get_release_time(channel.index));
+  }
+  // A reply, a forward or a message of a handler is sent on `channel`. It may answer any message that is
+  // held.
+  void record_answer(Channel channel) { answered_channels_[channel] |= held_channels_; }
+
+  // The longest of those channels in this process.
+  [[nodiscard]] Duration get_queue_wait(std::uint8_t channels, TimePoint now) const;
+
+  // Frames. These need a session.
+
+  void handle_request(const wire::DispatchRequest& request, TimePoint now);
+  [[nodiscard]] bool has_output() const { return has_output_; }
+  void write_frames(wire::FrameWriter& writer, TimePoint now) {
+    if (owes_report_ || has_output_) write_reports(writer, now);
+  }
+
+  // Takes the turns that the session has got, or must wait for.
+  void handle_wakeup(TimePoint now) {
+    if (member_ && member_->get_waiting_channels() != waiting_channels_) update_turns(now);
+  }
+  [[nodiscard]] bool needs_tick() const { return waiting_channels_ != 0; }
+  void handle_tick(TimePoint now);
+
+ private:
+  // On this connection.
+  struct ChannelReport {
+    Channel channel = 0;
+    bool has_new_limit = false;
+    bool is_turn = false;
+    std::uint32_t backlog_limit = wire::QueueReport::kNoLimit;
+    TimePoint limited_at{};
+    SequenceNumber peer_request{};
+    SequenceNumber sent_position{};
+    TimePoint next_report_at{};
+
+    [[nodiscard]] bool owes_report() const { return sent_position < peer_request; }
+  };
+
+  [[nodiscard]] ChannelReport& use_report(Channel channel);
+  // The last message that has left the queue, as the peer's release defines that.
+  [[nodiscard]] SequenceNumber get_position(Channel channel) const;
+  [[nodiscard]] bool is_report_complete(const ChannelState& channel) const;
+  [[nodiscard]] std::uint8_t take_answer_channels(Channel request_channel);
+  void renew_limit(Channel channel, TimePoint now);
+  void set_limit(ChannelReport& report, std::uint32_t backlog_limit, bool is_turn, TimePoint now);
+  void update_turns(TimePoint now);
+  void update_flags(TimePoint now);
+  void write_reports(wire::FrameWriter& writer, TimePoint now);
+
+  PeerContext& context_;
+  flow::ReceiveQueues* queues_ = nullptr;  // Null if target_queueing_delay is 0.
+  bool owes_report_ = false;
+  bool has_output_ = false;
+  // Bit c: the last limit of channel c is not kNoLimit, or says that the peer waits for a turn.
+  std::uint8_t limited_channels_ = 0;
+  std::uint8_t waiting_channels_ = 0;
+  std::uint8_t held_channels_ = 0;  // Bit c: the application holds a message of channel c.
+  // For each channel, bit c: it has carried an answer to channel c since the last report of that one.
+  std::array<std::uint8_t, kChannelCount> answered_channels_{};
+  std::optional<flow::ReceiveQueues::Member> member_;  // While the peer takes QueueReports.
+  std::vector<ChannelReport> reports_;
+};
+
+}  // namespace seqlink::session
