@@ -57,12 +57,14 @@ TEST_F(KeepaliveTest, IdleSessionsSendOnceIn6SecondsAtDifferentTimes) {
   connect_daemons({.daemon_count = kDaemonCount});
   const Statistics first_statistics = simulation->get_statistics();
   const std::size_t first_record_count = get_record_count();
+  const std::size_t first_wakeup_count = link->wakeup_count;
   for (int second = 0; second < 100; ++second) {
     const std::size_t record_count = get_record_count();
     simulation->run_for(1s);
     EXPECT_LT(get_record_count() - record_count, kLinkCount / 3) << "second " << second;
   }
   EXPECT_LT(get_record_count() - first_record_count, kLinkCount * 18);
+  EXPECT_LE(link->wakeup_count - first_wakeup_count, 1U);
   // Of 400 ticks.
   EXPECT_LT(simulation->get_statistics().link_ticks - first_statistics.link_ticks, kLinkCount * 46);
   EXPECT_EQ(simulation->get_statistics().activations, first_statistics.activations);

@@ -482,8 +482,16 @@ void Link::update_dial_enabled() {
 void Link::schedule_wakeup() {
   World& world = owner.world;
   owner.schedule_step(world.scheduler.draw_duration(world.options.latency, 4), [this] {
+    if (peer.is_probe_timer_expired()) read_silent_record();
     update_peer([this](Peer&) { peer.handle_wakeup(owner.world.scheduler.get_time()); });
   });
+}
+
+void Link::read_silent_record() {
+  const auto record = std::exchange(silent_record, std::nullopt);
+  if (!record) return;
+  Socket& socket = owner.world.network.get_socket(record->first);
+  if (!socket.is_closed) owner.read_record(socket, {&record->second, 1});
 }
 
 void Link::handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> /*start_time*/) {
@@ -665,6 +673,8 @@ void Process::handle_tick() {
     link->check_unused_credit(elapsed);
     if (link->peer.get_next_deadline() <= world.scheduler.get_time() || should_probe_idle_peers(settings)) {
       ++world.checker.statistics.link_ticks;
+      if (link->silent_record && link->peer.is_keepalive_expected(world.scheduler.get_time()))
+        link->read_silent_record();
       record_stall(*link);  // The tick may end the session.
       link->update_peer([&](Peer& peer) { peer.handle_tick(world.scheduler.get_time(), stall); });
     }
@@ -754,6 +764,27 @@ void Process::allow_connections() {
 
 void Process::handle_record(Socket& socket, wire::Bytes frames) {
   if (!is_alive) return;
+  if (const auto entry = socket_links.find(socket.id); entry != socket_links.end()) {
+    Link& link = *entry->second;
+    if (frames.size() == wire::kIdleFrameBytes && link.peer.is_established(socket.id) &&
+        (!link.silent_record || link.silent_record->first != socket.id)) {
+      link.silent_record = {socket.id, frames[0]};
+      return;
+    }
+    ++link.wakeup_count;
+  }
+  read_silent_record(socket);
+  read_record(socket, frames);
+}
+
+void Process::read_silent_record(const Socket& socket) {
+  const auto entry = socket_links.find(socket.id);
+  if (entry != socket_links.end() && entry->second->silent_record &&
+      entry->second->silent_record->first == socket.id)
+    entry->second->read_silent_record();
+}
+
+void Process::read_record(Socket& socket, wire::Bytes frames) {
   if (world.scheduler.is_tracing()) {
     world.scheduler.write_trace("{} reads connection {}:{}", label, socket.id.value, format_frames(frames));
   }
@@ -782,6 +813,7 @@ void Process::handle_record(Socket& socket, wire::Bytes frames) {
 }
 
 void Process::handle_partial_record(Socket& socket) {
+  read_silent_record(socket);
   const auto entry = socket_links.find(socket.id);
   if (entry == socket_links.end()) return;
   entry->second->update_peer(
@@ -810,6 +842,7 @@ void Process::accept_connection(Socket& socket, wire::Bytes frames) {
 }
 
 void Process::handle_remote_close(Socket& socket) {
+  read_silent_record(socket);
   if (socket.is_closed) return;
   const auto entry = socket_links.find(socket.id);
   if (entry == socket_links.end()) return world.network.close_socket(socket);

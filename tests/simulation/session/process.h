@@ -45,6 +45,8 @@ class Link final : public PeerHost, public LinkRecord {
     finish_step();
   }
   void write_output();
+  // Reads the record that has woken no reader, if there is one.
+  void read_silent_record();
   void update_dial_enabled();
   // The active connection has not carried the peer's Resume yet. Precondition: the link has a session.
   [[nodiscard]] bool is_resuming() const {
@@ -87,6 +89,9 @@ class Link final : public PeerHost, public LinkRecord {
   std::uint8_t ready_channels = 0xff;  // Of the last Pong.
   TimePoint last_prompt_record_at;     // The same as the next, without Idle frames.
   TimePoint last_record_at;            // On the active connection.
+  // A record of one byte stays in its socket until a timer or the next record makes the host read that.
+  std::optional<std::pair<ConnectionId, std::byte>> silent_record;
+  std::size_t wakeup_count = 0;  // The other records.
 
  private:
   // What can justify the eviction of this link's client.
@@ -165,6 +170,7 @@ class Process final : public SocketOwner, public ProcessRecord {
   void allow_connections();
   void advance_incarnation(Incarnation floor);
   void handle_superseded(Incarnation own, Incarnation reported);
+  void read_record(Socket& socket, wire::Bytes frames);
 
   [[nodiscard]] std::size_t get_node_index() const override { return node_index_; }
   [[nodiscard]] bool is_paused() const override { return paused_at_.has_value(); }
@@ -190,6 +196,7 @@ class Process final : public SocketOwner, public ProcessRecord {
 
  private:
   void handle_tick();
+  void read_silent_record(const Socket& socket);
   [[nodiscard]] std::size_t get_required_send_limit() const;
   void check_watermarks();
   void change_identity(std::optional<Incarnation> incarnation, ResetReason reason);
