@@ -74,6 +74,7 @@ Result<void> MemberRuntime::start(Handlers handlers) {
     metrics_server_ = std::move(*server);
   }
   SEQLINK_RETURN_IF_ERROR(start_monitor_messenger());
+  detail::ProbeAccess::enable_tick_skipping(*monitor_messenger_);
   is_started_ = true;
   return {};
 }

@@ -56,6 +56,12 @@ class LinkTable {
   [[nodiscard]] std::vector<std::shared_ptr<PeerLink>> list_links() const {
     return list_due_links(TimePoint::max());
   }
+  [[nodiscard]] TimePoint get_earliest_deadline() const {
+    TimePoint deadline = TimePoint::max();
+    const MutexLock lock(mutex_);
+    for (const Entry& entry : entries_) deadline = std::min(deadline, entry.deadline);
+    return deadline;
+  }
   [[nodiscard]] std::size_t get_link_count() const { return link_count_; }
 
   void clear_links() {

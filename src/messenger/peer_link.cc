@@ -176,15 +176,16 @@ std::uint8_t PeerLink::get_dispatchable_channels() const {
 }
 
 void PeerLink::set_deadline(TimePoint deadline) {
-  if (std::exchange(deadline_, deadline) != deadline)
-    shard_.get_link_table().set_deadline(this, table_index_hint_, deadline);
+  if (std::exchange(deadline_, deadline) == deadline) return;
+  shard_.get_link_table().set_deadline(this, table_index_hint_, deadline);
+  if (shard_.is_skipping_ticks()) shard_.wake_for_deadline(deadline);
 }
 
 void PeerLink::queue_events(bool wakes_waiters) {
   if (idle_input_time_.load(std::memory_order_relaxed) != kNotIdle) update_idle_input_time();
   // A queued transmit ends with another call.
   if (deadline_ != TimePoint::min() && !is_transmit_queued_)
-    set_deadline(std::min(deadline_, peer_.get_next_deadline()));
+    set_deadline(std::min(shard_.is_skipping_ticks() ? TimePoint::max() : deadline_, peer_.get_next_deadline()));
   if (const auto time = peer_.take_wakeup_time()) shard_.schedule_wakeup(shared_from_this(), *time);
   if (peer_.has_ended_holds()) [[unlikely]]
     shard_.queue_ended_holds(peer_.take_ended_holds());

@@ -7,6 +7,14 @@
 
 namespace seqlink::detail {
 
+void ProbeAccess::enable_tick_skipping(Messenger& messenger) {
+  messenger.runtime_->get_first_shard().enable_tick_skipping();
+}
+
+void ProbeAccess::schedule_deferrable_task(Messenger& messenger, TimePoint time, std::function<void()> task) {
+  messenger.runtime_->get_first_shard().schedule_task(time, std::move(task), TaskTiming::deferrable);
+}
+
 std::optional<SessionStatus> ProbeAccess::find_session(const Messenger& messenger,
                                                        const std::string& peer_name) {
   const auto links = messenger.runtime_->get_links();  // By name.

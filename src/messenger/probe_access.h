@@ -12,6 +12,10 @@ class ProbeAccess {
   [[nodiscard]] static session::ProbeResults& get_results(Messenger& messenger);
   // Has no effect without a connection to `peer_name`.
   static void probe_peer(Messenger& messenger, std::string_view peer_name);
+  // See Shard::enable_tick_skipping. The messenger must have one shard, and no probes.
+  static void enable_tick_skipping(Messenger& messenger);
+  // For periodic work that can be late by a tick, or by Shard::kMaxTickGap. It shares the loop's next wakeup.
+  static void schedule_deferrable_task(Messenger& messenger, TimePoint time, std::function<void()> task);
   // For a SessionSampler.
   [[nodiscard]] static const Runtime& get_runtime(const Messenger& messenger) { return *messenger.runtime_; }
   // With the values that the kernel measures.

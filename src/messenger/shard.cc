@@ -185,13 +185,15 @@ void Shard::close_gracefully(transport::Connection connection) {
   poller_.wake_waiter();
 }
 
-TaskKey Shard::schedule_task(TimePoint time, Task task) {
+TaskKey Shard::schedule_task(TimePoint time, Task task, TaskTiming timing) {
+  // A separate handler thread does not wake for ticks.
+  if (config_.separate_handler_thread) timing = TaskTiming::exact;
   TaskKey key;
   {
     const MutexLock lock(mutex_);
     if (is_stopping_) return key;
-    key = tasks_.add_task(time, std::move(task));
-    if (time >= sleep_deadline_) return key;
+    key = tasks_.add_task(time, std::move(task), timing);
+    if (time >= sleep_deadline_ || timing == TaskTiming::deferrable) return key;
     sleep_deadline_ = TimePoint::min();
   }
   wake_dispatch_thread();

@@ -147,9 +147,18 @@ class Shard {
   // Closes a connection, which the poller no longer has, after the peer has received its last record.
   void close_gracefully(transport::Connection connection);
   // A shard that is stopping discards the task.
-  TaskKey schedule_task(TimePoint time, Task task);
+  TaskKey schedule_task(TimePoint time, Task task, TaskTiming timing = TaskTiming::exact);
   // Returns true if the task had not started. It is then destroyed, and never runs.
   bool cancel_task(TaskKey key);
+
+  // For a loop with a few links, which a task wakes about once a second anyway. While no link is due, it then
+  // does not wake for a tick until kMaxTickGap has passed. A pause of the process can go unnoticed for that
+  // long, and another thread's ProbeTimers or new link can wait for that long.
+  void enable_tick_skipping() { skips_ticks_ = true; }
+  // If so, the links keep their deadlines exact, and each tick visits all of them.
+  [[nodiscard]] bool is_skipping_ticks() const { return skips_ticks_.load(std::memory_order_relaxed); }
+  // Call it after LinkTable::set_deadline. Precondition: is_skipping_ticks().
+  void wake_for_deadline(TimePoint deadline);
 
   [[nodiscard]] std::size_t get_index() const { return index_; }
   [[nodiscard]] transport::Poller& get_poller() { return poller_; }
@@ -170,6 +179,7 @@ class Shard {
  private:
   // A batched round that takes longer flushes all its output this often.
   static constexpr Duration kMaxFlushDelay = std::chrono::milliseconds(2);
+  static constexpr Duration kMaxTickGap = std::chrono::milliseconds(1250);
   // With separate_handler_thread, a small round writes this many times by itself, which saves the handoff.
   static constexpr std::uint32_t kMaxDirectUpdateCount = 8;
 
@@ -187,6 +197,8 @@ class Shard {
   void handle_socket_events(std::span<const epoll_event> events, TimePoint now);
   void read_bulk_sockets(std::size_t min_read_count, TimePoint waiting_since);
   [[nodiscard]] TimePoint get_next_tick_time() const;
+  // The same, unless that tick is skipped.
+  [[nodiscard]] TimePoint get_tick_wakeup_time() const;
   [[nodiscard]] TimePoint get_next_timer_time();
   void handle_timed_wakeups(TimePoint now);
   void handle_timers(TimePoint now);
@@ -222,6 +234,7 @@ class Shard {
   const session::PeerSettings& peer_settings_;
   std::atomic<bool> is_standby_active_ = false;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> skips_ticks_ = false;
   std::atomic<bool> is_coalescing_ = false;
   std::atomic<bool> has_ended_holds_ = false;  // Changes only under mutex_.
   std::atomic<std::uint64_t> dispatch_phase_ = 0;

@@ -76,7 +76,7 @@ void Shard::coalesce_output(const RunQueueDelayReader& delay_reader) {
 }
 
 TimePoint Shard::get_next_timer_time() {
-  return std::min({get_next_tick_time(), hold_deadline_, transmit_queue_.get_release_time(),
+  return std::min({get_tick_wakeup_time(), hold_deadline_, transmit_queue_.get_release_time(),
                    next_wakeup_at_.load(), probe_timers_.get_next_deadline(),
                    closing_connections_.get_next_deadline()});
 }
@@ -97,7 +97,11 @@ std::size_t Shard::poll_sockets(TimePoint deadline) {
   polled_shard = this;
   const TimePoint now = Clock::now();
   // Some thread polls at least once a tick, so a long gap means that the process did not run.
-  const Duration gap = now - std::exchange(last_poll_at_, now);
+  Duration gap = now - std::exchange(last_poll_at_, now);
+  if (is_skipping_ticks()) {
+    const TimePoint tick_time = get_next_tick_time();
+    gap -= std::min(gap, std::max(std::min(deadline, now), tick_time) - tick_time);
+  }
   if (gap > std::min(kMinPauseDuration, 6 * session::get_tick_interval(peer_settings_))) {
     if (gap > kMinPauseDuration) last_pause_end_ = now;
     visit_links(link_table_.list_links(), [&](PeerLink& link) { link.handle_local_pause(gap, now); });
@@ -166,9 +170,20 @@ TimePoint Shard::get_next_tick_time() const {
   return get_last_tick_time() + session::get_current_tick_interval(peer_settings_);
 }
 
+TimePoint Shard::get_tick_wakeup_time() const {
+  const TimePoint tick_time = get_next_tick_time();
+  if (!is_skipping_ticks()) return tick_time;
+  return std::max(tick_time, std::min(link_table_.get_earliest_deadline(), get_last_tick_time() + kMaxTickGap));
+}
+
+void Shard::wake_for_deadline(TimePoint deadline) {
+  if (current_shard != this && polled_shard != this && deadline < get_last_tick_time() + kMaxTickGap)
+    poller_.wake_waiter();
+}
+
 void Shard::handle_timers(TimePoint now) {
   const Duration dispatch_stall = get_dispatch_stall(now);
-  const bool ticks_all_links = session::should_probe_idle_peers(peer_settings_);
+  const bool ticks_all_links = is_skipping_ticks() || session::should_probe_idle_peers(peer_settings_);
   visit_links(link_table_.list_due_links(ticks_all_links ? TimePoint::max() : now),
               [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
   last_tick_at_ = now;

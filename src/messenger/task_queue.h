@@ -21,16 +21,19 @@ struct TaskKey {
   friend auto operator<=>(const TaskKey&, const TaskKey&) = default;
 };
 
+// A deferrable task wakes no thread, and runs in the first round after its time.
+enum class TaskTiming : std::uint8_t { exact, deferrable };
+
 class TaskQueue {
  public:
-  TaskKey add_task(TimePoint time, Task task) {
-    return tasks_.emplace(TaskKey{time, ++last_id_}, std::move(task)).first->first;
+  TaskKey add_task(TimePoint time, Task task, TaskTiming timing) {
+    return tasks_.emplace(TaskKey{time, ++last_id_}, Entry{std::move(task), timing}).first->first;
   }
 
   // Removes the task and returns it. Returns an empty function if the queue has no task with `key`.
   [[nodiscard]] Task take_task(TaskKey key) {
     auto node = tasks_.extract(key);
-    return node ? std::move(node.mapped()) : nullptr;
+    return node ? std::move(node.mapped().task) : nullptr;
   }
 
   // Calls function(TaskKey) for each task whose time is at most `now`, in order.
@@ -40,13 +43,22 @@ class TaskQueue {
       function(task->first);
   }
 
+  // Of the exact tasks. A process has only a few others.
   [[nodiscard]] TimePoint get_next_time() const {
     record_hot_address(HotData::next_task, tasks_.empty() ? nullptr : &*tasks_.begin());
-    return tasks_.empty() ? TimePoint::max() : tasks_.begin()->first.time;
+    for (const auto& [key, entry] : tasks_) {
+      if (entry.timing == TaskTiming::exact) return key.time;
+    }
+    return TimePoint::max();
   }
 
  private:
-  std::map<TaskKey, Task> tasks_;
+  struct Entry {
+    Task task;
+    TaskTiming timing;
+  };
+
+  std::map<TaskKey, Entry> tasks_;
   std::uint64_t last_id_ = 0;
 };
 
