@@ -294,10 +294,11 @@ bool ClusterDirectory::remove_fallback() {
 }
 
 bool ClusterDirectory::is_connected(const Messenger& messenger) const {
-  return std::ranges::any_of(messenger.list_sessions(), [this](const SessionStatus& session) {
-    return session.connection.state != ConnectionState::disconnected &&
-           monitors_.contains(session.peer_name) && !find_conflict(session.peer_name);
-  });
+  return std::ranges::any_of(
+      messenger.list_sessions(/*include_round_trip_time=*/false), [this](const SessionStatus& session) {
+        return session.connection.state != ConnectionState::disconnected &&
+               monitors_.contains(session.peer_name) && !find_conflict(session.peer_name);
+      });
 }
 
 // After the last fallback, the learned list has a turn by itself.

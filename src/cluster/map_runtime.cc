@@ -316,13 +316,14 @@ void MapRuntime::apply_directory() {
 // The subscriber does not learn of a fallback, which may be a removed monitor with an outdated map.
 void MapRuntime::schedule_fallback(Session previous_session) {
   const TimePoint time = Clock::now() + client::ClusterDirectory::kFallbackInterval;
-  monitor_messenger_->schedule_task(time, [this, session = std::move(previous_session)] {
-    if (directory_.advance_fallback(directory_.is_connected(*monitor_messenger_)))
-      configure_monitor_messenger();
-    if (session && !monitor_sessions_.contains(session.get_peer_name())) release_monitor_session(session);
-    const std::optional<std::string> name = directory_.get_fallback_name();
-    schedule_fallback(name ? hold_monitor_session(*name) : Session());
-  });
+  detail::ProbeAccess::schedule_deferrable_task(
+      *monitor_messenger_, time, [this, session = std::move(previous_session)] {
+        if (directory_.advance_fallback(directory_.is_connected(*monitor_messenger_)))
+          configure_monitor_messenger();
+        if (session && !monitor_sessions_.contains(session.get_peer_name())) release_monitor_session(session);
+        const std::optional<std::string> name = directory_.get_fallback_name();
+        schedule_fallback(name ? hold_monitor_session(*name) : Session());
+      });
 }
 
 // No monitor tells a revoked process of its revocation. So after a refusal, the connections that are older

@@ -185,7 +185,8 @@ void PeerLink::queue_events(bool wakes_waiters) {
   if (idle_input_time_.load(std::memory_order_relaxed) != kNotIdle) update_idle_input_time();
   // A queued transmit ends with another call.
   if (deadline_ != TimePoint::min() && !is_transmit_queued_)
-    set_deadline(std::min(shard_.is_skipping_ticks() ? TimePoint::max() : deadline_, peer_.get_next_deadline()));
+    set_deadline(
+        std::min(shard_.is_skipping_ticks() ? TimePoint::max() : deadline_, peer_.get_next_deadline()));
   if (const auto time = peer_.take_wakeup_time()) shard_.schedule_wakeup(shared_from_this(), *time);
   if (peer_.has_ended_holds()) [[unlikely]]
     shard_.queue_ended_holds(peer_.take_ended_holds());

@@ -139,7 +139,12 @@ void Runtime::run_maintenance() {
     std::erase_if(removed_links_, [](const auto& link) { return link.expired(); });
   }
   connector_->resume_thread();
-  get_first_shard().schedule_task(release_idle_payload_memory(Clock::now()), [this] { run_maintenance(); });
+  const TimePoint now = Clock::now();
+  const TimePoint next_time = release_idle_payload_memory(now);
+  // A shorter delay separates two batches of one release.
+  const TaskTiming timing =
+      next_time - now > session::kMaxTickInterval ? TaskTiming::deferrable : TaskTiming::exact;
+  get_first_shard().schedule_task(next_time, [this] { run_maintenance(); }, timing);
 }
 
 TaskHandle Runtime::schedule_task(Shard& shard, TimePoint time, Task task) {

@@ -173,7 +173,8 @@ TimePoint Shard::get_next_tick_time() const {
 TimePoint Shard::get_tick_wakeup_time() const {
   const TimePoint tick_time = get_next_tick_time();
   if (!is_skipping_ticks()) return tick_time;
-  return std::max(tick_time, std::min(link_table_.get_earliest_deadline(), get_last_tick_time() + kMaxTickGap));
+  return std::max(tick_time,
+                  std::min(link_table_.get_earliest_deadline(), get_last_tick_time() + kMaxTickGap));
 }
 
 void Shard::wake_for_deadline(TimePoint deadline) {

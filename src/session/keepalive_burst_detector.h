@@ -19,8 +19,9 @@ class KeepaliveBurstDetector {
       tick_start_.store(now, std::memory_order_relaxed);
       count_.store(0, std::memory_order_relaxed);
     }
-    return count_.fetch_add(1, std::memory_order_relaxed) >
-           tick_interval * kMaxAverageMultiple * peer_count / idle_interval;
+    const int earlier_count = count_.fetch_add(1, std::memory_order_relaxed);
+    return earlier_count > 0 &&
+           earlier_count >= tick_interval * kMaxAverageMultiple * peer_count / idle_interval;
   }
 
  private:

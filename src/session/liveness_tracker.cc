@@ -230,6 +230,7 @@ inline bool LivenessTracker::is_peer_waiting() const {
 }
 
 bool LivenessTracker::has_final_ack() const {
+  if (last_heard_at_ - connection_.last_written_at > tick_interval_ / 2) return false;
   return context_.session->channels.has_channel([](const ChannelState& channel) {
     return channel.receiver.has_waiting_sender() && channel.receiver.get_oldest_held().value == 0 &&
            !channel.receiver.has_partial_message() && !channel.receiver.has_credit_request();

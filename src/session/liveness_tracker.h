@@ -172,7 +172,9 @@ class LivenessTracker {
   [[nodiscard]] Duration get_keepalive_delay(Duration interval) const {
     return interval - tick_interval_ * 3 / 2;
   }
-  // Whether some channel's next ack confirms all that it has received.
+  // Whether some channel's next ack confirms all that it has received, and that arrived right after this
+  // side's last record, like a reply. The peer then expects the next record at the same time as this side
+  // sends it.
   [[nodiscard]] bool has_final_ack() const;
   [[nodiscard]] TimePoint get_keepalive_send_time() const;
   // Returns true if that keepalive, which is due, is part of a burst.
