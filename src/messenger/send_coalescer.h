@@ -6,7 +6,7 @@
 // of it. The hold time follows the loop's wait for a CPU, so it adds no delay while CPUs are idle.
 //
 // A closed loop sends no more until it has answers, and a hold would only lower its rate. So a hold ends
-// when new messages stop, and holds are suspended if the messages share no records.
+// when new messages stop, and holds are suspended if that repeats.
 // See journal/send-coalescing.md.
 #pragma once
 
@@ -19,10 +19,10 @@
 
 namespace seqlink::detail {
 
-// Of a shard's output. The totals wrap around.
-struct OutputCounts {
+// What a hold has collected.
+struct HeldOutput {
   std::uint32_t message_count = 0;
-  std::uint32_t queued_link_count = 0;
+  std::uint32_t link_count = 0;
 };
 
 class SendCoalescer {
@@ -36,94 +36,123 @@ class SendCoalescer {
   static constexpr int kIdleTimeDivisor = 16;
   // More messages for each held link save little more.
   static constexpr std::uint32_t kMaxMessagesPerLink = 8;
-  static constexpr Duration kSuspensionTime = std::chrono::seconds(1);
+  static constexpr Duration kMinSuspensionTime = std::chrono::milliseconds(200);
+  static constexpr Duration kMaxSuspensionTime = std::chrono::milliseconds(3200);
 
+  // `message_total` counts the shard's sent messages, and wraps around.
   // Calls read_delay() -> RunQueueDelay at most once in kWindow, and only if the shard sends many messages.
   template <typename ReadDelay>
-  void update_hold_time(OutputCounts totals, std::size_t link_count, TimePoint now, ReadDelay&& read_delay) {
+  void update_hold_time(std::uint32_t message_total, std::size_t link_count, TimePoint now,
+                        ReadDelay&& read_delay) {
     const Duration elapsed = now - window_start_;
     if (elapsed < kWindow) return;
-    const std::uint32_t message_count = totals.message_count - window_message_count_;
-    // The senders may be waiting for a CPU, so one short window says little about their rate.
+    const std::uint32_t message_count = message_total - window_message_total_;
     if (message_count < link_count && elapsed < kMaxWindow) return;
     window_start_ = now;
-    window_message_count_ = totals.message_count;
-    update_suspension(totals, link_count);
-    // A hold is worth its delay if it collects one message for each link.
-    const Duration min_hold_time = std::min(elapsed, 8 * kMaxWindow) *
-                                   static_cast<Duration::rep>(link_count) /
-                                   std::max<Duration::rep>(message_count, 1);
-    if (min_hold_time > kMaxHoldTime) return stop_coalescing();
-    update_mean_waits(read_delay(), elapsed);
-    const Duration excess_wait = std::min(short_term_wait_, long_term_wait_) - kToleratedWait;
-    const Duration hold_time = std::min(excess_wait * kHoldTimePerExcessWait, kMaxHoldTime);
-    hold_time_ = hold_time >= min_hold_time ? hold_time : Duration::zero();
+    window_message_total_ = message_total;
+    if (message_count < link_count) return stop_coalescing();
+    update_means(read_delay(), message_count, elapsed);
+    const auto reaches_each_link = [&](Duration time) {
+      return means_.messages_per_window * divide(time, kWindow) >= static_cast<double>(link_count);
+    };
+    const Duration time =
+        (std::min(means_.short_term_wait, means_.long_term_wait) - kToleratedWait) * kHoldTimePerExcessWait;
+    is_coalescing_ = reaches_each_link(time);
+    const double factor =
+        (means_.runnable_fraction - kMinRunnableFraction) / (kFullRunnableFraction - kMinRunnableFraction);
+    hold_time_ = std::chrono::floor<Duration>(std::min(time, kMaxHoldTime) * std::clamp(factor, 0.0, 1.0));
+    // A hold is worth its delay if it collects as many messages as there are links.
+    if (!reaches_each_link(hold_time_)) hold_time_ = {};
   }
   void stop_coalescing() {
-    hold_time_ = short_term_wait_ = long_term_wait_ = {};
+    is_coalescing_ = false;
+    hold_time_ = {};
+    means_ = {};
     last_delay_.reset();
   }
 
-  // Whether application threads should queue their sends, instead of writing each one.
-  [[nodiscard]] bool is_coalescing() const { return hold_time_ > Duration::zero(); }
+  // Whether application threads should queue their sends, instead of writing each one. That needs no hold: a
+  // thread that is preempted in its write keeps the application's locks, and the loop then sleeps on them.
+  [[nodiscard]] bool is_coalescing() const { return is_coalescing_; }
   [[nodiscard]] Duration get_hold_time() const {
     return window_start_ >= suspended_until_ ? hold_time_ : Duration::zero();
   }
 
-  // During a hold, which has collected `held`. Returns when it ends early, unless the total `message_count`
-  // grows before then.
-  [[nodiscard]] TimePoint update_early_deadline(std::uint32_t message_count, OutputCounts held,
-                                                TimePoint now) {
-    if (held.message_count >= kMaxMessagesPerLink * held.queued_link_count) return now;
-    if (std::exchange(last_message_count_, message_count) != message_count) last_message_at_ = now;
-    return last_message_at_ + get_hold_time() / kIdleTimeDivisor;
+  // During a hold, which has collected `held`. Returns when it ends early, unless `message_total` grows
+  // before then.
+  [[nodiscard]] TimePoint update_early_deadline(std::uint32_t message_total, HeldOutput held, TimePoint now) {
+    if (held.message_count >= kMaxMessagesPerLink * held.link_count) return now;
+    if (std::exchange(last_message_total_, message_total) != message_total) last_message_at_ = now;
+    const Duration hold_time = get_hold_time();
+    const TimePoint deadline = last_message_at_ + hold_time / kIdleTimeDivisor;
+    if (now >= deadline && hold_time > Duration::zero() && held.message_count > 0) record_idle_end(now);
+    return deadline;
   }
 
  private:
+  struct Means {
+    // For one time slice. The lower one counts, so that a short burst of other work starts no hold, and holds
+    // end soon after a shortage.
+    Duration short_term_wait{};
+    Duration long_term_wait{};
+    double runnable_fraction = 0;  // Of the time, in which the loop runs or waits for a CPU.
+    double messages_per_window = 0;
+  };
+
+  // A window lasts until it has as many messages as there are links, because the senders may wait for a CPU.
   static constexpr Duration kMaxWindow = 4 * kMaxHoldTime;
-  // The lower mean counts. So a short burst of other work starts no hold, and holds end soon after a
-  // shortage.
   static constexpr Duration kShortTerm = 4 * kWindow;
+  static constexpr Duration kMediumTerm = 8 * kWindow;
   static constexpr Duration kLongTerm = 32 * kWindow;
+  // A loop that often sleeps is not behind. One that is behind still sleeps on the application's locks.
+  static constexpr double kMinRunnableFraction = 0.7;
+  static constexpr double kFullRunnableFraction = 0.9;
   // One long wait, such as a pause of the machine, says nothing about the load.
   static constexpr Duration kMaxWaitSample = std::chrono::milliseconds(2);
-  // Holds are judged after this many sends for each link.
-  static constexpr std::size_t kJudgedSendCount = 4;
+  // The senders of an open loop can also pause, when all of them wait for a CPU. So holds are suspended only
+  // if they keep ending for lack of messages: more often than once in this many hold times.
+  static constexpr int kHoldTimesPerIdleEnd = 4;
 
-  void update_suspension(OutputCounts totals, std::size_t link_count) {
-    if (get_hold_time() > Duration::zero()) {
-      const std::uint32_t send_count = totals.queued_link_count - judged_totals_.queued_link_count;
-      if (send_count < kJudgedSendCount * link_count) return;
-      if (totals.message_count - judged_totals_.message_count < send_count + send_count / 8)
-        suspended_until_ = window_start_ + kSuspensionTime;
-    }
-    judged_totals_ = totals;
+  void record_idle_end(TimePoint now) {
+    const Duration interval = kHoldTimesPerIdleEnd * hold_time_;
+    idle_backlog_end_ = std::max(idle_backlog_end_, now) + interval;
+    if (idle_backlog_end_ <= now + 2 * interval) return;
+    const bool is_repeated = now < suspended_until_ + kHoldTimesPerIdleEnd * kMaxHoldTime + suspension_time_;
+    suspension_time_ = is_repeated ? std::min(2 * suspension_time_, kMaxSuspensionTime) : kMinSuspensionTime;
+    suspended_until_ = now + suspension_time_;
   }
 
-  void update_mean_waits(const RunQueueDelay& delay, Duration elapsed) {
+  static double divide(Duration dividend, Duration divisor) { return 1.0 * dividend / divisor; }
+
+  void update_means(const RunQueueDelay& delay, std::uint32_t message_count, Duration elapsed) {
     const std::optional<RunQueueDelay> previous = std::exchange(last_delay_, delay);
     if (!previous) return;
-    // A wait is counted at its end, so a thread that has not run may still be waiting.
-    if (delay.wait_count == previous->wait_count && delay.run_time == previous->run_time) return;
-    const Duration wait = std::min((delay.wait_time - previous->wait_time) /
-                                       std::max(delay.wait_count - previous->wait_count, std::int64_t{1}),
-                                   kMaxWaitSample);
-    const auto update_mean = [&](Duration& mean, Duration term) {
-      mean += (wait - mean) * std::min(elapsed, kShortTerm).count() / term.count();
+    const Duration weight = std::min(elapsed, kShortTerm);
+    const auto update_mean = [&](double& mean, double sample) {
+      mean += (sample - mean) * divide(weight, kMediumTerm);
     };
-    update_mean(short_term_wait_, kShortTerm);
-    update_mean(long_term_wait_, kLongTerm);
+    update_mean(means_.messages_per_window, message_count * divide(kWindow, elapsed));
+    // A wait is counted at its end, so one window can have none of it, and the next one more than its length.
+    const Duration wait_time = delay.wait_time - previous->wait_time;
+    const Duration runnable_time = wait_time + delay.run_time - previous->run_time;
+    update_mean(means_.runnable_fraction, divide(runnable_time, elapsed));
+    if (runnable_time == Duration::zero() && delay.wait_count == previous->wait_count) return;
+    const Duration wait = std::min(
+        wait_time / std::max(delay.wait_count - previous->wait_count, std::int64_t{1}), kMaxWaitSample);
+    means_.short_term_wait += (wait - means_.short_term_wait) * weight.count() / kShortTerm.count();
+    means_.long_term_wait += (wait - means_.long_term_wait) * weight.count() / kLongTerm.count();
   }
 
   TimePoint window_start_;
+  bool is_coalescing_ = false;
   Duration hold_time_{};
-  std::uint32_t window_message_count_ = 0;  // The total at window_start_.
-  std::uint32_t last_message_count_ = 0;
-  TimePoint last_message_at_;  // When last_message_count_ was first seen.
-  OutputCounts judged_totals_;
+  std::uint32_t window_message_total_ = 0;  // At window_start_.
+  std::uint32_t last_message_total_ = 0;
+  TimePoint last_message_at_;   // When last_message_total_ was first seen.
+  TimePoint idle_backlog_end_;  // A leaky bucket of the holds that have ended for lack of messages.
   TimePoint suspended_until_;
-  Duration short_term_wait_{};
-  Duration long_term_wait_{};
+  Duration suspension_time_ = kMinSuspensionTime;
+  Means means_;
   std::optional<RunQueueDelay> last_delay_;  // At window_start_, if it was read then.
 };
 

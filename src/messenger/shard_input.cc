@@ -50,7 +50,7 @@ void Shard::coalesce_output(const RunQueueDelayReader& delay_reader) {
   const std::size_t link_count = link_table_.get_link_count();
   const bool was_coalescing = send_coalescer_.is_coalescing();
   if (config_.limit_wakeups && link_count >= WakeupLimiter::kMinPeerCount) {
-    send_coalescer_.update_hold_time(transmit_queue_.get_output_counts(), link_count, last_poll_at_,
+    send_coalescer_.update_hold_time(transmit_queue_.get_message_total(), link_count, last_poll_at_,
                                      [&] { return delay_reader.read_delay(); });
   } else if (was_coalescing) {
     send_coalescer_.stop_coalescing();
@@ -62,10 +62,10 @@ void Shard::coalesce_output(const RunQueueDelayReader& delay_reader) {
   hold_deadline_ = TimePoint::max();
   if (!transmit_queue_.has_held_links()) return;
   const TimePoint now = Clock::now();
-  const OutputCounts held = transmit_queue_.get_held_counts();
-  const TimePoint deadline = std::min(
-      transmit_queue_.get_release_time(),
-      send_coalescer_.update_early_deadline(transmit_queue_.get_output_counts().message_count, held, now));
+  const HeldOutput held = transmit_queue_.get_held_output();
+  const TimePoint deadline =
+      std::min(transmit_queue_.get_release_time(),
+               send_coalescer_.update_early_deadline(transmit_queue_.get_message_total(), held, now));
   if (now < deadline) {
     hold_deadline_ = deadline;
     return;

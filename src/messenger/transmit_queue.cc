@@ -7,7 +7,6 @@ namespace seqlink::detail {
 
 bool TransmitQueue::add_link(std::shared_ptr<Transmitter> link) {
   const MutexLock lock(mutex_);
-  added_link_count_.store(added_link_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   if (const Duration hold_time = hold_time_.load(std::memory_order_relaxed); hold_time > Duration::zero()) {
     held_links_.push_back(std::move(link));
     if (held_links_.size() > 1) return false;
@@ -20,7 +19,7 @@ bool TransmitQueue::add_link(std::shared_ptr<Transmitter> link) {
   return links_.size() == 1;
 }
 
-OutputCounts TransmitQueue::get_held_counts() {
+HeldOutput TransmitQueue::get_held_output() {
   const MutexLock lock(mutex_);
   return {message_count_.load(std::memory_order_relaxed) - message_count_before_hold_,
           static_cast<std::uint32_t>(held_links_.size())};

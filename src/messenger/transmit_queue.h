@@ -62,9 +62,8 @@ class TransmitQueue {
   void record_message() {
     message_count_.store(message_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   }
-  [[nodiscard]] OutputCounts get_output_counts() const {
-    return {message_count_.load(std::memory_order_relaxed),
-            added_link_count_.load(std::memory_order_relaxed)};
+  [[nodiscard]] std::uint32_t get_message_total() const {
+    return message_count_.load(std::memory_order_relaxed);
   }
   // The links that are already held keep their release time.
   void set_hold_time(Duration hold_time) { hold_time_.store(hold_time, std::memory_order_relaxed); }
@@ -74,8 +73,7 @@ class TransmitQueue {
   // When release_links is due. The maximum while no link is held.
   [[nodiscard]] TimePoint get_release_time() const { return release_at_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_held_links() const { return get_release_time() != TimePoint::max(); }
-  // The totals since the hold began.
-  [[nodiscard]] OutputCounts get_held_counts() ABSL_LOCKS_EXCLUDED(mutex_);
+  [[nodiscard]] HeldOutput get_held_output() ABSL_LOCKS_EXCLUDED(mutex_);
   void release_links() ABSL_LOCKS_EXCLUDED(mutex_);
 
   // Joins the I/O threads and releases the queued links. No thread starts afterwards.
@@ -94,7 +92,6 @@ class TransmitQueue {
   const std::size_t max_thread_count_;
   std::atomic<std::size_t> link_count_ = 0;  // The size of links_.
   std::atomic<std::uint32_t> message_count_ = 0;
-  std::atomic<std::uint32_t> added_link_count_ = 0;  // Changes only under mutex_.
   std::atomic<Duration> hold_time_{};
   std::atomic<TimePoint> release_at_ = TimePoint::max();  // Changes only under mutex_.
   std::condition_variable_any activation_condition_;

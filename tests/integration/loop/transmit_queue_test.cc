@@ -109,8 +109,8 @@ TEST_F(TransmitQueueTest, HeldLinksWaitForTheirReleaseAndOthersDoNot) {
   run_iteration(queue, 2);
   EXPECT_EQ(link->inline_send_count, 1);
   EXPECT_GT(queue.get_release_time(), Clock::now());
-  EXPECT_EQ(queue.get_held_counts().message_count, 1);
-  EXPECT_EQ(queue.get_held_counts().queued_link_count, 3);
+  EXPECT_EQ(queue.get_held_output().message_count, 1);
+  EXPECT_EQ(queue.get_held_output().link_count, 3);
   queue.release_links();
   EXPECT_FALSE(queue.has_held_links());
   run_iteration(queue, 1);
