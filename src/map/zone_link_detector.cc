@@ -77,6 +77,9 @@ class LinkSearch {
  private:
   [[nodiscard]] Link make_link(const ZoneNames& names) const;
   [[nodiscard]] bool has_common_domain(const Link& link, std::size_t end_index) const;
+  [[nodiscard]] bool has_majority(const Zone& zone) const {
+    return 2 * zone.running_daemons.size() > running_count_ || 2 * zone.member_count > member_count_;
+  }
 
   const ZoneLinkDetector::Evidence& evidence_;
   std::map<std::string_view, Zone> zones_;
@@ -156,7 +159,9 @@ bool LinkSearch::has_common_domain(const Link& link, std::size_t end_index) cons
          !std::ranges::all_of(zones_by_daemon_[first]->running_daemons, is_in_domain);
 }
 
-// The daemons that explain the cluster's other bad paths also explain their own across this link.
+// The daemons that explain the cluster's other bad paths also explain their own across this link. A cover can
+// choose either side of a wide cut, so each daemon that is down with such paths counts too. A zone with a
+// majority is exempt, because it returns by the evidence of those daemons.
 bool LinkSearch::is_explained_by_daemons(const ZoneNames& names, const Link& link) const {
   std::vector<std::vector<std::uint32_t>> neighbors(evidence_.daemons.size());
   for (const DaemonPair& path : evidence_.bad_paths) {
@@ -165,7 +170,14 @@ bool LinkSearch::is_explained_by_daemons(const ZoneNames& names, const Link& lin
     neighbors[path[1]].push_back(path[0]);
   }
   remove_duplicate_edges(neighbors);
-  const std::vector<bool> is_faulty = find_vertex_cover(neighbors);
+  std::vector<bool> is_faulty = find_vertex_cover(neighbors);
+  for (const Zone* zone : {link.kept_zone, link.yielding_zone}) {
+    if (has_majority(*zone)) continue;
+    for (const DaemonIndex index : zone->running_daemons) {
+      if (evidence_.daemons[index].entry->state != DaemonState::up && !neighbors[index].empty())
+        is_faulty[index] = true;
+    }
+  }
   std::vector<DaemonPair> paths = link.bad_paths;
   std::erase_if(paths, [&](const DaemonPair& path) { return is_faulty[path[0]] || is_faulty[path[1]]; });
   return 2 * match_paths(paths, link.get_smaller_size() / 2).size() <= link.get_smaller_size() ||

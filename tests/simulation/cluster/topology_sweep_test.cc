@@ -241,9 +241,9 @@ TEST(ConstantCutTest, FlagsOfAZoneOutlastAMarkDownInTheOtherZone) {
   for (const std::uint64_t seed : {21974, 31754}) EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
 }
 
-// The cut runs through a zone. Its daemons that are already down count as witnesses against another zone.
-TEST(ConstantCutKnownIssueTest, CutThroughAZoneMarksDownOnlyItsSmallerSide) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(62143, 24), std::nullopt), "5 of 10 daemons are unavailable");
+// The cut runs through a zone. Its daemons that are already down are no witnesses against another zone.
+TEST(ConstantCutTest, CutThroughAZoneMarksDownOnlyItsSmallerSide) {
+  EXPECT_EQ(replay_seed(62143, 24), std::nullopt);
 }
 
 // The daemon has cut paths, and is not stalled when the leader changes.
