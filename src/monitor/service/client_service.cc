@@ -593,6 +593,10 @@ void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entr
   for (const AppliedEntry& entry : entries) {
     if (entry.state.first_version != store_state_.first_version)
       quota_publisher_.set_policy(policy_, entry.state.first_version);
+    // A new leader can apply the earlier terms' leases long after its election.
+    if (host_.is_leader() && entry.state.applied.term != store_state_.applied.term &&
+        entry.state.applied.term == replica_.get_status().term)
+      leases_.restart_timers(environment_.get_time());
     store_state_ = entry.state;
     if (entry.leadership_id) set_last_write_position({*entry.leadership_id, {store_state_.get_version()}});
     if (entry.access_policy) set_access_policy(entry.access_policy);

@@ -36,8 +36,10 @@ void LeaseTable::apply_changes(const LeaseChanges& changes, TimePoint now) {
 void LeaseTable::restart_timers(TimePoint now) {
   advance_clock(now);
   deadlines_.clear();
+  restart_time_ = last_reconnect_time_ = elapsed_time_;
   for (auto& [id, lease] : leases_) {
     lease.has_expired = false;
+    lease.awaits_first_renewal = true;
     lease.deadline = elapsed_time_ + milliseconds(lease.record.ttl_ms);
     deadlines_.emplace_hint(deadlines_.end(), lease.deadline, id);
   }
@@ -49,7 +51,12 @@ void LeaseTable::extend_lease(LeaseId id, std::string_view certificate_name, Tim
   TimedLease& lease = position->second;
   if (lease.has_expired || !lease.record.is_accessible_to(certificate_name)) return;
   advance_clock(now);
-  start_timer(id, lease, milliseconds(lease.record.ttl_ms));
+  const Duration ttl = milliseconds(lease.record.ttl_ms);
+  // A connected holder renews three times in each TTL.
+  const Duration delay = elapsed_time_ - restart_time_;
+  if (std::exchange(lease.awaits_first_renewal, false) && delay > ttl / 2 && delay <= kMaxReconnectTime)
+    last_reconnect_time_ = elapsed_time_;
+  start_timer(id, lease, ttl);
 }
 
 Result<void> LeaseTable::confirm_renewal(LeaseId id, std::string_view certificate_name,
@@ -81,8 +88,13 @@ std::vector<LeaseId> LeaseTable::take_expired_leases(TimePoint now, std::size_t 
   std::vector<LeaseId> ids;
   while (ids.size() < max_count && !deadlines_.empty() &&
          deadlines_.begin()->first + grace_period <= elapsed_time_) {
-    const LeaseId id = ids.emplace_back(deadlines_.begin()->second);
+    const LeaseId id = deadlines_.begin()->second;
     TimedLease& lease = leases_.at(id);
+    if (const Duration expiry_time = get_expiry_time(lease); expiry_time > lease.deadline) {
+      start_timer(id, lease, expiry_time - elapsed_time_);
+      continue;
+    }
+    ids.push_back(id);
     if (!std::exchange(lease.has_expired, true)) ++expiry_count_;
     start_timer(id, lease, kRevocationRetryInterval);
   }
@@ -91,6 +103,11 @@ std::vector<LeaseId> LeaseTable::take_expired_leases(TimePoint now, std::size_t 
 
 void LeaseTable::advance_clock(TimePoint now) {
   elapsed_time_ += std::min(now - std::exchange(last_clock_time_, now), kMaxClockStep);
+}
+
+Duration LeaseTable::get_expiry_time(const TimedLease& lease) const {
+  if (lease.has_expired) return lease.deadline;
+  return std::max(lease.deadline, last_reconnect_time_ + milliseconds(lease.record.ttl_ms));
 }
 
 void LeaseTable::start_timer(LeaseId id, TimedLease& lease, Duration delay) {
@@ -106,8 +123,9 @@ void LeaseTable::describe_lease(LeaseId id, const TimedLease& lease,
   info.set_owner_name(lease.record.owner_name);
   info.set_ttl_ms(lease.record.ttl_ms);
   info.set_key_count(lease.record.key_count);
-  if (!lease.has_expired && lease.deadline > elapsed_time_)
-    info.set_remaining_ms(static_cast<std::uint32_t>((lease.deadline - elapsed_time_) / milliseconds(1)));
+  if (const Duration remaining = get_expiry_time(lease) - elapsed_time_;
+      !lease.has_expired && remaining > Duration::zero())
+    info.set_remaining_ms(static_cast<std::uint32_t>(remaining / milliseconds(1)));
 }
 
 }  // namespace seqlink::monitor

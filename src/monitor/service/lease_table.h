@@ -22,6 +22,10 @@ class LeaseTable {
   static constexpr Duration kMaxClockStep = std::chrono::milliseconds(100);
   // take_expired_leases returns a lease again after this time, because its revocation can be refused.
   static constexpr Duration kRevocationRetryInterval = std::chrono::seconds(1);
+  // After an outage, the holders can wait for their handshakes at any monitor for longer than a TTL, and
+  // those delay the other holders' renewals too. So for this long, each overdue first renewal restarts every
+  // timer.
+  static constexpr Duration kMaxReconnectTime = std::chrono::seconds(60);
   static constexpr std::size_t kMaxScannedLeaseCount = 4096;  // For one page of list_leases.
 
   // Call at the start, and after a sync has replaced the store.
@@ -57,15 +61,19 @@ class LeaseTable {
     LeaseRecord record;
     Duration deadline{};  // In elapsed_time_.
     bool has_expired = false;
+    bool awaits_first_renewal = false;  // Since restart_timers.
   };
 
   void advance_clock(TimePoint now);
+  [[nodiscard]] Duration get_expiry_time(const TimedLease& lease) const;
   void start_timer(LeaseId id, TimedLease& lease, Duration delay);
   void describe_lease(LeaseId id, const TimedLease& lease, client::proto::Response& response) const;
 
   std::map<LeaseId, TimedLease> leases_;
   std::set<std::pair<Duration, LeaseId>> deadlines_;  // One for each lease.
   Duration elapsed_time_{};
+  Duration restart_time_{};         // In elapsed_time_, of the last restart_timers.
+  Duration last_reconnect_time_{};  // Likewise, of the last overdue first renewal.
   TimePoint last_clock_time_;
   std::uint64_t expiry_count_ = 0;
 };

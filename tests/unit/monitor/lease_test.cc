@@ -1,6 +1,4 @@
 // The limits of leases in the state machine, and the leader's timers. The simulator checks their semantics.
-#include <gtest/gtest-spi.h>
-
 #include "monitor/offline/backup.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -104,7 +102,7 @@ TEST(LeaseTableTest, PauseOfTheLeaderExpiresNoLease) {
   EXPECT_THAT(table.take_expired_leases(now, 1), ElementsAre(LeaseId{1}));
 }
 
-// Known issue: after a restart of all monitors, the timers run while the holders wait for their handshakes.
+// After a restart of all monitors, the holders wait for their handshakes.
 TEST(LeaseTableTest, NoLeaseExpiresWhileTheHoldersReconnectForLongerThanTheTtl) {
   constexpr std::uint64_t kLeaseCount = 200;
   LeaseTable table;
@@ -117,7 +115,43 @@ TEST(LeaseTableTest, NoLeaseExpiresWhileTheHoldersReconnectForLongerThanTheTtl) 
     for (std::uint64_t id = 1; id <= connected_count; ++id) table.extend_lease({id}, "client.0", now);
     std::ignore = table.take_expired_leases(now, kLeaseCount);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(table.get_expiry_count(), 0), "get_expiry_count");
+  EXPECT_EQ(table.get_expiry_count(), 0);
+}
+
+TEST(LeaseTableTest, RenewedLeaseOutlastsTheReconnectsOfOtherHolders) {
+  LeaseTable table;
+  TimePoint now{1h};
+  for (std::uint64_t id = 1; id <= 30; ++id)
+    table.apply_changes({{LeaseId{id}, LeaseRecord{"client.0", 1000}}}, now);
+  table.restart_timers(now);
+  for (std::uint64_t id = 1; id <= 30; ++id) {
+    table.extend_lease({id}, "client.0", now += 100ms);
+    EXPECT_TRUE(table.take_expired_leases(now, SIZE_MAX).empty());
+  }
+  for (int step = 0; step < 10; ++step) std::ignore = table.take_expired_leases(now += 100ms, SIZE_MAX);
+  EXPECT_EQ(table.get_expiry_count(), 30);
+}
+
+// Returns how long after the restart lease 1 expires, which nobody renews. Each other lease has one renewal,
+// `interval` after the previous one. Every TTL is 1 s.
+Duration measure_expiry_delay(std::uint64_t holder_count, Duration interval) {
+  LeaseTable table;
+  const TimePoint start_time{1h};
+  for (std::uint64_t id = 1; id <= holder_count + 1; ++id)
+    table.apply_changes({{LeaseId{id}, LeaseRecord{"client.0", 1000}}}, start_time);
+  table.restart_timers(start_time);
+  for (Duration delay = 10ms;; delay += 10ms) {
+    if (delay % interval == 0ms)
+      table.extend_lease({1 + static_cast<std::uint64_t>(delay / interval)}, "client.0", start_time + delay);
+    if (std::ranges::count(table.take_expired_leases(start_time + delay, SIZE_MAX), LeaseId{1}) > 0)
+      return delay;
+  }
+}
+
+TEST(LeaseTableTest, OnlyOverdueFirstRenewalsDelayAnExpiryAndOnlyForALimitedTime) {
+  EXPECT_EQ(measure_expiry_delay(5, 100ms), 1s);
+  EXPECT_EQ(measure_expiry_delay(20, 100ms), 3s);
+  EXPECT_EQ(measure_expiry_delay(1000, 100ms), LeaseTable::kMaxReconnectTime + 1s);
 }
 
 TEST(LeaseTableTest, PagesListEachAccessibleLeaseOnce) {
