@@ -70,6 +70,8 @@ struct Config {
   }
   // A leader that no majority has answered for this long is isolated.
   [[nodiscard]] Duration get_isolation_timeout() const { return election_timeout / 2; }
+  // The least that one trim removes. The log is trimmed once it exceeds retained_log_bytes by this much.
+  [[nodiscard]] std::uint64_t get_trim_step_bytes() const { return retained_log_bytes / 4; }
   // A peer that has not answered for this long counts as silent.
   [[nodiscard]] Duration get_silence_timeout() const { return 5 * election_timeout / 2; }
 };

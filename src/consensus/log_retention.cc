@@ -19,7 +19,7 @@ void LogRetention::trim_log(LogIndex store_index, LogIndex follower_index) {
   Log& log = state_.log;
   const Config& config = state_.config;
   const std::uint64_t log_bytes = log.get_bytes_after({});
-  const std::uint64_t step_bytes = config.retained_log_bytes / 4;
+  const std::uint64_t step_bytes = config.get_trim_step_bytes();
   if (log_bytes <= config.retained_log_bytes + step_bytes) return;
   LogIndex needed_index = std::min(follower_index, host_index_.value_or(follower_index));
   for (const auto& [peer, request] : requests_) {

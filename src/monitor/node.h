@@ -280,7 +280,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   LogRetention log_retention_;
   bool is_catching_up_ = false;  // From the start of a sync until the log has reached the leader's store.
   CrossCheck cross_check_;
-  DiskRepair disk_repair_{config_.disk_verification_interval, *volume_, environment_, *this};
+  DiskRepair disk_repair_{config_.disk_verification_interval,
+                          config_.consensus.retained_log_bytes + config_.consensus.get_trim_step_bytes(),
+                          *volume_, environment_, *this};
 
   std::optional<Error> failure_;
   std::string divergence_;  // Empty unless this disk's history conflicts with another.

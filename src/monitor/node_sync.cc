@@ -155,10 +155,8 @@ void Node::adopt_synced_store(const StoreState& state) {
 }
 
 void Node::update_log_retention() {
-  // The log may hold the last readable copy of a damaged record, which each start must find again.
-  replica_->retain_log(disk_repair_.is_store_damaged() || disk_repair_.is_unverified()
-                           ? consensus::LogIndex{}
-                           : log_retention_.get_needed_index(environment_.get_time()),
+  replica_->retain_log(disk_repair_.needs_log() ? consensus::LogIndex{}
+                                                : log_retention_.get_needed_index(environment_.get_time()),
                        config_.sync.extends_log_limit ? store_state_.digest.byte_count : 0);
 }
 

@@ -129,12 +129,16 @@ bool can_apply_log(const MonitorStatus& monitor, const MonitorStatus& source) {
          monitor.last_log_index >= source.log_base_index;
 }
 
+enum class UnverifiedStores { intact, damaged };
+
 // Whether a majority could join the log of `source` without a copy of that monitor's store.
-bool has_store_for_log(const std::vector<MonitorStatus>& monitors, const MonitorStatus& source) {
+bool has_store_for_log(const std::vector<MonitorStatus>& monitors, const MonitorStatus& source,
+                       UnverifiedStores assumption) {
   std::size_t damaged_count = 0;
   for (const MonitorStatus& monitor : monitors) {
     if (!can_apply_log(monitor, source)) continue;
-    if (!monitor.has_unreadable_record) return true;
+    const bool may_be_damaged = monitor.is_disk_unverified && assumption == UnverifiedStores::damaged;
+    if (!monitor.has_unreadable_record && !may_be_damaged) return true;
     ++damaged_count;
   }
   // No monitor can copy those stores, so they and the source must be the majority.
@@ -166,7 +170,14 @@ Result<void> check_source_is_usable(const std::vector<MonitorStatus>& monitors, 
                                   "`seqlink-monitor reinstate`, and start it",
                                   source.name));
   }
-  if (source.log_base_index == 0 || has_store_for_log(monitors, source)) return {};
+  if (source.log_base_index == 0 || has_store_for_log(monitors, source, UnverifiedStores::damaged)) return {};
+  if (!source.is_store_behind_log && !source.is_disk_unverified && !source.has_unreadable_record) return {};
+  if (has_store_for_log(monitors, source, UnverifiedStores::intact)) {
+    return make_error(
+        ErrorCode::timed_out,
+        "each monitor with a usable store is still verifying its disk; repeat the command. If a "
+        "verification fails, that monitor logs the cause");
+  }
   if (source.is_store_behind_log) {
     return make_error(ErrorCode::unavailable,
                       fmt::format("no store reaches the most recent log; before a recovery, stop {}, run "
@@ -180,7 +191,6 @@ Result<void> check_source_is_usable(const std::vector<MonitorStatus>& monitors, 
                                   "command. If the verification fails, that monitor logs the cause",
                                   source.name));
   }
-  if (!source.has_unreadable_record) return {};
   return make_error(ErrorCode::unavailable,
                     fmt::format("{0} has the most recent log, but cannot provide its damaged store. Start "
                                 "any monitor that is down. To recover from an earlier log instead, stop {0}, "
@@ -237,7 +247,8 @@ void append_damage_advice(Report& report, const ClusterStatus& status) {
           monitor.name, name);
     }
     const bool is_damaged = !monitor.disk_damage.empty();
-    const bool blocks_recovery = &monitor == source && !has_store_for_log(status.monitors, monitor) &&
+    const bool blocks_recovery = &monitor == source &&
+                                 !has_store_for_log(status.monitors, monitor, UnverifiedStores::intact) &&
                                  has_monitor_waiting_for_disks(status.monitors);
     if ((monitor.is_store_behind_log && (is_serving(monitor) || blocks_recovery)) ||
         has_unappliable_entry(status.monitors, monitor))

@@ -46,12 +46,10 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
   repair_store(replica, progress);
   repair_log(replica, progress);
   const consensus::ReplicaStatus status = replica.get_status();
-  const auto can_apply_log = [&status](const auto& item) {
-    return !item.second.is_damaged && item.second.applied.index >= status.base.index;
-  };
-  may_be_only_source_ = !status.leader && std::ranges::none_of(offers_, can_apply_log) &&
-                        replica.get_membership().members.size() > 1;
+  // A peer that offers an intact store may not have verified it yet.
+  may_be_only_source_ = !status.leader && replica.get_membership().members.size() > 1;
   if (is_scan_due()) scan_damaged_store();
+  verify_before_first_trim(replica, status);
   if (status.role == consensus::Role::recovering) return;
   has_dropped_blocking_entry_ = false;
   if (!std::exchange(loss_, "").empty()) {
@@ -125,6 +123,19 @@ void DiskRepair::scan_damaged_store() {
         scan_step_ = ScanStep::complete;
         has_failed_transfer_ |= !digest && digest.error().code == ErrorCode::corrupt_data;
       });
+}
+
+// Only a whole log can rebuild a store, and the last periodic verification can be an hour old.
+void DiskRepair::verify_before_first_trim(const consensus::Replica& replica,
+                                          const consensus::ReplicaStatus& status) {
+  is_log_only_repair_source_ =
+      replica.get_membership().members.size() == 1 && status.base.index == LogIndex{};
+  if (trim_check_step_ == ScanStep::running && !verifier_.is_running()) trim_check_step_ = ScanStep::complete;
+  if (trim_check_step_ != ScanStep::idle || !is_log_only_repair_source_ ||
+      status.log_bytes <= trim_threshold_bytes_)
+    return;
+  trim_check_step_ = ScanStep::running;
+  verifier_.start_verification(VerificationPriority::urgent);
 }
 
 void DiskRepair::repair_superblock() {

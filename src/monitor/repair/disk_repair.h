@@ -41,8 +41,11 @@ struct StoreProgress {
 
 class DiskRepair {
  public:
-  DiskRepair(Duration verification_interval, Volume& volume, Environment& environment, DiskRepairHost& host)
-      : volume_(volume),
+  // The replica trims a log that exceeds `trim_threshold_bytes`.
+  DiskRepair(Duration verification_interval, std::uint64_t trim_threshold_bytes, Volume& volume,
+             Environment& environment, DiskRepairHost& host)
+      : trim_threshold_bytes_(trim_threshold_bytes),
+        volume_(volume),
         environment_(environment),
         host_(host),
         verifier_(verification_interval, volume, environment) {}
@@ -81,6 +84,11 @@ class DiskRepair {
   [[nodiscard]] bool is_unverified() const {
     return verifier_.is_unverified() || is_scan_due() || scan_step_ == ScanStep::running;
   }
+  // Whether the log may hold the last readable copy of a record, so that it must not be trimmed.
+  [[nodiscard]] bool needs_log() const {
+    return is_store_damaged() || is_unverified() ||
+           (is_log_only_repair_source_ && trim_check_step_ != ScanStep::complete);
+  }
   // Since the start, whether or not it was repaired.
   [[nodiscard]] bool has_found_damage() const { return has_found_damage_; }
   // The damage that is not repaired yet, or "".
@@ -104,6 +112,7 @@ class DiskRepair {
   void repair_superblock();
   [[nodiscard]] bool is_scan_due() const;
   void scan_damaged_store();
+  void verify_before_first_trim(const consensus::Replica& replica, const consensus::ReplicaStatus& status);
   void repair_store(const consensus::Replica& replica, const StoreProgress& progress);
   [[nodiscard]] bool should_replace_store(const consensus::Replica& replica,
                                           consensus::LogIndex minimum_index);
@@ -114,6 +123,7 @@ class DiskRepair {
   void repair_log(consensus::Replica& replica, const StoreProgress& progress);
   void delete_superseded_archives(const consensus::ReplicaStatus& status, const StoreState& state);
 
+  const std::uint64_t trim_threshold_bytes_;
   Volume& volume_;
   Environment& environment_;
   DiskRepairHost& host_;
@@ -136,6 +146,8 @@ class DiskRepair {
   std::optional<TimePoint> resignation_time_;
   int resignation_count_ = 0;
 
+  bool is_log_only_repair_source_ = false;  // It is whole, and there is no other member.
+  ScanStep trim_check_step_ = ScanStep::idle;
   LogStep log_step_ = LogStep::idle;
   consensus::LogIndex trim_index_;
   bool is_writing_superblock_ = false;

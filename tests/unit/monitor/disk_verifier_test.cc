@@ -447,7 +447,7 @@ TEST_F(DamagedRecordTest, KnownIssueWriteThatFirstMeetsTheDamageOfAllLeavesTheOt
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_node(0).get_status().wait_reason(), ""), "applies no entry");
 }
 
-TEST(StoreRepairKnownIssueTest, OnlyMonitorKeepsTheEntryOfADamagedRecordInItsLog) {
+TEST(StoreRepairTest, OnlyMonitorKeepsTheEntryOfADamagedRecordInItsLog) {
   NodeCluster cluster(1);
   cluster.write_keys(1);
   require_value(cluster.get_node(0).finish_writes());
@@ -455,7 +455,19 @@ TEST(StoreRepairKnownIssueTest, OnlyMonitorKeepsTheEntryOfADamagedRecordInItsLog
   write_past_retained_log(cluster);
   cluster.execute_request(0, make_get(1, "key1"));
   cluster.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.execute_request(0, make_get(2, "key1")).entries_size(), 1),
+  EXPECT_EQ(cluster.execute_request(0, make_get(2, "key1")).entries_size(), 1);
+  EXPECT_GT(cluster.get_node(0).get_status().log_base_index(), 0U);
+}
+
+TEST(StoreRepairKnownIssueTest, OnlyMonitorRepairsARecordFromATrimmedLog) {
+  NodeCluster cluster(1);
+  write_past_retained_log(cluster);
+  ASSERT_GT(cluster.get_node(0).get_status().log_base_index(), 0U);
+  require_value(cluster.get_node(0).finish_writes());
+  cluster.get_disk(0).damage_record(kStoreId, make_store_key(Family::key_value, "key300"));
+  cluster.execute_request(0, make_get(1, "key300"));
+  cluster.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.execute_request(0, make_get(2, "key300")).entries_size(), 1),
                           "entries_size");
 }
 
