@@ -11,4 +11,7 @@ With one monitor, the later writes are still gone.
 it, and each commit would have to create or rename a file, and sync its directory. That would not help against `rsync --delete`, which the monitor cannot tell from a deletion of its disk.
 In three alternating runs of 150 writes of 200 bytes on a loaded machine, the median took 0.40 to 0.55 ms with `fdatasync`, and 1.42 to 1.79 ms with a rename and a sync of the directory too. That was rejected.
 
+A rename need not be synced, because a start could accept either name. In three alternating runs of 300 writes, the median was 0.10 to 0.19 ms without it, and 0.25 to 0.37 ms with it, on ext4 and a loaded machine.
+That was not built either. It would keep only the log's end: the copy also overwrites the superblock and RocksDB's manifest, so the entries that were trimmed since the copy would still be lost.
+
 **Test.** `test_copy_of_a_running_monitor_changes_nothing_after_its_kill` stays the expected failure.

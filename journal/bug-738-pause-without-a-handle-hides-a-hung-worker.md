@@ -6,6 +6,10 @@
 
 **Cause.** Since [bug 157](bug-157-closed-sessions-hide-paused-channel.md), an ended session's pause counts only while the program holds a handle to it.
 
-**No fix was tried.** Keeping the pause for the peer's name would stall a healthy daemon that forgets its sessions in `on_reset`, for which that page rejects it. `acquire_pause` avoids the bug.
+**No rule is right for both of two programs.** Each pauses a session at its first message, keeps no handle, and resumes whichever session of that peer exists when its worker ends the job. The first worker hangs.
+The second needs 0.6 s for each job, and its peer closes after 0.5 s and retries a second later, so it never finds a session. Both make the same calls at the same times, so the library stalls both or neither.
+Release 0.4.0 stalled both. `PauseOwnerTest.EndedSessionsThatAHealthyDaemonNeverResumesAreNoStall` and the expected failure `PauseOwnerKnownIssueTest` require opposite results, and differ only in when a handle is destroyed.
+
+Counting the program's handles at the reset would separate those two tests, but not the two programs above, so it was not built. The worker must give a signal, which `acquire_pause` and `defer_confirmation` do.
 
 **Test.** `ClosedSessionKnownIssueTest.PausedChannelStallsItsReceiverAlthoughNoHandleIsKept` is an expected failure. It has the traffic and the handler of the test of 0.4.0.

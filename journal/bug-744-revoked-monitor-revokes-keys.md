@@ -15,6 +15,9 @@ An administrator's signature on each revocation was considered and not built. Ea
 **Open:** the revoked monitor can report the informed monitors, which the uninformed one then refuses until it restarts. It can also send that monitor forged log entries, as any member can.
 A revocation among those is then in that monitor's store, and is passed on.
 
+No rule on today's messages removes the first part. The uninformed monitor receives the same bytes whether a revoked monitor reports a valid one, or a valid one reports a revoked one, and in the second case it must refuse that peer.
+Ending a report when its sender falls silent would spare the restart, but would readmit a revoked monitor whenever the valid one fails. It was rejected on paper.
+
 ## Test
 
 `LostRevocationTest.RevokedMonitorRevokesNobodyThroughAnIsolatedMonitor`, which was an expected failure. It now commits the monitor's revocation first, which its comment had only assumed.
