@@ -480,7 +480,10 @@ void ConnectionManager::reset_session(ResetReason reason, Disposal disposal, Tim
     ControlBuffer buffer;
     wire::FrameWriter writer(buffer);
     if (active_.is_resume_pending()) write_resume(writer, false, now);
-    for (ChannelState& channel : context_.session->channels) channel.receiver.write_ack(writer);
+    // A peer that has closed the session would wake for the acks, and ignore them.
+    if (reason != ResetReason::peer_closed) {
+      for (ChannelState& channel : context_.session->channels) channel.receiver.write_ack(writer);
+    }
     if (const auto cause = get_close_cause(reason)) {
       writer.write_frame(wire::Close{*cause});
       context_.host.set_graceful_close(connection);

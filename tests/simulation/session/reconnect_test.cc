@@ -107,6 +107,20 @@ TEST_P(SessionReconnectTest, SessionThatBothSidesReopenCostsThreeRecords) {
   EXPECT_EQ(get_network().get_record_count() - first_count, 3U);
 }
 
+TEST_P(SessionReconnectTest, CloseIsNotAnsweredWithAPendingAck) {
+  connect_daemons({.limit_bytes = MessengerConfig().inbox_limit_bytes});
+  for (int count = 0; count < 2; ++count) {  // The first one may need a grant of credit.
+    send_message(*sender, *receiver);
+    simulation->run_for(10ms);
+  }
+  ASSERT_EQ(get_delivery_count(), 3U);
+  ASSERT_GT(get_status(*sender, *receiver).queued_messages, 0U);
+  const std::size_t first_count = get_network().get_record_count();
+  sender->application.close_session(*sender->list_links()[0]);
+  simulation->run_for(10ms);
+  EXPECT_EQ(get_network().get_record_count() - first_count, 1U);
+}
+
 TEST_P(SessionReconnectTest, RebindReplacesAConnectionThatAResetHasKept) {
   connect_daemons();
   Link& link = sender->get_link(receiver->name);
