@@ -75,7 +75,7 @@ def check_time_to_connect_after_a_restart():
         dialers.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
         assert dialers[-1].stdout.readline() == b"ready\n"
     # They leave the daemons less CPU time than 2,000 certificate handshakes take.
-    busy_loops = [subprocess.Popen([*PINNED, "sh", "-c", "while :; do :; done"]) for _ in range(128)]
+    busy_loops = [subprocess.Popen([*PINNED, "sh", "-c", "while :; do :; done"]) for _ in range(256)]
     for dialer in dialers:
         dialer.stdin.write(b"\n")
     time.sleep(10)
