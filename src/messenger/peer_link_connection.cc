@@ -165,7 +165,9 @@ session::SendPosition PeerLink::get_send_position() {
           static_cast<std::uint32_t>(rate.sent_segment_count),
           static_cast<std::uint32_t>(rate.retransmitted_segment_count),
           rate.sacked_bytes,
-          rate.min_round_trip_time};
+          rate.min_round_trip_time,
+          rate.round_trip_time,
+          rate.round_trip_deviation};
 }
 
 // The caller may be the running send, so this must not wait for it.

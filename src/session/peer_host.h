@@ -30,6 +30,9 @@ struct SendPosition {
   std::uint32_t retransmission_count = 0;
   std::uint64_t sacked_bytes = 0;  // Received behind a lost segment. An estimate.
   Duration min_round_trip_time{};
+  // As in RFC 6298.
+  Duration round_trip_time{};
+  Duration round_trip_deviation{};
 
   [[nodiscard]] bool has_backlog() const { return acked_bytes < written_bytes; }
 };

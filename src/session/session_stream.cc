@@ -76,13 +76,35 @@ void SessionStream::start_streaming(const wire::Resume& resume, TimePoint now) {
   context_.session->connection.established_at = now;
   context_.session->set_connection_state(
       context_.session->is_replaying() ? ConnectionState::replaying : ConnectionState::connected, now);
-  if (!liveness_.has_recent_outage(now)) return;
+  sampled_fragment_count_ = resume.fragment_count;
+  if (liveness_.has_recent_outage(now)) start_limit_if_needed(/*follows_outage=*/true, now);
+}
+
+void SessionStream::check_congestion(TimePoint now) {
+  // A sample costs two system calls, and fewer writes between two ticks cannot fill a link.
+  constexpr std::uint64_t kMinFragmentCount = 3;
+  const std::uint64_t fragment_count = context_.session->written_fragment_count;
+  if (replay_limiter_ ||
+      (fragment_count - sampled_fragment_count_ < kMinFragmentCount && !liveness_.has_send_backlog()))
+    return;
+  sampled_fragment_count_ = fragment_count;
+  start_limit_if_needed(/*follows_outage=*/false, now);
+}
+
+void SessionStream::start_limit_if_needed(bool follows_outage, TimePoint now) {
+  // Linux forgets a connection's minimum after this time, so a path that has become longer is learned too.
+  constexpr Duration kBaseRoundTripLifetime = std::chrono::minutes(5);
+  const SendPosition position = context_.host.get_send_position();
+  base_round_trip_time_ = now - context_.session->connection.established_at > kBaseRoundTripLifetime
+                              ? position.min_round_trip_time
+                              : std::min({base_round_trip_time_, liveness_.get_base_round_trip_time(),
+                                          position.min_round_trip_time});
   std::size_t backlog_bytes = 0;
   for (const ChannelState& channel : context_.session->channels)
     backlog_bytes += channel.sender.get_account().get_used_bytes();
-  if (backlog_bytes <= ReplayLimiter::kMinBacklogBytes) return;
-  replay_limiter_ = std::make_unique<ReplayLimiter>(backlog_bytes, liveness_.get_base_round_trip_time(),
-                                                    context_.host.get_send_position(), now);
+  if ((follows_outage && backlog_bytes > ReplayLimiter::kMinBacklogBytes) ||
+      ReplayLimiter::has_congestion(base_round_trip_time_, position))
+    replay_limiter_ = std::make_unique<ReplayLimiter>(backlog_bytes, base_round_trip_time_, position, now);
 }
 
 void SessionStream::end_connection() {
@@ -177,6 +199,7 @@ void SessionStream::update_replay_budget(TimePoint now) {
 }
 
 bool SessionStream::has_output() const {
+  if (replay_limiter_ && replay_limiter_->is_holding_frames()) return false;
   if (liveness_.has_output() || flow_.get_admission().has_output()) return true;
   return context_.session->channels.has_changed_channel(
       Scan::output,
@@ -216,8 +239,12 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
     if (is_replay) ++context_.counters.messages_replayed;
     if (replay_limiter_) replay_limiter_->record_write(cost);
   }
-  if (replay_limiter_ && replay_limiter_->is_finished(channels.has_channel(has_unwritten_message), now))
-    replay_limiter_.reset();
+  if (replay_limiter_) {
+    replay_limiter_->finish_record(channels.has_channel(has_credited_message),
+                                   liveness_.get_keepalive_interval() * 3 / 4, now);
+    if (replay_limiter_->is_finished(channels.has_channel(has_unwritten_message), now))
+      replay_limiter_.reset();
+  }
   // The frames that these messages have caused share their record if they fit.
   if (writer.get_free_size() >= SendChannel::kMinWriteBytes) {
     channels.visit_changed_channels(Scan::output, [&](ChannelState& channel) {

@@ -40,7 +40,8 @@ SendRate get_send_rate(int socket) {
           .received_bytes = info.tcpi_bytes_received,
           .sacked_bytes = flight_bytes * info.tcpi_sacked / std::max(info.tcpi_unacked, 1U),
           .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt),
-          .last_ack_age = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
+          .last_ack_age = std::chrono::milliseconds(info.tcpi_last_ack_recv),
+          .round_trip_deviation = std::chrono::microseconds(info.tcpi_rttvar)};
 }
 
 }  // namespace seqlink::transport

@@ -26,6 +26,7 @@ struct SendRate {
       0;  // Received behind a lost segment. Estimated from the mean segment in flight.
   Duration min_round_trip_time{};
   Duration last_ack_age{};
+  Duration round_trip_deviation{};
 
   // After a retransmission timeout, the smoothed estimate is stale until the next acknowledgement.
   [[nodiscard]] Duration get_current_round_trip_time() const {

@@ -46,10 +46,9 @@ TimePoint* Network::find_link_idle_time(std::size_t source_index, std::size_t ta
 }
 
 Duration Network::get_transmit_time(std::size_t source_index, std::size_t bytes) const {
-  constexpr std::size_t kPacketOverheadBytes = 64;
   const std::size_t bytes_per_second =
       source_index == 0 ? options_.uplink_bytes_per_second : options_.downlink_bytes_per_second;
-  return Duration(1s) * static_cast<Duration::rep>(bytes + kPacketOverheadBytes) /
+  return Duration(1s) * static_cast<Duration::rep>(bytes + options_.packet_overhead_bytes) /
          static_cast<Duration::rep>(bytes_per_second);
 }
 
@@ -114,8 +113,10 @@ void Network::transmit_record(Socket& target, std::uint64_t end_offset, Duration
       draw_latency() + enqueue_on_link(source_index, target_index, record->frames.size());
   record->arrival_time = now + latency;
   scheduler_.schedule_step(latency, [this, &target, latency] {
-    const Duration sample = latency + added_latency_ + options_.latency / 2;
+    const Duration sample = latency + get_ack_delay(target);
     Duration& smoothed = target.remote->round_trip_time;
+    Duration& deviation = target.remote->round_trip_deviation;
+    deviation += smoothed == Duration::zero() ? sample / 2 : (abs(sample - smoothed) - deviation) / 4;
     smoothed = smoothed == Duration::zero() ? sample : smoothed + (sample - smoothed) / 8;
     deliver_records(target);
   });
@@ -139,14 +140,19 @@ void Network::deliver_partial_record(Socket& target, std::uint64_t end_offset, s
   if (!target.is_closed && !target.owner->is_paused()) target.owner->handle_partial_record(target);
 }
 
+Duration Network::get_ack_delay(const Socket& target) {
+  const TimePoint now = scheduler_.get_time();
+  const TimePoint* idle_at =
+      find_link_idle_time(target.owner->get_node_index(), target.remote->owner->get_node_index());
+  return std::max(now, idle_at != nullptr ? *idle_at : now) - now + added_latency_ + options_.latency / 2;
+}
+
 void Network::acknowledge_records(Socket& target) {
   const std::size_t source_index = target.remote->owner->get_node_index();
   const std::size_t target_index = target.owner->get_node_index();
   if (!is_reachable(source_index, target_index) || !is_reachable(target_index, source_index)) return;
   const TimePoint now = scheduler_.get_time();
-  const TimePoint* idle_at = find_link_idle_time(target_index, source_index);
-  const TimePoint ack_time =
-      std::max(now, idle_at != nullptr ? *idle_at : now) + added_latency_ + options_.latency / 2;
+  const TimePoint ack_time = now + get_ack_delay(target);
   for (const Socket::Record& record : target.inbound) {
     if (record.arrival_time > now) break;
     target.received_bytes = record.end_offset;

@@ -56,6 +56,7 @@ struct Socket {
   std::uint32_t retransmission_count = 0;
   Duration min_round_trip_time{};  // Over the connection's lifetime, without queueing delay.
   Duration round_trip_time{};      // Smoothed as in RFC 6298, over the records that have arrived.
+  Duration round_trip_deviation{};
   std::uint64_t received_bytes = 0;
   std::deque<Ack> acks;                 // On their way to the remote end.
   std::size_t records_until_fault = 0;  // Counts the records that this end writes. 0 means never.
@@ -121,6 +122,8 @@ class Network {
   void enqueue_record(Socket& target, wire::Bytes frames);
   void transmit_record(Socket& target, std::uint64_t end_offset, Duration retransmission_timeout);
   void deliver_partial_record(Socket& target, std::uint64_t end_offset, std::size_t missing_bytes);
+  // Of an acknowledgement that `target` sends now.
+  [[nodiscard]] Duration get_ack_delay(const Socket& target);
   void acknowledge_records(Socket& target);
   void deliver_records(Socket& socket);
 

@@ -82,6 +82,7 @@ struct Options {
   std::size_t uplink_bytes_per_second = 0;
   std::size_t downlink_bytes_per_second = 0;
   std::size_t limited_downlink_count = 1;     // Each of the first daemons has such a downlink of its own.
+  std::size_t packet_overhead_bytes = 64;     // A large value makes the capacity a packet rate.
   Duration max_link_delay = Duration::max();  // A fuller queue drops a record, and TCP retransmits it.
   unsigned delayed_record_percent = 0;        // Records that take up to 8 s.
   unsigned faulty_connection_percent = 0;     // Connections that fail after a few records.

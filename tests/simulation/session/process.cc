@@ -280,7 +280,9 @@ SendPosition Link::get_send_position() {
           socket.segment_count,
           socket.retransmission_count,
           owner.world.network.count_sacked_bytes(socket),
-          socket.min_round_trip_time};
+          socket.min_round_trip_time,
+          socket.round_trip_time,
+          socket.round_trip_deviation};
 }
 
 std::optional<DialedConnection> Link::dial_now() {

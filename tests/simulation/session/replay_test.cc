@@ -300,9 +300,34 @@ TEST(ReplayProgressTest, MuchLongerPathWithAVaryingDelayCatchesUp) {
   check_replay_on_longer_path(110ms, {110ms, 250ms, 250ms});
 }
 
-// That cannot be told from a queue, so the backlog shrinks only at the minimum rate.
-TEST(ReplayKnownIssueTest, PathThatBecomesMuchLongerAfterTheHandshakeDoesNotCountAsCongested) {
-  EXPECT_NONFATAL_FAILURE(check_replay_on_longer_path(0ms, {250ms}), "queued_bytes");
+// Bug 774.
+TEST(ReplayProgressTest, PathThatBecomesMuchLongerAfterTheHandshakeCatchesUp) {
+  check_replay_on_longer_path(0ms, {250ms});
+}
+
+// Returns the bytes that one of two daemons has queued 90 s after their round trip has risen by `delay`.
+std::size_t measure_backlog_after_added_delay(Duration delay) {
+  Options options = make_options(Direction::none);
+  options.daemon_count = 2;
+  options.send_interval *= 4;
+  options.target_queueing_delay = {};
+  Simulation simulation(1, options);
+  Process& sender = simulation.get_process(0);
+  simulation.run_for(5s);
+  sender.world.network.set_added_latency(delay / 2);
+  simulation.run_for(90s);
+  const std::size_t backlog_bytes = sender.queued_bytes;
+  EXPECT_EQ(sender.get_link("daemon.1").current_session->connection.connection_count, 1U);
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+  return backlog_bytes;
+}
+
+// The load is about 75 kB/s.
+TEST(ReplayProgressTest, PathThatBecomesLongerWithoutAnOutageCarriesItsLoad) {
+  for (const Duration delay : {500ms, 700ms, 900ms, 1100ms, 1300ms, 1500ms, 2000ms}) {
+    SCOPED_TRACE(testing::Message() << delay / 1ms << " ms");
+    EXPECT_LT(measure_backlog_after_added_delay(delay), 600'000U);
+  }
 }
 
 // Returns the time from the first to the last delivery of 8 MB, on an idle link that loses 2% of its records.
@@ -365,7 +390,7 @@ DisconnectedCounts cut_loaded_link(std::size_t uplink_bytes_per_second, Duration
   return counts;
 }
 
-// AdmissionKeepsEverySessionConnected has the strict bound for the time before the cut.
+// EverySessionStaysConnected has the strict bound for the time before the cut.
 TEST(OverloadedLinkTest, AdmissionLetsSessionsReconnectWithin10Seconds) {
   std::size_t early_count = 0;
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
@@ -377,15 +402,56 @@ TEST(OverloadedLinkTest, AdmissionLetsSessionsReconnectWithin10Seconds) {
   EXPECT_LE(early_count, 4U);
 }
 
-// A session has seconds of this link's time in flight before it has enough messages for a sample. So on some
-// seeds, one or two of the 23 are reconnecting although nothing has failed.
-TEST(OverloadedLinkKnownIssueTest, AdmissionKeepsEverySessionConnected) {
-  std::size_t disconnected_count = 0;
-  for (std::uint64_t seed = 1; seed <= 16 && disconnected_count == 0; ++seed) {
-    disconnected_count =
-        cut_loaded_link(kLinkBytesPerSecond / 3, MessengerConfig().target_queueing_delay, seed).before_cut;
+// A session has seconds of this link's time in flight before admission has enough messages for a sample.
+TEST(OverloadedLinkTest, EverySessionStaysConnected) {
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    EXPECT_EQ(
+        cut_loaded_link(kLinkBytesPerSecond / 3, MessengerConfig().target_queueing_delay, seed).before_cut,
+        0U)
+        << "seed " << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disconnected_count, 0U), "disconnected_count");
+}
+
+// Each connection could take the queue of the others for a standing delay, and add its own to it.
+TEST(OverloadedLinkTest, QueueDoesNotGrowWithTheDurationOfTheOverload) {
+  Options options = make_options(Direction::uplink);
+  options.daemon_count = 8;
+  options.uplink_bytes_per_second /= 3;
+  options.target_queueing_delay = {};
+  Simulation simulation(1, options);
+  Network& network = simulation.get_process(0).world.network;
+  simulation.run_for(15s);
+  for (Duration time = 15s; time < 400s; time += 1s) {
+    simulation.run_for(1s);
+    ASSERT_LT(network.enqueue_on_link(0, 1, 0), 1500ms) << "second " << time / 1s;
+  }
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
+}
+
+// Bug 773. The link carries 60 packets a second, and its daemon sends about 130 messages.
+TEST(OverloadedLinkTest, LinkAtItsPacketRateKeepsItsSessionsAndReconnectsThemAfterAPartition) {
+  Options options = make_options(Direction::uplink);
+  options.packet_overhead_bytes = 1'000'000;
+  options.uplink_bytes_per_second = 60 * options.packet_overhead_bytes;
+  options.send_interval /= 4;
+  options.payload_bytes /= 4;
+  options.target_queueing_delay = {};
+  Simulation simulation(1, options);
+  Process& limited = simulation.get_process(0);
+  simulation.run_for(30s);
+  for (const Link* link : limited.list_links())
+    ASSERT_EQ(link->current_session->connection.connection_count, 1U) << link->peer_name;
+  simulation.set_isolated(0, true);
+  simulation.run_for(kOutageDuration);
+  const std::size_t backlog_bytes = limited.queued_bytes;
+  simulation.set_isolated(0, false);
+  simulation.run_for(10s);
+  for (Duration time = 10s; time < 40s; time += 1s) {
+    ASSERT_EQ(count_disconnected_sessions(limited), 0U) << "second " << time / 1s;
+    simulation.run_for(1s);
+  }
+  EXPECT_LT(limited.queued_bytes, backlog_bytes / 5);
+  EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
 }
 
 // Bug 522. The load is about four times the link's capacity.
@@ -428,18 +494,17 @@ TEST(BlockedHandlerTest, OtherThreadsAreNotRefused) {
 }
 
 // Admission does not limit what handlers send, or a session with release 0.4.0. The link's queue is
-// unlimited, so handshakes time out in it.
-TEST(OverloadedLinkKnownIssueTest, SessionsReconnectWithin10Seconds) {
+// unlimited, so handshakes could time out in it.
+TEST(OverloadedLinkTest, SessionsReconnectWithin10Seconds) {
   const DisconnectedCounts normal_counts = cut_loaded_link(kLinkBytesPerSecond, {});
   ASSERT_EQ(normal_counts.before_cut + normal_counts.after_10_seconds, 0U);
   const DisconnectedCounts counts = cut_loaded_link(kLinkBytesPerSecond / 3, {});
   ASSERT_EQ(counts.before_cut, 0U);
-  const std::size_t late_count = counts.after_10_seconds;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0U), "late_count");
+  EXPECT_EQ(counts.after_10_seconds, 0U);
 }
 
-// The link needs about 280 s for the backlog, and the replay's limit assumes at most 120 s.
-TEST(ReplayKnownIssueTest, VeryLongReplayLetsSessionsReconnectWithin10Seconds) {
+// Bug 775. The link needs about 280 s for the backlog.
+TEST(ReplayProgressTest, VeryLongReplayLetsSessionsReconnectWithin10Seconds) {
   Options options = make_options(Direction::uplink);
   options.daemon_count = 12;
   options.uplink_bytes_per_second /= 4;
@@ -454,8 +519,7 @@ TEST(ReplayKnownIssueTest, VeryLongReplayLetsSessionsReconnectWithin10Seconds) {
   simulation.run_for(130s);
   simulation.cut_all_connections();
   simulation.run_for(10s);
-  const std::size_t late_count = count_disconnected_sessions(simulation.get_process(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0U), "late_count");
+  EXPECT_EQ(count_disconnected_sessions(simulation.get_process(0)), 0U);
 }
 
 TEST(ReplayProgressTest, VerySlowLinkStillCatchesUp) {

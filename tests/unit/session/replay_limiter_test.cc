@@ -116,6 +116,64 @@ TEST_F(ReplayLimiterTest, SmallBacklogMovesWhileItsAcknowledgementsWaitInAQueue)
   EXPECT_GT(run_for(3s), 11'000);
 }
 
+// Bug 772. Other traffic keeps this queue, and the minimum rate is 1 MB/s.
+TEST_F(ReplayLimiterTest, ReplayBehindAStandingQueueFillsTheLink) {
+  segment_bytes = 60'000;
+  for (const Duration delay : {80ms, 170ms, 300ms, 500ms}) {
+    round_trip_time = 1ms;
+    position.round_trip_time = delay;
+    start_replay(round_trip_time);
+    round_trip_time = delay;
+    run_for(10s);
+    EXPECT_GT(run_for(2s), 0.7 * link_bytes_per_second) << delay / 1ms << " ms";
+  }
+}
+
+TEST_F(ReplayLimiterTest, CongestedPathHoldsAllFramesUntilTheAcknowledgementOrTheMaxHoldTime) {
+  position.round_trip_time = 700ms;
+  start_replay(1ms);
+  for (const bool is_acked : {true, false}) {
+    ASSERT_FALSE(limiter->is_holding_frames());
+    limiter->record_write(100);
+    position.written_bytes += 100;
+    limiter->finish_record(/*has_message=*/false, 1500ms, now);
+    const TimePoint written_at = now;
+    while (limiter->is_holding_frames()) {
+      EXPECT_EQ(limiter->get_record_budget(), 0U);
+      now = limiter->take_poll_time().value_or(TimePoint::max());
+      ASSERT_LT(now, written_at + 1600ms);
+      if (is_acked && now >= written_at + 700ms) position.acked_bytes = position.written_bytes;
+      limiter->update_budget(position, now);
+    }
+    EXPECT_GE(now - written_at, is_acked ? 700ms : 1500ms);
+    EXPECT_EQ(limiter->get_record_budget() > 0, is_acked);
+    EXPECT_FALSE(limiter->is_finished(/*has_backlog=*/false, now));
+  }
+}
+
+TEST_F(ReplayLimiterTest, OnePromptAcknowledgementEndsTheCongestion) {
+  position.round_trip_time = 2s;
+  position.round_trip_deviation = 1s;
+  start_replay(1ms);
+  position.acked_bytes = position.written_bytes = 100;
+  limiter->finish_record(/*has_message=*/false, 1500ms, now);
+  now = limiter->take_poll_time().value_or(now + 1h);
+  limiter->update_budget(position, now);
+  EXPECT_FALSE(limiter->is_holding_frames());
+  EXPECT_TRUE(limiter->is_finished(/*has_backlog=*/false, now));
+}
+
+TEST_F(ReplayLimiterTest, LatePollDoesNotProlongTheCongestion) {
+  position.round_trip_time = 700ms;
+  start_replay(1ms);
+  position.acked_bytes = position.written_bytes = 100;
+  position.round_trip_time = 200ms;
+  limiter->finish_record(/*has_message=*/false, 1500ms, now);
+  now = limiter->take_poll_time().value_or(now + 1h) + 1s;
+  limiter->update_budget(position, now);
+  EXPECT_TRUE(limiter->is_finished(/*has_backlog=*/false, now));
+}
+
 TEST_F(ReplayLimiterTest, EndsWithTheBacklogUnlessPacketsAreLostAndAtTheLatestAfterTheMaxDuration) {
   segment_bytes = 60'000;
   start_replay(round_trip_time);
