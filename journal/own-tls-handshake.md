@@ -60,3 +60,38 @@ and the texts after "TLS handshake:" are new. The texts for certificates are unc
 | 128 MiB overwritten | 2,278 | 1,320 | 514 | 305 | 337-349 |
 
 A resumption gains from the HMAC. The benchmark's "tls early data" now uses OpenSSL's default library context.
+
+**Each part by itself.** The four TLS steps without sockets, in us: the median and the range of 11 alternating runs on a busy machine. Peers of two authorities do not match the template.
+
+| Version | Warm | 64 MiB overwritten |
+| --- | --- | --- |
+| libssl | 979 (660-1,250) | 2,024 (1,611-2,934) |
+| Our state machine, with `X509_verify_cert` for each chain | 699 (458-818) | 1,504 (980-1,813) |
+| The same, with the template | 427 (363-556) | 903 (638-975) |
+
+**The cold start of `storm-full`,** without its faults and its `peak` traffic, on 32 idle cores. Commit d686beaa alternated with its parent. In the first pair, the host delayed the virtual CPUs.
+
+| Version | Time, s | CPU time, s | Largest RSS, MiB |
+| --- | --- | --- | --- |
+| libssl | 52.1, 39.6, 37.5 | 1,368, 1,117, 1,068 | 26.3, 25.0, 24.9 |
+| Now | 30.5, 25.0, 24.9 | 761, 659, 658 | 23.4, 23.7, 23.8 |
+
+That is 1.7 to 1.9 ms less for each session in the two undisturbed pairs. A restart was not measured by itself.
+
+**A process's start.** OpenSSL's initialization and two contexts took 7.3 ms, and now take 5.4 (medians of five). Most of that gain comes from decoding the private key in the library's own context.
+The rest of the cost is mostly OpenSSL's three name maps. Sharing one context between a daemon's two messengers would save another 0.6 ms, and was not built.
+
+## What remains
+
+The connector and TLS threads in a cold start of 300 daemons on 4 cores, by `perf`, in ms for each session. One run each.
+
+| Part | libssl | Now |
+| --- | --- | --- |
+| libcrypto and libssl | 1.66 | 0.62 |
+| Kernel | 0.44 or more | 0.35 |
+| libc | 0.50 | 0.15 |
+| seqlink and the other libraries | 0.14 or more | 0.18 |
+| Sum | 2.8 | 1.3 |
+
+Three quarters of libcrypto's share is arithmetic. The largest other part is the nonce of a signature, 8% of the TLS steps with cold caches, for which OpenSSL fetches SHA-512 and runs its
+random generator. It stays, because a mistake in a nonce reveals the key.
