@@ -32,6 +32,9 @@ constexpr Duration kAckDelay = 20ms;
 constexpr Duration kMaxPathDelay = 1s;
 // A dense overload keeps each session at a few messages, and late. That must not look like another cause.
 constexpr double kMinEvidenceCount = 12;
+// A loop's queue_wait is the time of its handlers. With reads, writes and preemptions, a round takes up to this many
+// times as long.
+constexpr int kRoundTimeFactor = 8;
 constexpr Duration kMaxLearnedDelay = 2s;
 // The time constant with which a learned delay is forgotten.
 constexpr Duration kLearnedDelayLifetime = 60s;
@@ -154,12 +157,11 @@ void AdmissionWindow::update_sample(TimePoint now) {
   last_refused_count_ = position_.accepted_count;
 }
 
-// A session is served in bursts both by a loop that waits for a CPU and by one that is busy with other
-// sessions. Only the second has a queue. That is its dispatch time, so reading and writing can take as long
-// again.
+// A session is served in bursts both by a loop that waits for a CPU and by one that is busy with other sessions.
+// Only the second has a queue.
 void AdmissionWindow::update_reported_delay() {
   if (!queue_state_) return;
-  const Duration idle_gap = std::min(sample_.max_gap - 2 * queue_state_->queue_wait, kMaxPathDelay);
+  const Duration idle_gap = std::min(sample_.max_gap - kRoundTimeFactor * queue_state_->queue_wait, kMaxPathDelay);
   reported_delay_ = std::max(idle_gap, std::min(queue_state_->service_time, kMaxLearnedDelay));
 }
 
