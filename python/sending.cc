@@ -6,6 +6,7 @@
 #include "common/allocation.h"
 #include "messenger/overdraft_scope.h"
 #include "messenger/pending_flush.h"
+#include "messenger/waiter_scope.h"
 #include "receive_tickets.h"
 #include "shared_bytes.h"
 
@@ -237,7 +238,10 @@ int get_higher_channel(const QueuedDelivery& delivery, std::optional<int> channe
 
 std::uint64_t send_message(const QueueSession& session, const Message& message,
                            std::optional<double> timeout) {
-  SendResult result = session.send(message);
+  SendResult result = [&] {
+    const detail::WaiterScope waiter_scope(timeout != 0.0);
+    return session.send(message);
+  }();
   if (has_error(result, ErrorCode::would_block)) {
     prepare_wait(session);
     if (timeout != 0.0) {

@@ -32,8 +32,8 @@ constexpr Duration kAckDelay = 20ms;
 constexpr Duration kMaxPathDelay = 1s;
 // A dense overload keeps each session at a few messages, and late. That must not look like another cause.
 constexpr double kMinEvidenceCount = 12;
-// A loop's queue_wait is the time of its handlers. With reads, writes and preemptions, a round takes up to this many
-// times as long.
+// A loop's queue_wait is the time of its handlers. With reads, writes and preemptions, a round takes up to
+// this many times as long.
 constexpr int kRoundTimeFactor = 8;
 constexpr Duration kMaxLearnedDelay = 2s;
 // The time constant with which a learned delay is forgotten.
@@ -133,7 +133,7 @@ bool AdmissionWindow::advance_position(const Position& position) {
 
 void AdmissionWindow::update_sample(TimePoint now) {
   const Duration delay = std::max(now - sample_.started_at, Duration(1));
-  update_reported_delay();
+  reported_delay_ = std::max(std::min(get_idle_gap(), kMaxPathDelay), get_service_time());
   const bool is_late = delay > (is_limited() ? get_base_delay() : get_max_base_delay()) + target_delay_;
   const bool is_complete = completed_count_ >= sample_.end_count;
   update_waiter_limit(delay, is_complete);
@@ -157,16 +157,20 @@ void AdmissionWindow::update_sample(TimePoint now) {
   last_refused_count_ = position_.accepted_count;
 }
 
-// A session is served in bursts both by a loop that waits for a CPU and by one that is busy with other sessions.
-// Only the second has a queue.
-void AdmissionWindow::update_reported_delay() {
-  if (!queue_state_) return;
-  const Duration idle_gap = std::min(sample_.max_gap - kRoundTimeFactor * queue_state_->queue_wait, kMaxPathDelay);
-  reported_delay_ = std::max(idle_gap, std::min(queue_state_->service_time, kMaxLearnedDelay));
+// A session is served in bursts both by a loop that waits for a CPU and by one that is busy with other
+// sessions. Only the second has a queue.
+Duration AdmissionWindow::get_idle_gap() const {
+  return queue_state_ ? sample_.max_gap - kRoundTimeFactor * queue_state_->queue_wait : Duration::zero();
 }
 
+Duration AdmissionWindow::get_service_time() const {
+  return queue_state_ ? std::min(queue_state_->service_time, kMaxLearnedDelay) : Duration::zero();
+}
+
+// An application that releases whole batches needs the limit that a stall has raised, however long that took.
 void AdmissionWindow::update_waiter_limit(Duration delay, bool is_complete) {
-  const Duration allowed_delay = get_base_delay() + kWaiterTargetCount * target_delay_;
+  const Duration allowed_delay =
+      std::max(get_base_delay(), get_idle_gap()) + kWaiterTargetCount * target_delay_;
   const double timely_count = static_cast<double>(completed_count_ - sample_.initial_completed_count) *
                               to_seconds(allowed_delay) / to_seconds(delay);
   if (delay > allowed_delay) {
@@ -263,9 +267,7 @@ Duration AdmissionWindow::get_tolerated_delay() const {
 }
 
 Duration AdmissionWindow::get_max_base_delay() const {
-  if (!queue_state_) return get_base_delay();
-  return std::max(get_base_delay(),
-                  kServiceTimeFactor * std::min(queue_state_->service_time, kMaxLearnedDelay));
+  return std::max(get_base_delay(), kServiceTimeFactor * get_service_time());
 }
 
 double AdmissionWindow::get_limit() const {

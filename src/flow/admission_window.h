@@ -121,7 +121,9 @@ class AdmissionWindow {
   [[nodiscard]] Duration get_tolerated_delay() const;
   void update_refusal(const Position& position, TimePoint now);
   void update_sample(TimePoint now);
-  void update_reported_delay();
+  // The part of the sample's longest gap that no queue explains.
+  [[nodiscard]] Duration get_idle_gap() const;
+  [[nodiscard]] Duration get_service_time() const;
   void update_waiter_limit(Duration delay, bool is_complete);
   [[nodiscard]] bool is_held_by_memory() const;
   void start_limiting();

@@ -6,6 +6,7 @@
 #include "messenger/pending_delivery.h"
 #include "messenger/pending_flush.h"
 #include "messenger/runtime.h"
+#include "messenger/waiter_scope.h"
 
 namespace seqlink {
 namespace {
@@ -20,7 +21,9 @@ SendResult Session::send(const Message& message) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (!restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
   const FallbackScope fallback_scope;
-  return handle_->link->send_message(*handle_, message, std::nullopt);
+  return handle_->link->send_message(
+      *handle_, message, std::nullopt,
+      detail::WaiterScope::is_active() ? session::Retry::by_waiting : session::Retry::when_writable);
 }
 
 SendResult Session::send_wait(const Message& message, Duration timeout) const {
@@ -28,7 +31,13 @@ SendResult Session::send_wait(const Message& message, Duration timeout) const {
   if (detail::is_waiting_forbidden()) return tl::unexpected(ErrorCode::called_in_handler);
   if (!restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
   const FallbackScope fallback_scope;
-  return handle_->link->send_message(*handle_, message, make_deadline(timeout), session::Retry::by_waiting);
+  const SendResult result =
+      handle_->link->send_message(*handle_, message, make_deadline(timeout), session::Retry::by_waiting);
+  if (result || result.error() != ErrorCode::timed_out) return result;
+  // A sender that can wait no longer gets the tolerance of send.
+  return handle_->link->send_message(*handle_, message, std::nullopt).map_error([](ErrorCode error) {
+    return error == ErrorCode::would_block ? ErrorCode::timed_out : error;
+  });
 }
 
 CallHandle Session::call(const Message& request, Duration timeout, CallCallback callback) const {

@@ -51,6 +51,37 @@ TEST_F(LateDispatchTest, DeferredConfirmationsDoNotCountAsLateDispatch) {
   })) << sent_count;
 }
 
+// Bug 693. The memory limits alone would take all messages of the loop at once.
+TEST_F(LateDispatchTest, SendWaitLoopQueuesOnlyWhatItsReceiverHandlesSoon) {
+  std::atomic<bool> is_slow = true;
+  std::atomic<std::uint64_t> handled_count = 0;
+  const TestNode receiver(make_config(1), {.on_message = [&](Delivery&) {
+                            if (is_slow) std::this_thread::sleep_for(2ms);
+                            ++handled_count;
+                          }});
+  const TestNode sender(make_config(0));
+  const Session session = establish_session(sender, receiver);
+  constexpr std::uint64_t kMaxMessageCount = 20'000;
+  std::uint64_t sent_count = 1;
+  while (handled_count < 300 && sent_count < kMaxMessageCount)
+    ASSERT_TRUE(session.send_wait(make_message(sent_count++, 16), kTestTimeout));
+  is_slow = false;
+  EXPECT_LT(sent_count, kMaxMessageCount);
+}
+
+TEST_F(LateDispatchTest, SendWaitTimesOutOnlyIfSendIsRefusedToo) {
+  Gate gate;
+  const TestNode receiver(make_config(1), {.on_message = [&](Delivery& delivery) {
+                            if (get_message_index(delivery.message) == 1) gate.wait_for_open();
+                          }});
+  const TestNode sender(make_config(0));
+  const Session session = establish_session(sender, receiver);
+  std::uint64_t sent_count = 1;
+  while (sent_count < 1000 && session.send_wait(make_message(sent_count, 16), {})) ++sent_count;
+  gate.open();
+  EXPECT_EQ(sent_count, 1000);
+}
+
 // Bug 482, which only UndefinedBehaviorSanitizer shows. A session that has never stalled has no such time.
 TEST_F(LateDispatchTest, BacklogIsSampledWithoutABaseRoundTripTime) {
   constexpr std::uint64_t kMessageCount = 64;

@@ -1,5 +1,6 @@
 """The order in which `receive` returns the backlogs of several peers and channels."""
 
+import threading
 import time
 
 import seqlink
@@ -121,3 +122,27 @@ def test_open_session_does_not_skip_an_unreceived_session_of_the_peer(network: N
     session = server.open_session("peer")
     assert not session.is_reset
     assert receive_event(server, seqlink.Delivery).session == session
+
+
+def test_send_loop_queues_only_what_its_receiver_takes_soon(network: Network) -> None:
+    """Bug 693. The memory limits alone would take all messages of the loop at once."""
+    max_count = 20_000
+    server = network.create_messenger("server")
+    session = network.create_messenger("client").open_session("server")
+    is_stopped = threading.Event()
+    sequences: list[int] = []
+
+    def send_messages() -> None:
+        while len(sequences) < max_count and not is_stopped.is_set():
+            sequences.append(session.send(b""))
+
+    thread = threading.Thread(target=send_messages)
+    thread.start()
+    for _ in range(300):
+        receive_event(server, seqlink.Delivery).confirm()
+        time.sleep(0.002)
+    accepted_count = len(sequences)
+    is_stopped.set()
+    while thread.is_alive():
+        server.receive(0.01)
+    assert accepted_count < max_count

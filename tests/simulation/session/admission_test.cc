@@ -1,4 +1,5 @@
 // Which loads admission refuses, and which it must serve. Most scenarios also run without their trigger.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/session/load_cluster.h"
@@ -124,7 +125,14 @@ TEST(AdmissionTest, SendWaitLoopKeepsWaitsShort) {
             kMaxAdmittedP99Ms);
 }
 
-// max_requests_in_progress does not apply to these, so their queue is behind the dispatch.
+// This loop fills the memory limits before any report can arrive, as a burst may.
+TEST(AdmissionKnownIssueTest, LoopOfSendAndOnWritableKeepsWaitsShort) {
+  const std::int64_t p99_ms =
+      measure_plain_messages({.pattern = LoadPattern::handler_message, .concurrency = SIZE_MAX});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+// Bug 778. max_requests_in_progress does not apply to these, so their queue is behind the dispatch.
 TEST(AdmissionTest, PlainMessagesForAWorkerKeepWaitsShort) {
   EXPECT_LE(measure_plain_messages({.pattern = LoadPattern::worker_message, .operations_per_second = 2000}),
             kMaxAdmittedP99Ms);
@@ -275,6 +283,49 @@ TEST(AdmissionTest, WaitingBackfillRefusesNoCallOfItsOwnChannel) {
   EXPECT_EQ(results.refused_count, 0);
   EXPECT_LE(results.get_wait_percentile(99) / 1ms, kMaxAdmittedP99Ms);
   EXPECT_GE(cluster.take_results(1).waits.size(), 1500);
+}
+
+// The queue holds the requests of many sessions, and no later one waits for them.
+TEST(AdmissionTest, HungRequestsOfManySessionsRefuseNoOtherTenant) {
+  constexpr std::size_t kHungSessionCount = 100;
+  LoadOptions options = make_options(1);
+  options.client_names.assign(kHungSessionCount, "client.hung");
+  options.client_names.emplace_back("client.quiet");
+  LoadCluster cluster(1, options);
+  cluster.hang_requests("client.hung", 1s);
+  for (std::size_t index = 1; index <= kHungSessionCount + 1; ++index) {
+    const bool is_quiet = index > kHungSessionCount;
+    cluster.add_source({.process_index = index,
+                        .stream_index = is_quiet ? 0U : 1U,
+                        .pattern = LoadPattern::worker_call,
+                        .operations_per_second = is_quiet ? 20.0 : 2.0});
+  }
+  cluster.run_for(10s);
+  const LoadResults results = cluster.take_results();
+  EXPECT_GT(results.waits.size(), 150);
+  EXPECT_EQ(results.refused_count, 0);
+}
+
+TEST(AdmissionTest, TurnsEndWithTheOverload) {
+  constexpr std::size_t kTenantCount = 300;
+  LoadOptions options = make_options(1);
+  options.worker_time = 2ms;
+  for (std::size_t index = 0; index < kTenantCount; ++index)
+    options.client_names.push_back(fmt::format("client.{}", index));
+  LoadCluster cluster(1, options);
+  const auto count_refusals = [&](double total_rate, Duration duration) {
+    cluster.remove_sources();
+    for (std::size_t index = 1; index <= kTenantCount; ++index) {
+      cluster.add_source({.process_index = index,
+                          .pattern = LoadPattern::worker_call,
+                          .operations_per_second = total_rate / kTenantCount});
+    }
+    cluster.run_for(duration);
+    return cluster.take_results().refused_count;
+  };
+  ASSERT_GT(count_refusals(2000, 3s), 0);
+  count_refusals(400, 3s);
+  EXPECT_EQ(count_refusals(400, 5s), 0);
 }
 
 // Each message takes long, and none waits for another.

@@ -100,7 +100,7 @@ INSTANTIATE_TEST_SUITE_P(Patterns, MeshOverloadTest,
                            return test.param == LoadPattern::echo ? "Echo" : "ClientWrite";
                          });
 
-// The capacity is about 3,500 writes a second.
+// Bug 776. The capacity is about 3,500 writes a second.
 TEST(SuddenOverloadKnownIssueTest, FirstWritesWaitForAtMostOneSecond) {
   LoadCluster cluster(2, {.daemon_count = kDaemonCount, .core_count = 1});
   for (std::size_t index = 0; index < kDaemonCount; ++index) {
@@ -113,7 +113,8 @@ TEST(SuddenOverloadKnownIssueTest, FirstWritesWaitForAtMostOneSecond) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_wait / 1ms, 1000), "p99_wait");
 }
 
-// With so few messages in flight, only the peer's report tells this session from one of a dense overload.
+// Bug 777. With so few messages in flight, only the peer's report tells this session from one of a dense
+// overload.
 TEST(LightSessionTest, PeerThatWaitsForACpuRefusesNothing) {
   LoadCluster cluster(1, {.record_cost = 5us, .handler_cost = 5us});
   cluster.enable_sender_threads(0);
