@@ -107,14 +107,37 @@ void LivenessTracker::write_frames(wire::FrameWriter& writer, TimePoint now) {
 void LivenessTracker::write_keepalive(wire::FrameWriter& writer) {
   // No tick may precede the next message. If that reports the changes, an Idle can follow it.
   connection_.keepalive = connection_.keepalive >= Keepalive::due ? Keepalive::piggybacked : Keepalive::none;
-  const wire::Keepalive keepalive{static_cast<std::uint32_t>(dispatch_stall_ / std::chrono::milliseconds(1)),
-                                  context_.settings.inbox_budget->get_standing_credit(),
-                                  context_.session->received_fragment_count};
-  if (std::exchange(connection_.sent_keepalive, keepalive) == keepalive) {
-    writer.write_frame(wire::Idle{});
-  } else {
+  const wire::Keepalive keepalive = make_keepalive();
+  if (std::exchange(connection_.sent_keepalive, keepalive) != keepalive) {
     writer.write_frame(keepalive);
+  } else if (writer.get_written_bytes().empty()) {
+    writer.write_frame(wire::Idle{});
   }
+}
+
+wire::Keepalive LivenessTracker::make_keepalive() const {
+  return {static_cast<std::uint32_t>(dispatch_stall_ / std::chrono::milliseconds(1)),
+          context_.settings.inbox_budget->get_standing_credit(), context_.session->received_fragment_count};
+}
+
+bool LivenessTracker::try_write_silent_keepalive(wire::FrameWriter& writer) {
+  if (!connection_.sent_keepalive) return false;
+  const ChannelState* unacked_channel = nullptr;
+  for (const ChannelState& channel : std::as_const(context_.session->channels)) {
+    if (!channel.receiver.can_postpone_ack() || channel.sender.has_unwritten_message() ||
+        channel.sender.has_request() || channel.sender.has_credit_return())
+      return false;
+    if (channel.receiver.has_waiting_sender() && std::exchange(unacked_channel, &channel) != nullptr)
+      return false;
+  }
+  if (unacked_channel == nullptr) return make_keepalive() == connection_.sent_keepalive;
+  // A ShortAck implies the fragment count, because it confirms all that has arrived.
+  wire::Keepalive implied_keepalive = *connection_.sent_keepalive;
+  implied_keepalive.fragment_count = context_.session->received_fragment_count;
+  if (!has_final_ack() || make_keepalive() != implied_keepalive) return false;
+  connection_.sent_keepalive = implied_keepalive;
+  context_.use_channel(*context_.session, unacked_channel->index).receiver.write_short_ack(writer);
+  return true;
 }
 
 std::uint8_t LivenessTracker::get_ready_channels() const {

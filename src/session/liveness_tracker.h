@@ -29,6 +29,9 @@ class LivenessTracker {
   // With `keeps_probe`, a peer that was stuck stays stuck.
   void start_session(bool keeps_probe, TimePoint now);
   void set_peer_parameters(Duration timeout, bool peer_allows_idle_client);
+  void set_peer_frame_types(std::uint64_t frame_types) {
+    may_send_short_ack_ = wire::has_frame_type<wire::ShortAck>(frame_types);
+  }
   // The peer's Resume has arrived.
   void start_streaming(TimePoint now);
   void end_connection();
@@ -47,6 +50,7 @@ class LivenessTracker {
     // It has woken the reader, or the last tick has read the socket and found nothing.
     const TimePoint read_time = get_keepalive_read_time();
     connection_.is_arrival_time_known = now < read_time || last_tick_at_ >= read_time;
+    connection_.expected_at = get_silence_start(waiting_since_) + get_keepalive_delay(keepalive_interval_);
     last_heard_at_ = now;
   }
   void record_partial_record() { connection_.has_partial_record = true; }
@@ -59,6 +63,11 @@ class LivenessTracker {
   void handle_keepalive(const wire::Keepalive& keepalive) {
     peer_dispatch_stall_ = std::chrono::milliseconds(keepalive.dispatch_stall_ms);
   }
+  // The peer has sent it up to two ticks before the first read.
+  void handle_short_ack() {
+    if (connection_.is_arrival_time_known) return;
+    last_heard_at_ = std::clamp(connection_.expected_at, last_heard_at_ - tick_interval_, last_heard_at_);
+  }
   void handle_observe(const wire::Observe& observe) {
     connection_.is_observed_by_peer = observe.is_observing != 0;
   }
@@ -70,6 +79,13 @@ class LivenessTracker {
   [[nodiscard]] bool has_output() const {
     return connection_.keepalive >= Keepalive::due || connection_.is_observing != needs_observation_ ||
            connection_.is_ping_pending || connection_.unanswered_ping || peer_probe_.has_unwritten_ping();
+  }
+  // Returns true if a keepalive is due, and the record needs no Ack and no message. One byte then suffices,
+  // which wakes no reader: the ShortAck that this writes, or else the Idle of write_frames, which must
+  // follow.
+  [[nodiscard]] bool try_postpone_acks(wire::FrameWriter& writer) {
+    return connection_.keepalive >= Keepalive::due && may_send_short_ack_ &&
+           try_write_silent_keepalive(writer);
   }
   void write_frames(wire::FrameWriter& writer, TimePoint now);
   void request_ping() { connection_.is_ping_pending = true; }
@@ -153,6 +169,7 @@ class LivenessTracker {
     std::optional<wire::Ping> unanswered_ping;
     std::uint64_t awaited_pong = 0;  // The identifier of the last Ping that was pending, until its answer.
     TimePoint last_written_at;
+    TimePoint expected_at;  // When the last record would have been read first, had it been a keepalive.
     std::optional<wire::Keepalive> sent_keepalive;
     Duration inherited_stall{};  // The part of the transmit stall that is not this connection's fault.
     SendPosition send_position;  // Sampled only while the peer's answer is late.
@@ -203,6 +220,8 @@ class LivenessTracker {
   void count_congestion_refusals();
   // Returns for how long the peer has received none of the message bytes on the active connection.
   [[nodiscard]] Duration update_data_stall(TimePoint now);
+  [[nodiscard]] wire::Keepalive make_keepalive() const;
+  [[nodiscard]] bool try_write_silent_keepalive(wire::FrameWriter& writer);
   void write_keepalive(wire::FrameWriter& writer);
 
   PeerContext& context_;
@@ -211,6 +230,7 @@ class LivenessTracker {
   bool needs_observation_ = false;  // This side requests keepalives while the session is idle.
   bool is_silent_ = false;
   bool checks_writes_ = false;
+  bool may_send_short_ack_ = false;
   bool has_probe_ = false;                    // condition_.unanswered_time is running.
   bool has_first_ping_ = false;               // Since stop_probing.
   std::uint64_t overload_refusal_count_ = 0;  // As of the last tick.

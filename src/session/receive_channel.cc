@@ -255,6 +255,12 @@ void ReceiveChannel::write_ack(wire::FrameWriter& writer) {
   }
 }
 
+void ReceiveChannel::write_short_ack(wire::FrameWriter& writer) {
+  writer.write_frame(
+      wire::ShortAck{account_.get_channel(), static_cast<std::uint8_t>(count_unacked_messages())});
+  short_acked_ = held_.get_delivered();
+}
+
 void ReceiveChannel::write_selective_acks(wire::FrameWriter& writer) {
   while (held_.has_unreported_release() && writer.get_free_size() >= wire::kSelectiveAckBytes) {
     const auto [first, last] = held_.take_released_range();

@@ -76,6 +76,17 @@ class ReceiveChannel {
     return get_credit_factor() * get_grantable_bytes() > account_.get_capacity() / 4;
   }
   void write_ack(wire::FrameWriter& writer);
+  // Whether write_ack can wait for a later record, once a ShortAck has confirmed the delivered messages. The
+  // sender then lacks at most a sixteenth of its credit. Borrowed memory returns only after it is granted.
+  [[nodiscard]] bool can_postpone_ack() const {
+    return get_message_count() == 0 && !partial_ && needed_bytes_ == 0 && !has_selective_ack() &&
+           !account_.is_borrowing() && !is_ack_urgent() &&
+           count_unacked_messages() <= wire::ShortAck::kMaxCount &&
+           get_credit_factor() * get_grantable_bytes() <= account_.get_capacity() / 16;
+  }
+  // The sender may leave it unread, so an AckRequest for these messages still gets an Ack.
+  // Precondition: can_postpone_ack() and has_waiting_sender().
+  void write_short_ack(wire::FrameWriter& writer);
   [[nodiscard]] bool is_selective_ack_urgent() const {
     return held_.has_unreported_release() && held_.get_first_unreported() <= prompt_ack_end_;
   }
@@ -140,7 +151,7 @@ class ReceiveChannel {
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // Whether the sender waits for an ack or for credit.
   [[nodiscard]] bool has_waiting_sender() const {
-    return acked_ < get_received() || partial_ || needed_bytes_ > 0;
+    return count_unacked_messages() > 0 || partial_ || needed_bytes_ > 0;
   }
   // The oldest message that is received and not released, or 0.
   [[nodiscard]] SequenceNumber get_oldest_held() const {
@@ -190,6 +201,9 @@ class ReceiveChannel {
   void cancel_tenant_wait();
   // The whole messages that use memory.
   [[nodiscard]] std::size_t get_message_count() const { return held_.get_count() + entries_.size(); }
+  [[nodiscard]] std::uint64_t count_unacked_messages() const {
+    return get_received().value - std::max(acked_, short_acked_).value;
+  }
   // These three need !entries_.empty().
   [[nodiscard]] bool is_call_next() const { return is_request_tag(entries_[0].message.call_tag); }
   [[nodiscard]] bool has_epoch_wait_expired() const {
@@ -217,6 +231,7 @@ class ReceiveChannel {
   MapEpochWait epoch_wait_;
   HeldMessages held_;
   SequenceNumber acked_;                // The last delivered sequence number that was sent to the peer.
+  SequenceNumber short_acked_;          // The same for ShortAcks, which acked_ omits.
   SequenceNumber prompt_ack_end_;       // The peer's last AckRequest.
   std::size_t granted_bytes_ = 0;       // Granted and not yet used or returned.
   std::uint32_t needed_bytes_ = 0;      // What the sender waits for, or 0.

@@ -114,6 +114,25 @@ void SessionStream::end_connection() {
   is_skipping_early_message_ = false;
 }
 
+inline Result<void> SessionStream::handle_ack(const wire::Ack& ack, TimePoint now) {
+  SendChannel& sender = context_.use_channel(*context_.session, ack.channel).sender;
+  if (ack.delivered > sender.get_confirmed()) context_.session->record_transmit_progress(now);
+  SEQLINK_RETURN_IF_ERROR(sender.handle_ack(ack));
+  flow_.update_sender(sender, now);
+  return {};
+}
+
+// It counts from the peer's previous ack or Resume, which this connection has delivered before it.
+Result<void> SessionStream::handle_short_ack(const wire::ShortAck& ack, TimePoint now) {
+  SessionState& session = *context_.session;
+  SEQLINK_RETURN_IF_ERROR(
+      handle_ack({ack.channel, {session.get_confirmed(ack.channel).value + ack.count}}, now));
+  // No Keepalive reports these fragments, and a later one must not make them count as progress.
+  if (!session.has_data_in_flight()) session.arrived_fragment_count = session.written_fragment_count;
+  liveness_.handle_short_ack();
+  return {};
+}
+
 Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early, TimePoint now) {
   if (const auto* data = wire::get_data(frame)) {
     if (!context_.settings.limits.allows_message(data->channel, data->payload_size, data->metadata_size))
@@ -134,13 +153,7 @@ Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early
     liveness_.get_peer_probe().record_received_message({data->call_tag}, now);
     return {};
   }
-  if (const auto* ack = std::get_if<wire::Ack>(&frame)) {
-    SendChannel& sender = context_.use_channel(*context_.session, ack->channel).sender;
-    if (ack->delivered > sender.get_confirmed()) context_.session->record_transmit_progress(now);
-    SEQLINK_RETURN_IF_ERROR(sender.handle_ack(*ack));
-    flow_.update_sender(sender, now);
-    return {};
-  }
+  if (const auto* ack = std::get_if<wire::Ack>(&frame)) return handle_ack(*ack, now);
   if (const auto* continuation = std::get_if<wire::Continuation>(&frame)) {
     if (is_early && is_skipping_early_message_) return {};
     ++context_.session->received_fragment_count;
@@ -155,6 +168,8 @@ Result<void> SessionStream::handle_control_frame(const wire::Frame& frame, TimeP
     liveness_.handle_keepalive(*keepalive);
     flow_.set_peer_standing_credit(keepalive->standing_credit_bytes);
     record_arrivals(keepalive->fragment_count, now);
+  } else if (const auto* short_ack = std::get_if<wire::ShortAck>(&frame)) {
+    return handle_short_ack(*short_ack, now);
   } else if (const auto* observe = std::get_if<wire::Observe>(&frame)) {
     liveness_.handle_observe(*observe);
   } else if (const auto* ack = std::get_if<wire::SelectiveAck>(&frame)) {
@@ -213,6 +228,10 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
   // invalid.
   if (flow_.get_admission().has_output()) flow_.get_admission().write_frames(writer, now);
   flow_.sample_delays(now);
+  if (liveness_.try_postpone_acks(writer)) {
+    liveness_.write_frames(writer, now);
+    return flow_.get_admission().write_frames(writer, now);
+  }
   channels.visit_changed_channels(Scan::acks, [&](ChannelState& channel) {
     channel.receiver.write_ack(writer);
     channel.sender.write_requests(writer);

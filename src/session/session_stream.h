@@ -51,6 +51,8 @@ class SessionStream {
   void update_replay_budget(TimePoint now);
 
  private:
+  [[nodiscard]] Result<void> handle_ack(const wire::Ack& ack, TimePoint now);
+  [[nodiscard]] Result<void> handle_short_ack(const wire::ShortAck& ack, TimePoint now);
   [[nodiscard]] Result<void> handle_control_frame(const wire::Frame& frame, TimePoint now);
   void record_arrivals(std::uint64_t fragment_count, TimePoint now);
   void start_limit_if_needed(bool follows_outage, TimePoint now);

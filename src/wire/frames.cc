@@ -62,7 +62,13 @@ Result<Frame> decode_frame(Bytes& input) {
   static constexpr auto kDecoders = make_decoders(std::make_index_sequence<std::variant_size_v<Frame>>());
   std::uint8_t type = 0;
   if (!read_field(input, type)) return make_error(ErrorCode::protocol_error, "missing frame type");
-  if (type >= kDecoders.size()) {
+  if (type >= ShortAck::kMarker) [[unlikely]] {
+    static_assert(kChannelCount * ShortAck::kMaxCount == ShortAck::kMarker);
+    const int fields = type - ShortAck::kMarker;
+    return ShortAck{static_cast<Channel>(fields / ShortAck::kMaxCount),
+                    static_cast<std::uint8_t>(fields % ShortAck::kMaxCount + 1)};
+  }
+  if (type >= kDecoders.size() || type == kFrameType<ShortAck>) {
     return make_error(ErrorCode::protocol_error, fmt::format("unknown frame type {}", type));
   }
   return kDecoders[type](input);

@@ -283,11 +283,22 @@ struct QueueReport {
   }
 };
 
-// A frame's type byte is its index here. Those before Resume belong to the handshake.
+// An Ack without credit for the next `count` messages. It is one byte, so that it wakes no reader. Only for a
+// peer that lists its type.
+struct ShortAck {
+  static constexpr std::uint8_t kMarker = 0x80;  // The other bits of the byte hold the fields.
+  static constexpr std::uint8_t kMaxCount = 16;
+
+  Channel channel = 0;
+  std::uint8_t count = 1;
+  void visit_fields(auto&& visit) { visit(channel, count); }
+};
+
+// A frame's type byte is its index here, except for ShortAck. Those before Resume belong to the handshake.
 using Frame = std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
                            Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping,
                            Pong, Close, CallData, SelectiveAck, Observe, DispatchRequest, DispatchReport,
-                           EpochData, QueueReport>;
+                           EpochData, QueueReport, ShortAck>;
 
 template <typename FrameType>
 inline constexpr auto kFrameType = static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index());
@@ -338,6 +349,11 @@ class FrameWriter {
   void write_frame(FrameType frame) {
     write_field(kFrameType<FrameType>);
     frame.visit_fields([&](const auto&... fields) { (write_field(fields), ...); });
+  }
+
+  void write_frame(ShortAck ack) {
+    write_field(
+        static_cast<std::uint8_t>(ShortAck::kMarker | (ack.channel * ShortAck::kMaxCount + ack.count - 1)));
   }
 
   // Writes `frame`, whose last field is an empty fragment, with a range of `source` as that fragment.

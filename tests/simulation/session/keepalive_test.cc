@@ -82,6 +82,83 @@ TEST_F(KeepaliveTest, SessionWithAMessageEvery5SecondsNeedsOnlyTheAcks) {
   EXPECT_EQ(get_record_count() - first_record_count, 2 * kMessageCount);
 }
 
+// The first daemon answers the second one's request, and is then owed a lazy ack.
+class LazyAckTest : public KeepaliveTest {
+ protected:
+  void SetUp() override {
+    connect_daemons({.limit_bytes = MessengerConfig().inbox_limit_bytes});
+    requester = &simulation->get_process(1).get_link("daemon.0");
+  }
+  void exchange_messages(int reply_count = 1, std::size_t reply_bytes = 100) const {
+    requester->owner.application.send_message(*requester, 0, 100);
+    simulation->run_for(20ms);
+    for (int index = 0; index < reply_count; ++index)
+      link->owner.application.send_message(*link, 0, reply_bytes);
+  }
+  // Returns once the ack is in the socket of `link`, or false if it has been read.
+  [[nodiscard]] bool run_until_ack_is_unread() const {
+    while (get_status().queued_messages > 0) {
+      simulation->run_for(10ms);
+      if (link->silent_record && link->silent_record->second >= std::byte{wire::ShortAck::kMarker})
+        return true;
+    }
+    return false;
+  }
+
+  Link* requester = nullptr;
+};
+
+TEST_F(LazyAckTest, SparseExchangesWakeEachSideOnlyForTheMessage) {
+  constexpr std::size_t kExchangeCount = 40;
+  const std::size_t first_wakeup_count = link->wakeup_count + requester->wakeup_count;
+  const std::uint64_t first_ping_count = simulation->get_statistics().pings;
+  for (std::size_t index = 0; index < kExchangeCount; ++index) {
+    exchange_messages();
+    simulation->run_for(1980ms);
+    EXPECT_EQ(get_status().queued_messages, 0U) << "exchange " << index;
+    simulation->run_for(index * 330ms);
+  }
+  // A tick can send the request's ack before the reply does.
+  EXPECT_LE(link->wakeup_count + requester->wakeup_count - first_wakeup_count, kExchangeCount * 9 / 4);
+  EXPECT_EQ(simulation->get_statistics().pings, first_ping_count);
+}
+
+TEST_F(LazyAckTest, RequestedConfirmationDoesNotWaitForTheReadOfAShortAck) {
+  exchange_messages();
+  ASSERT_TRUE(run_until_ack_is_unread());
+  link->update_peer([&](Peer&) { Peer::request_confirmation(*link->current_session); });
+  simulation->run_for(10ms);
+  EXPECT_EQ(get_status().queued_messages, 0U);
+}
+
+TEST_F(LazyAckTest, ShortAckConfirmsNoMessageThatHasCrossedIt) {
+  exchange_messages(3);
+  ASSERT_TRUE(run_until_ack_is_unread());
+  requester->owner.application.pause_delivery(*requester, 1h);
+  link->owner.application.send_message(*link, 0, 100);
+  simulation->run_for(5s);
+  EXPECT_EQ(get_status().queued_messages, 1U);
+}
+
+TEST_F(LazyAckTest, ManyMessagesOrMuchCreditNeedAFullAck) {
+  for (const auto& [reply_count, reply_bytes] : {std::pair(17, 10), std::pair(1, 20'000)}) {
+    const std::uint64_t credit_bytes = get_status().send_credit_bytes;
+    exchange_messages(reply_count, reply_bytes);
+    EXPECT_FALSE(run_until_ack_is_unread());
+    EXPECT_GE(get_status().send_credit_bytes, credit_bytes);
+  }
+}
+
+TEST_F(LazyAckTest, ShortAckIsDatedNoLaterThanAnIdle) {
+  for (Duration idle_time = 3s; idle_time < 4s; idle_time += 70ms) {
+    simulation->run_for(idle_time);
+    exchange_messages();
+    ASSERT_TRUE(run_until_ack_is_unread());
+    simulation->run_for(1s);
+    EXPECT_THAT(get_status().silence, testing::AllOf(testing::Gt(700ms), testing::Le(1010ms)));
+  }
+}
+
 TEST_F(KeepaliveTest, ObservationSetsTheIntervalAndOutlastsAReconnect) {
   connect_daemons();
   set_observed(true);

@@ -51,7 +51,8 @@ std::string format_frames(wire::Bytes frames) {
                                                                                             "DispatchRequest",
                                                                                             "DispatchReport",
                                                                                             "EpochData",
-                                                                                            "QueueReport"};
+                                                                                            "QueueReport",
+                                                                                            "ShortAck"};
   std::string text;
   while (!frames.empty()) {
     wire::Frame frame = wire::decode_frame(frames).value();

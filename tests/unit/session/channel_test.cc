@@ -77,6 +77,31 @@ class AlignedChannelTest : public ChannelTest {
   AlignedChannelTest() : ChannelTest(kAlignmentBytes) {}
 };
 
+TEST(ShortAckTest, EveryChannelAndCountFitsInOneByte) {
+  for (Channel channel = 0; channel < kChannelCount; ++channel) {
+    for (std::uint8_t count = 1; count <= wire::ShortAck::kMaxCount; ++count) {
+      std::array<std::byte, wire::kIdleFrameBytes> buffer{};
+      wire::FrameWriter(buffer).write_frame(wire::ShortAck{channel, count});
+      wire::Bytes bytes = buffer;
+      const auto ack = std::get<wire::ShortAck>(wire::decode_frame(bytes).value());
+      EXPECT_EQ(std::pair(ack.channel, ack.count), std::pair(channel, count));
+    }
+  }
+}
+
+TEST(ShortAckTest, CoversAtMost16DeliveredMessages) {
+  flow::MemoryBudget budget{1024 * flow::kMiB, flow::kMiB, {}, flow::BudgetKind::inbox};
+  ReceiveChannel receiver{budget, 0};
+  std::ignore = receiver.take_position();
+  Message message;
+  for (std::uint64_t count = 1; count <= wire::ShortAck::kMaxCount + 1; ++count) {
+    ASSERT_TRUE(receiver.handle_data({.sequence = {count}}));
+    EXPECT_FALSE(receiver.can_postpone_ack()) << count;
+    receiver.release_message(receiver.take_message(message));
+    EXPECT_EQ(receiver.can_postpone_ack(), count <= wire::ShortAck::kMaxCount) << count;
+  }
+}
+
 TEST_F(SendChannelTest, MessageAboveTheCreditIsRequestedOnceAndUnusedCreditIsReturned) {
   queue_message(std::string(100'000, 'p'));
   EXPECT_FALSE(sender.has_credited_message());

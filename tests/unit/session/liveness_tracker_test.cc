@@ -119,6 +119,18 @@ TEST_F(LivenessTrackerTest, ReadsStartOneTickEarlyOnlyIfTheLastArrivalTimeIsUnkn
   for (const int expected_read_count : {1, 2, 1, 2}) EXPECT_EQ(receive_keepalive(), expected_read_count);
 }
 
+TEST_F(LivenessTrackerTest, PeerOfRelease050GetsEveryAck) {
+  std::array<std::byte, 256> buffer{};
+  wire::FrameWriter writer(buffer);
+  tracker.update_keepalive(now += 2s);
+  tracker.write_frames(writer, now);
+  tracker.update_keepalive(now += 2s);
+  tracker.set_peer_frame_types((std::uint64_t{2} << wire::kFrameType<wire::EpochData>)-1);
+  EXPECT_FALSE(tracker.try_postpone_acks(writer));
+  tracker.set_peer_frame_types(wire::Parameters().frame_types);
+  EXPECT_TRUE(tracker.try_postpone_acks(writer));
+}
+
 TEST_F(LivenessTrackerTest, SilenceLeadsToAPingThenToADialAndThenToAClose) {
   for (Duration silence = 250ms; silence <= 6s; silence += 250ms) {
     SCOPED_TRACE(silence / 1ms);
