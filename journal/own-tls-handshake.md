@@ -79,7 +79,7 @@ A resumption gains from the HMAC. The benchmark's "tls early data" now uses Open
 That is 1.7 to 1.9 ms less for each session in the two undisturbed pairs. A restart was not measured by itself.
 
 **A process's start.** OpenSSL's initialization and two contexts took 7.3 ms, and now take 5.4 (medians of five). Most of that gain comes from decoding the private key in the library's own context.
-The rest of the cost is mostly OpenSSL's three name maps. Sharing one context between a daemon's two messengers would save another 0.6 ms, and was not built.
+A third of the remaining instructions fill OpenSSL's name maps. Sharing one context between a daemon's two messengers would save another 0.6 ms, and was not built.
 
 ## What remains
 
