@@ -70,6 +70,7 @@ std::optional<SessionStatus> PeerLink::get_status(const SessionHandle* session,
 
 std::optional<SessionStatus> PeerLink::sample_status(bool include_round_trip_time) {
   const PeerLock lock(mutex_);
+  is_status_sampled_.store(true, std::memory_order_relaxed);
   update_idle_input_time();
   // The next sample must not keep the kernel's values.
   if (include_round_trip_time) idle_input_time_.store(kNotIdle, std::memory_order_relaxed);

@@ -115,8 +115,13 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
     prefetch_object(&runtime_);
     prefetch_object(&idle_input_time_);
   }
+  // Whether sample_status has run since take_response_sample. Otherwise the session has been idle.
+  [[nodiscard]] bool may_have_response_sample() const {
+    return is_status_sampled_.load(std::memory_order_relaxed);
+  }
   [[nodiscard]] session::ResponseSample take_response_sample() {
     const PeerLock lock(mutex_);
+    is_status_sampled_.store(false, std::memory_order_relaxed);
     return peer_.take_response_sample();
   }
   [[nodiscard]] std::vector<std::string> get_peer_key_fingerprints(const SessionHandle& session) const {
@@ -149,6 +154,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   }
   // A stale address only wastes the prefetch.
   void prefetch_session() const { prefetch_object(latest_session_.load(std::memory_order_relaxed)); }
+  void prefetch_connection() const { prefetch_object(latest_connection_.load(std::memory_order_relaxed)); }
   [[nodiscard]] Runtime& get_runtime() const { return *runtime_; }
   [[nodiscard]] Shard& get_shard() const { return shard_; }
 
@@ -252,8 +258,10 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   const std::shared_ptr<Runtime> runtime_;
   Shard& shard_;
   std::atomic<const session::SessionState*> latest_session_ = nullptr;  // It may have been destroyed.
+  std::atomic<const LinkConnection*> latest_connection_ = nullptr;      // Likewise.
   std::atomic<TimePoint> idle_input_time_ = kNotIdle;  // Changes only under mutex_. See get_idle_silence.
-  std::atomic<bool> is_blocklisted_ = false;           // Permanent: a client has one link for each session.
+  std::atomic<bool> is_status_sampled_ = false;
+  std::atomic<bool> is_blocklisted_ = false;  // Permanent: a client has one link for each session.
 
   // A submission changes only these two, so they have cache lines of their own.
   alignas(64) bool is_transmit_queued_ ABSL_GUARDED_BY(mutex_) = false;  // In the queue of shard_.

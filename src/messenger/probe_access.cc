@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "messenger/runtime.h"
-#include "messenger/visit_links.h"
 
 namespace seqlink::detail {
 
@@ -25,11 +24,11 @@ std::optional<SessionStatus> ProbeAccess::find_session(const Messenger& messenge
 
 std::vector<session::PeerResponseSample> ProbeAccess::take_response_samples(Messenger& messenger) {
   std::vector<session::PeerResponseSample> samples;
-  visit_links(*messenger.runtime_->get_links(), [&](PeerLink& link) {
-    if (get_certificate_name(link.get_name()) != link.get_name()) return;
-    const session::ResponseSample sample = link.take_response_sample();
-    if (sample.has_time() || sample.has_answered_peer) samples.push_back({sample, link.get_name()});
-  });
+  for (const auto links = messenger.runtime_->get_links(); const auto& link : *links) {
+    if (!link->may_have_response_sample()) continue;
+    const session::ResponseSample sample = link->take_response_sample();
+    if (sample.has_time() || sample.has_answered_peer) samples.push_back({sample, link->get_name()});
+  }
   return samples;
 }
 

@@ -21,7 +21,9 @@ class ProbeAccess {
   // With the values that the kernel measures.
   [[nodiscard]] static std::optional<SessionStatus> find_session(const Messenger& messenger,
                                                                  const std::string& peer_name);
-  // Of the sessions with servers that have had requests since the last call.
+  // Of the sessions with servers that have had requests since the last call. It skips those that the
+  // SessionSampler has kept since then, so call it right after update_sessions, while the others are in the
+  // cache.
   [[nodiscard]] static std::vector<session::PeerResponseSample> take_response_samples(Messenger& messenger);
 };
 

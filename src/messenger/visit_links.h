@@ -13,7 +13,10 @@ void visit_links(const std::vector<std::shared_ptr<PeerLink>>& links, Function f
   constexpr std::size_t kPrefetchDistance = 2;
   for (std::size_t index = 0; index < links.size(); ++index) {
     if (index + kPrefetchDistance < links.size()) prefetch_object(links[index + kPrefetchDistance].get());
-    if (index + 1 < links.size()) links[index + 1]->prefetch_session();
+    if (index + 1 < links.size()) {
+      links[index + 1]->prefetch_session();
+      links[index + 1]->prefetch_connection();
+    }
     function(*links[index]);
   }
 }

@@ -41,7 +41,8 @@ constexpr std::size_t kMaxWorkerCount = 3;
 // Tasks without a deadline would otherwise accumulate for as long as the thread sleeps.
 constexpr std::size_t kMaxDelayedTaskCount = 1024;
 
-// The wall clock can jump past the expiry of a certificate.
+// The wall clock can jump past the expiry of a certificate. The wait ends at a multiple of this, so that an
+// address probe does not move the timer.
 constexpr Duration kMaxWait = std::chrono::seconds(60);
 constexpr Duration kThreadIdleTimeout = std::chrono::seconds(2);
 // The thread runs for this long before an association expires, because a handler can delay resume_thread.
@@ -247,7 +248,8 @@ void Connector::run_loop() {
         std::min({close_deadline, send_queue_notices(now), run_tls_steps(), send_deferred_answers(now),
                   expire_attempts(dials_, now), expire_attempts(accepts_, now),
                   expire_attempts(admitted_accepts_, now), update_accepting(now),
-                  now + std::min(kMaxWait, authenticator_->expire_associations(get_wall_time()))});
+                  now + std::min(kMaxWait - now.time_since_epoch() % kMaxWait,
+                                 authenticator_->expire_associations(get_wall_time()))});
     for (const DialClass dial_class : kDialClasses) deadline = std::min(deadline, get_next_start(dial_class));
     if (may_suspend_thread_) {
       const bool has_work = !tasks.empty() || !is_idle();

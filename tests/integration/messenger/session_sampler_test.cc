@@ -24,7 +24,11 @@ class SessionSamplerTest : public MessengerTest {
     return wait_until([this] { return is_status_kept(); });
   }
 
-  RelayedPair pair{make_short_timeout_config(0), make_short_timeout_config(2)};
+  RelayedPair pair{
+      make_short_timeout_config(0), make_short_timeout_config(2), {.on_message = [](Delivery& delivery) {
+        if (!delivery.is_call()) return;
+        EXPECT_TRUE(delivery.reply(make_message(0, 16, 1)));
+      }}};
   Session session = establish_session(pair.open_first_session());
 
  private:
@@ -45,6 +49,20 @@ TEST_F(SessionSamplerTest, ExchangeBetweenTwoSamplesIsCounted) {
   ASSERT_TRUE(wait_until_idle());
   establish_session(pair.open_second_session());
   EXPECT_EQ(sample_sessions().front().messages_delivered, 1U);
+}
+
+TEST_F(SessionSamplerTest, ReplyOfAnIdleSessionReachesTheNextResponseSamples) {
+  const auto take_samples = [&] {
+    sample_sessions();
+    return detail::ProbeAccess::take_response_samples(*pair.first.operator->());
+  };
+  ASSERT_TRUE(wait_until_idle());
+  std::ignore = take_samples();
+  EXPECT_THAT(take_samples(), testing::IsEmpty());
+  ASSERT_TRUE(pair.open_second_session().call(make_message(0), kTestTimeout, [](CallResult&) {}));
+  ASSERT_TRUE(pair.first.wait_for_deliveries(1));
+  ASSERT_TRUE(wait_until_idle());
+  EXPECT_THAT(take_samples(), testing::SizeIs(1));
 }
 
 TEST_F(SessionSamplerTest, ReconnectBetweenTwoSamplesIsCounted) {
