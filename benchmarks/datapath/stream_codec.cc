@@ -16,7 +16,7 @@ const IMB_MGR& get_cipher_functions() {
 
 // Moves bytes from `input` to `object`, of which `offset` bytes are filled. Returns true once it is complete.
 template <typename T>
-bool fill_object(T& object, std::size_t& offset, Bytes& input) {
+bool fill_object(T& object, std::size_t& offset, std::span<std::byte>& input) {
   const std::size_t count = std::min(sizeof(T) - offset, input.size());
   std::memcpy(reinterpret_cast<std::byte*>(&object) + offset, input.data(), count);
   input = input.subspan(count);
@@ -33,6 +33,23 @@ void append_object(const T& object, ByteBuffer& output) {
 
 StreamCipher::StreamCipher(Mode mode) : mode_(mode) {
   get_cipher_functions().gcm128_pre("0123456789abcdef", &key_);
+}
+
+AuthenticationTag StreamCipher::transform_message(const MessagePrefix& prefix, Bytes input,
+                                                  std::byte* output) {
+  AuthenticationTag tag{};
+  if (mode_ == Mode::copy) {
+    if (output != input.data()) std::copy(input.begin(), input.end(), output);
+    return tag;
+  }
+  const IMB_MGR& functions = get_cipher_functions();
+  const auto transform = mode_ == Mode::encrypt ? functions.gcm128_enc : functions.gcm128_dec;
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(&prefix);  // The nonce and the associated data.
+  gcm_context_data context;
+  transform(&key_, &context, reinterpret_cast<std::uint8_t*>(output),
+            reinterpret_cast<const std::uint8_t*>(input.data()), input.size(), bytes, bytes, sizeof(prefix),
+            tag.data(), tag.size());
+  return tag;
 }
 
 void StreamCipher::begin_message(const MessagePrefix& prefix) {
@@ -66,6 +83,10 @@ bool StreamEncoder::encode_part(const Header& header, Bytes payload, std::size_t
   if (offset_ == 0) {
     const MessagePrefix prefix{header, payload.size()};
     append_object(prefix, output);
+    if (payload.size() <= max_bytes) {
+      append_object(cipher_.transform_message(prefix, payload, output.extend_by(payload.size())), output);
+      return true;
+    }
     cipher_.begin_message(prefix);
   }
   const std::size_t count = std::min(max_bytes, payload.size() - offset_);
@@ -77,7 +98,20 @@ bool StreamEncoder::encode_part(const Header& header, Bytes payload, std::size_t
   return true;
 }
 
-const Header* StreamDecoder::decode_part(Bytes& input, ByteBuffer& payload) {
+const Header* StreamDecoder::decode_in_place(std::span<std::byte>& input, Bytes& payload) {
+  constexpr std::size_t kOverheadBytes = sizeof(prefix_) + sizeof(tag_);
+  if (prefix_offset_ > 0 || input.size() < kOverheadBytes) return nullptr;
+  std::memcpy(&prefix_, input.data(), sizeof(prefix_));
+  if (input.size() - kOverheadBytes < prefix_.payload_size) return nullptr;
+  const std::span<std::byte> body = input.subspan(sizeof(prefix_), prefix_.payload_size);
+  std::memcpy(&tag_, body.data() + body.size(), sizeof(tag_));
+  SEQLINK_ASSERT(cipher_.transform_message(prefix_, body, body.data()) == tag_);
+  payload = body;
+  input = input.subspan(kOverheadBytes + body.size());
+  return &prefix_.header;
+}
+
+const Header* StreamDecoder::decode_part(std::span<std::byte>& input, ByteBuffer& payload) {
   if (prefix_offset_ < sizeof(prefix_)) {
     if (!fill_object(prefix_, prefix_offset_, input)) return nullptr;
     cipher_.begin_message(prefix_);

@@ -1,5 +1,6 @@
 // The byte stream of the bare TCP back end. A message is a prefix, the payload and an AES-128-GCM tag. The
-// cipher works incrementally and out of place, so no payload byte is copied outside it. Not thread-safe.
+// cipher takes one call for a whole message, which it decrypts in place. On the parts of a larger one, it
+// works incrementally and out of place. So no payload byte is copied outside it. Not thread-safe.
 #pragma once
 
 #include <intel-ipsec-mb.h>
@@ -23,6 +24,10 @@ class StreamCipher {
   enum class Mode { copy, encrypt, decrypt };
 
   explicit StreamCipher(Mode mode);
+
+  // `output` is input.data(), or has no overlap with `input`.
+  [[nodiscard]] AuthenticationTag transform_message(const MessagePrefix& prefix, Bytes input,
+                                                    std::byte* output);
 
   void begin_message(const MessagePrefix& prefix);
   void transform_bytes(Bytes input, std::byte* output);
@@ -87,9 +92,12 @@ class StreamDecoder {
   explicit StreamDecoder(bool is_encrypted)
       : cipher_(is_encrypted ? StreamCipher::Mode::decrypt : StreamCipher::Mode::copy) {}
 
+  // If `input` begins with a whole message, consumes it, and sets `payload` to its bytes within `input`.
+  // Returns its header, and otherwise null.
+  [[nodiscard]] const Header* decode_in_place(std::span<std::byte>& input, Bytes& payload);
   // Consumes `input` up to the end of a message, and appends that message's bytes to `payload`. Returns its
   // header once it is complete, and otherwise null.
-  [[nodiscard]] const Header* decode_part(Bytes& input, ByteBuffer& payload);
+  [[nodiscard]] const Header* decode_part(std::span<std::byte>& input, ByteBuffer& payload);
 
  private:
   StreamCipher cipher_;

@@ -35,12 +35,14 @@ struct Row {
 
 std::vector<Row> list_rows() {
   const Reference tcp{"Bare TCP", "--backend tcp"};
+  // It polls between its sends as seqlink does, so both make about as many system calls.
+  const Reference batching_tcp{"Bare TCP, batching", "--backend tcp --flush-count 8"};
   const std::string bulk = "--bytes 4194304 --window 8 --warmup-ms 500";
   std::vector<Row> rows{
-      {"Replicated 4 KiB writes, 1 core", kRate, "--pattern replicate", {tcp}},
-      {"Replicated 4 KiB writes, 4 cores", kRate, "--pattern replicate --threads 4", {tcp}},
-      {"Plain 4 KiB writes, 1 core", kRate, "", {tcp}},
-      {"Plain 4 KiB writes, 4 cores", kRate, "--threads 4", {tcp}},
+      {"Replicated 4 KiB writes, 1 core", kRate, "--pattern replicate", {tcp, batching_tcp}},
+      {"Replicated 4 KiB writes, 4 cores", kRate, "--pattern replicate --threads 4", {tcp, batching_tcp}},
+      {"Plain 4 KiB writes, 1 core", kRate, "", {tcp, batching_tcp}},
+      {"Plain 4 KiB writes, 4 cores", kRate, "--threads 4", {tcp, batching_tcp}},
   };
   for (const Row& row : std::vector(rows)) {
     rows.push_back({row.title + ", unencrypted",

@@ -130,7 +130,11 @@ class TcpLoop final : public WriteProtocol {
     Connection& connection = connections_[index];
     const ssize_t size = ::recv(connection.socket.get(), input_.get(), kBytesPerSystemCall, 0);
     SEQLINK_ASSERT(size > 0, "size {} errno {}", size, errno);
-    for (Bytes input(input_.get(), size); !input.empty();) {
+    for (std::span<std::byte> input(input_.get(), size); !input.empty();) {
+      if (const Header* header = connection.decoder.decode_in_place(input, received_payload_)) {
+        handle_payload(index, *header, received_payload_);
+        continue;
+      }
       const Header* header =
           connection.decoder.decode_part(input, payload_pool_.acquire_buffer(connection.payload));
       if (header == nullptr) return;
