@@ -28,23 +28,25 @@ struct QueueEntry {
 class ReceiveQueues {
  public:
   class Member;
+  // Which releases read the clock, and so reach the QueueMeter.
+  enum class Timing : std::uint8_t { always, unless_frequent, during_backlog };
 
   explicit ReceiveQueues(Duration target_delay);
 
   // The entry has `count` messages, because some have arrived, or have been discarded.
   void update_entry(Channel channel, QueueEntry& entry, std::uint64_t count, TimePoint now);
-  // `tenant` may be null. `get_time` returns the current time. With `is_reported`, get_state will include
-  // this release. Precondition: entry.count > 0.
+  // `tenant` may be null. `get_time` returns the current time. Precondition: entry.count > 0.
   template <typename GetTime>
-  void record_release(Channel channel, QueueEntry& entry, Tenant* tenant, bool is_reported,
-                      GetTime get_time) {
+  void record_release(Channel channel, QueueEntry& entry, Tenant* tenant, Timing timing, GetTime get_time) {
     Counters& counters = counters_[channel];
     if (entry.ticket > counters.passed_ticket.load(std::memory_order_relaxed))
       counters.passed_ticket.store(entry.ticket, std::memory_order_relaxed);
     entry.ticket = 0;
     if (--entry.count == 0) counters.session_count.fetch_sub(1, std::memory_order_relaxed);
     const std::uint64_t count = counters.released_count.fetch_add(1, std::memory_order_relaxed) + 1;
-    if (is_reported || count >= counters.next_timed_count.load(std::memory_order_relaxed))
+    if (timing == Timing::always ||
+        (count >= counters.next_timed_count.load(std::memory_order_relaxed) &&
+         (timing == Timing::unless_frequent || counters.has_backlog(count))))
       record_timed_release(channel, entry, tenant, get_time());
     entry.head_since = counters.released_at.load(std::memory_order_relaxed);
   }
@@ -72,6 +74,12 @@ class ReceiveQueues {
     std::atomic<bool> is_limiting = false;
 
     [[nodiscard]] QueueMeter::Counts load_counts() const;
+    [[nodiscard]] bool has_backlog(std::uint64_t released) const {
+      constexpr std::uint64_t kMinBacklogCount = 8;
+      return is_limiting.load(std::memory_order_relaxed) ||
+             arrived_count.load(std::memory_order_relaxed) >=
+                 released + discarded_count.load(std::memory_order_relaxed) + kMinBacklogCount;
+    }
   };
 
   struct ChannelQueue {

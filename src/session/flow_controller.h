@@ -102,7 +102,7 @@ class FlowController {
     receiver.release_message(sequence, released_by);
     if (session.reset_reason) return;
     update_receiver(receiver);
-    get_queue_reporter().record_release(state);
+    get_queue_reporter().record_release(state, released_by);
   }
 
   // Both directions. These need a session.

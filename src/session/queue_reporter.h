@@ -34,13 +34,16 @@ class QueueReporter {
     held_channels_ |= static_cast<std::uint8_t>(1U << channel);
     if (owes_report_ && !member_) update_flags(context_.host.get_time());
   }
-  void record_release(ChannelState& channel) {
+  void record_release(ChannelState& channel, ReleasedBy released_by) {
     if (channel.receiver.get_held_count() == 0)
       held_channels_ &= static_cast<std::uint8_t>(~(1U << channel.index));
     if (channel.queue_entry.count == 0) return;
-    const bool is_reported = owes_report_ && is_report_complete(channel);
-    queues_->record_release(channel.index, channel.queue_entry, context_.session->channels.get_tenant(),
-                            is_reported, [this] { return context_.host.get_time(); });
+    // A worker's release measures its service time.
+    using Timing = flow::ReceiveQueues::Timing;
+    Timing timing = released_by == ReleasedBy::worker ? Timing::unless_frequent : Timing::during_backlog;
+    if (owes_report_) timing = is_report_complete(channel) ? Timing::always : Timing::unless_frequent;
+    queues_->record_release(channel.index, channel.queue_entry, context_.session->channels.get_tenant(), timing,
+                            [this] { return context_.host.get_time(); });
     if (owes_report_) update_flags(queues_->get_release_time(channel.index));
   }
   // A reply, a forward or a message of a handler is sent on `channel`. It may answer any message that is
