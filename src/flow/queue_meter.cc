@@ -28,8 +28,8 @@ constexpr Duration kStallLifetime = 4s;
 // These two are in target delays.
 constexpr int kMinStallTargetCount = 3;
 constexpr int kLimitedTargetCount = 3;  // The wait of a session that uses its whole backlog limit.
-// From this limit on, a session has enough messages for its own window.
-constexpr std::int64_t kMaxBacklogLimit = 32;
+// From this limit on, a session exceeds its guaranteed share, so its own window applies.
+constexpr std::int64_t kMaxBacklogLimit = 128;
 // Fewer sessions add a bounded wait with one message each, and turns would refuse a light one for nothing.
 constexpr std::uint64_t kMinTurnSessionCount = 16;
 // The mean head wait lags behind a queue that grows by this factor faster than it is served.
@@ -39,10 +39,6 @@ constexpr Duration kOverloadTimeout = 2s;
 constexpr Duration kTurnInterval = 20ms;
 // Without a release for this long, the application may need more messages.
 constexpr Duration kStallTimeout = 1s;
-
-double get_growth_threshold(std::uint64_t count) {
-  return kGrowthFactor * static_cast<double>(count) + kCountMargin;
-}
 
 }  // namespace
 
@@ -77,64 +73,71 @@ void QueueMeter::record_service_time(Duration time) {
 void QueueMeter::update_drain(const Counts& counts, Duration gap, TimePoint now) {
   const auto release_count =
       static_cast<double>(counts.released_count - std::exchange(released_count_, counts.released_count));
-  const double threshold = get_growth_threshold(counts.queued_count + kCountMargin);
-  min_queued_count_ = std::min(min_queued_count_, counts.queued_count);
+  bool is_stall = false;
   if (gap >= target_delay_ / 2 && counts.queued_count >= kCountMargin) {
-    const bool is_stall =
-        gap >= kMinStallTargetCount * target_delay_ &&
-        (gap >= kStallGapFactor * stall_duration_ || now - stall_ended_at_ >= kStallLifetime);
-    if (is_stall) drain_ceiling_ = threshold;
+    is_stall = gap >= kMinStallTargetCount * target_delay_ &&
+               (gap >= kStallGapFactor * stall_duration_ || now - stall_ended_at_ >= kStallLifetime);
     if (is_stall || 2 * gap >= stall_duration_) {
       stall_duration_ = std::min(gap, kStallLifetime);
       stall_ended_at_ = now;
     }
   }
-  if (drain_ceiling_ == 0) return;
-  // A process that has been paused needs a few rounds to read its backlog.
-  if (now - stall_ended_at_ < target_delay_ / 2) {
-    drain_ceiling_ = threshold;
-    min_queued_count_ = counts.queued_count;
-  }
-  drain_ceiling_ = std::min(drain_ceiling_ - kMinDrainRatio * release_count, threshold);
-  if (counts.queued_count == 0 || static_cast<double>(counts.queued_count) > drain_ceiling_)
-    drain_ceiling_ = 0;
+  // A burst takes a while to arrive, and so does the backlog of a process that has been paused.
+  if (is_stall || (get_wait(counts.queued_count) <= target_delay_ && now >= overloaded_until_))
+    backlog_started_at_ = now;
+  const double threshold = kGrowthFactor * static_cast<double>(counts.queued_count) + 2 * kCountMargin;
+  drain_ceiling_ = now - backlog_started_at_ < target_delay_
+                       ? threshold
+                       : std::min(drain_ceiling_ - kMinDrainRatio * release_count, threshold);
+  if (static_cast<double>(counts.queued_count) > drain_ceiling_) drain_ceiling_ = 0;
 }
 
 bool QueueMeter::finish_interval(const Counts& counts, TimePoint now) {
   queue_wait_ = get_state(now).queue_wait;
-  const Interval interval = std::exchange(interval_, {now, counts.released_count, counts.queued_count});
+  const Interval interval = std::exchange(interval_, {now, counts.released_count});
   const auto release_count = static_cast<double>(counts.released_count - interval.initial_released_count);
   const Duration busy_time =
       std::max<Duration>(now - interval.started_at - interval.idle_time - interval.max_gap, 1us);
-  // A limit can leave the application idle, which says nothing about its capacity.
   const bool was_overloaded = now < overloaded_until_;
   const Duration previous_wait = get_wait(counts.queued_count);
+  // A limit can leave the application idle, which says nothing about its capacity.
   releases_per_second_ = std::max((release_count - 1) / Seconds(busy_time).count(),
                                   was_overloaded ? releases_per_second_ * 0.9 : 0);
   queue_wait_ = std::max(queue_wait_, get_wait(interval.max_unpassed_count));
-
-  // The time in which each session with a queued message has one released.
-  const Duration head_wait = interval.total_head_wait / interval.head_wait_count;
-  const Duration round_time =
-      std::min(get_wait(std::min(counts.session_count, counts.unpassed_count)) - service_time_,
-               kHeadWaitFactor * (head_wait - std::max(service_time_, get_wait(1))));
-  const bool is_growing = drain_ceiling_ == 0 && counts.queued_count > interval.initial_queued_count &&
-                          static_cast<double>(counts.queued_count) > get_growth_threshold(min_queued_count_);
-  // One rate is noisy.
-  const Duration wait = std::min(previous_wait, get_wait(counts.queued_count));
-  const bool is_overloaded = was_overloaded || (is_growing && wait - kServiceTimeFactor * service_time_ >
-                                                                  kToleratedTargetCount * target_delay_);
   backlog_limit_.reset();
-  if (!is_overloaded || round_time * kMaxBacklogLimit <= kLimitedTargetCount * target_delay_) return false;
-  if (!was_overloaded || round_time >= target_delay_ / 4) overloaded_until_ = now + kOverloadTimeout;
-  backlog_limit_ = std::max<std::int64_t>(1, kLimitedTargetCount * target_delay_ / round_time);
+  are_turns_needless_ = true;
+  const Duration wait = std::min(previous_wait, get_wait(counts.queued_count));  // One rate is noisy.
+  if (!was_overloaded && (drain_ceiling_ > 0 ||
+                          wait - kServiceTimeFactor * service_time_ <= kToleratedTargetCount * target_delay_))
+    return false;
+
+  // The time in which each session with a queued message has one released, and the part of it that is a wait.
+  const Duration round_time =
+      get_wait(std::max<std::uint64_t>(1, std::min(counts.session_count, counts.unpassed_count)));
+  const Duration head_wait = interval.total_head_wait / interval.head_wait_count;
+  const Duration round_wait = std::min(round_time - service_time_,
+                                       kHeadWaitFactor * (head_wait - std::max(service_time_, get_wait(1))));
+  const bool has_queue =
+      round_wait >= target_delay_ / 4 ||
+      get_wait(std::min(counts.queued_count, counts.unpassed_count)) - service_time_ >= target_delay_;
+  if (!was_overloaded && !has_queue) return false;
+  // The queued sessions are those of a few tenants, and delay no other.
+  are_turns_needless_ =
+      round_wait < target_delay_ / 4 && get_wait(counts.session_count) > kLimitedTargetCount * target_delay_;
+  if (has_queue) overloaded_until_ = now + kOverloadTimeout;
+  const std::int64_t limit =
+      (kLimitedTargetCount * target_delay_ + service_time_) /
+      std::max({Duration(1), get_wait(1), std::min(round_time, kHeadWaitFactor * (head_wait - get_wait(1)))});
+  if (limit <= kMaxBacklogLimit) backlog_limit_ = std::max<std::int64_t>(1, limit);
   // A session learns the limit from its next message. At the start, those messages would delay the backlog
   // further.
-  return round_time > (was_overloaded ? kLimitedTargetCount : 1) * target_delay_ &&
+  return round_wait > (was_overloaded ? kLimitedTargetCount : 1) * target_delay_ &&
          counts.session_count >= kMinTurnSessionCount;
 }
 
 std::uint64_t QueueMeter::take_turn_count(const Counts& counts, TimePoint now) {
+  constexpr std::uint64_t kMaxTurnCount = std::uint64_t{1} << 32;
+  if (are_turns_needless_) return kMaxTurnCount;
   const std::uint64_t queued_count = std::min(counts.session_count, counts.unpassed_count);
   const double room = std::max(1.0, releases_per_second_ * Seconds(target_delay_ + service_time_).count()) -
                       static_cast<double>(queued_count);
@@ -142,7 +145,6 @@ std::uint64_t QueueMeter::take_turn_count(const Counts& counts, TimePoint now) {
   if (now - released_at_ >= (queued_count == 0 ? kTurnInterval : kStallTimeout)) {
     if (now - turns_taken_at_ < target_delay_) return 0;
     turns_taken_at_ = now;
-    constexpr std::uint64_t kMaxTurnCount = std::uint64_t{1} << 32;
     idle_turn_count_ = std::max(2 * idle_turn_count_, static_cast<std::uint64_t>(std::max(1.0, room)));
     return idle_turn_count_ = std::min(idle_turn_count_, kMaxTurnCount);
   }
@@ -159,7 +161,7 @@ QueueState QueueMeter::get_state(TimePoint now) const {
   const double age = std::max(0.0, Seconds(now - interval_.started_at) / kWaitLifetime);
   return {.queue_wait = std::chrono::duration_cast<Duration>(queue_wait_ * std::exp(-age)),
           .service_time = service_time_,
-          .is_draining = drain_ceiling_ > 0};
+          .is_draining = drain_ceiling_ > 0 && released_at_ > backlog_started_at_};
 }
 
 Duration QueueMeter::get_wait(std::uint64_t count) const {

@@ -4,7 +4,7 @@
 // A session's own counts cannot show three things, which this class derives from the shared ones:
 // - Whether a delay is a queue at all. A loop that waits for a CPU, or a group commit, releases its messages
 //   late but all at once.
-// - Whether the backlog of a stall drains. Single sessions can grow meanwhile.
+// - Whether the backlog of a stall or of a burst drains. Single sessions can grow meanwhile.
 // - An overload by so many sessions that each has too few messages for a window of its own.
 //
 // Messages that wait for something else, such as a pause or a stuck replica, must limit no other session. So
@@ -60,7 +60,6 @@ class QueueMeter {
   struct Interval {
     TimePoint started_at;
     std::uint64_t initial_released_count = 0;
-    std::uint64_t initial_queued_count = 0;
     std::uint64_t max_unpassed_count = 0;
     Duration idle_time{};  // With an empty queue.
     Duration max_gap{};    // Without a release, and without that time.
@@ -86,11 +85,12 @@ class QueueMeter {
   // The last long gap that left a backlog.
   Duration stall_duration_{};
   TimePoint stall_ended_at_;
-  double drain_ceiling_ = 0;            // That backlog drains while it stays below this.
-  std::uint64_t min_queued_count_ = 0;  // Since the last stall.
+  TimePoint backlog_started_at_;  // The end of a stall, or the last release from a short queue.
+  double drain_ceiling_ = 0;      // The backlog drains while it stays below this.
 
   TimePoint overloaded_until_;
   std::optional<std::uint32_t> backlog_limit_;
+  bool are_turns_needless_ = false;
   TimePoint turns_taken_at_;
   double turn_credit_ = 0;
   std::uint64_t idle_turn_count_ = 0;  // Of the last tick that has followed no release.

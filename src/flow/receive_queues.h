@@ -44,9 +44,8 @@ class ReceiveQueues {
     entry.ticket = 0;
     if (--entry.count == 0) counters.session_count.fetch_sub(1, std::memory_order_relaxed);
     const std::uint64_t count = counters.released_count.fetch_add(1, std::memory_order_relaxed) + 1;
-    if (timing == Timing::always ||
-        (count >= counters.next_timed_count.load(std::memory_order_relaxed) &&
-         (timing == Timing::unless_frequent || counters.has_backlog(count))))
+    if (timing == Timing::always || (count >= counters.next_timed_count.load(std::memory_order_relaxed) &&
+                                     (timing == Timing::unless_frequent || counters.has_backlog(count))))
       record_timed_release(channel, entry, tenant, get_time());
     entry.head_since = counters.released_at.load(std::memory_order_relaxed);
   }

@@ -42,8 +42,8 @@ class QueueReporter {
     using Timing = flow::ReceiveQueues::Timing;
     Timing timing = released_by == ReleasedBy::worker ? Timing::unless_frequent : Timing::during_backlog;
     if (owes_report_) timing = is_report_complete(channel) ? Timing::always : Timing::unless_frequent;
-    queues_->record_release(channel.index, channel.queue_entry, context_.session->channels.get_tenant(), timing,
-                            [this] { return context_.host.get_time(); });
+    queues_->record_release(channel.index, channel.queue_entry, context_.session->channels.get_tenant(),
+                            timing, [this] { return context_.host.get_time(); });
     if (owes_report_) update_flags(queues_->get_release_time(channel.index));
   }
   // A reply, a forward or a message of a handler is sent on `channel`. It may answer any message that is

@@ -241,7 +241,7 @@ std::string format_load_name(const testing::TestParamInfo<TwiceTheCapacityTest::
 }
 
 INSTANTIATE_TEST_SUITE_P(Loads, TwiceTheCapacityTest,
-                         testing::Combine(testing::Values(3, 30, 100, 1000),
+                         testing::Combine(testing::Values(3, 10, 100, 1000),
                                           testing::Values(Sending::call, Sending::send, Sending::send_wait),
                                           testing::Bool()),
                          format_load_name);
