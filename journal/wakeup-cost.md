@@ -47,7 +47,8 @@ A loop's time at 18 writes a second is 48% user space, 26% `send`, 11% `epoll_wa
 | Also prefetching every eighth page of the hot code | -0.1, -0.4% | No |
 | The program's code in huge pages of the page cache | +1.0%, from a file of its own | No |
 | Three more hot addresses, an earlier prefetch of the registration, and one page less in a tick | +0.1% | No: the stalls moved |
-| A fresh list of hot functions | +0.3% | Yes, so that it names today's functions |
+| A fresh list of hot functions, from a profile without a `peak` stream | +0.3% | No |
+| The same from a profile with one, after the release's other changes; with three times the threshold | -1.2, -1.1%; -0.5, -0.9% | The first |
 | Links, sessions, connections and shards in an arena | +0.2% | No |
 | That arena in a huge page | -1.3% | No |
 | With the small containers and payload blocks; and the receive buffer | -1.7%; -2.0% | No, see below |
@@ -90,7 +91,7 @@ The limiter cannot help a typical daemon of `storm-full`, whose events are 13 ms
 
 ## What stands in the way
 
-These changes save about 4%, and not a fifth. A daemon with 17 writes a second now wakes 94 times a second, of which its messages and tasks need up to 85. So few wake-ups are left to remove, and each takes 77 us.
+These changes save about 5%, and not a fifth. With the changes to idle sessions, a daemon with 17 writes a second wakes 75 times a second, for 85 messages and tasks. So few wake-ups are left to remove, and each takes about 90 us.
 Half of that is the kernel's. The library and what it calls have 40%, in about a hundred cache and TLB misses, and no instruction beside the return from `epoll_wait` has more than 0.5% of the samples.
 
 The wrong guess was that huge pages would remove the page walks. Code in huge pages gained nothing, and the whole heap under 4%. Probably the host maps the guest with small pages, so that the TLB still holds 4 KiB entries. That was not verified.
