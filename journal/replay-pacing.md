@@ -220,3 +220,5 @@ Each figure is one run. The drains precede the last rule, and the scenarios foll
 - The 20 namespaces and the fleet were not run again. There, 2,160 minimum rates are 26 MB/s of a link's 60 MB/s.
 - If the minimum rates together exceed a link, only TCP limits them, and handshakes can time out. So can they if a backlog fills a link for over 120 s.
 - If a round trip rises by over 400 ms on a connection that already replays, its backlog shrinks at the minimum rate until the limit ends. `ReplayKnownIssueTest` has that case.
+
+[congested-paths.md](congested-paths.md) has the changes of 0.5.1, which remove the last two limits.

@@ -305,8 +305,9 @@ TEST(ReplayProgressTest, PathThatBecomesMuchLongerAfterTheHandshakeCatchesUp) {
   check_replay_on_longer_path(0ms, {250ms});
 }
 
-// Returns the bytes that one of two daemons has queued 90 s after their round trip has risen by `delay`.
-std::size_t measure_backlog_after_added_delay(Duration delay) {
+// Returns the bytes that one of two daemons has queued after their round trip has been longer by each of
+// `delays` for 90 s.
+std::size_t measure_backlog_after_added_delays(const std::vector<Duration>& delays) {
   Options options = make_options(Direction::none);
   options.daemon_count = 2;
   options.send_interval *= 4;
@@ -314,8 +315,10 @@ std::size_t measure_backlog_after_added_delay(Duration delay) {
   Simulation simulation(1, options);
   Process& sender = simulation.get_process(0);
   simulation.run_for(5s);
-  sender.world.network.set_added_latency(delay / 2);
-  simulation.run_for(90s);
+  for (const Duration delay : delays) {
+    sender.world.network.set_added_latency(delay / 2);
+    simulation.run_for(90s);
+  }
   const std::size_t backlog_bytes = sender.queued_bytes;
   EXPECT_EQ(sender.get_link("daemon.1").current_session->connection.connection_count, 1U);
   EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
@@ -326,8 +329,14 @@ std::size_t measure_backlog_after_added_delay(Duration delay) {
 TEST(ReplayProgressTest, PathThatBecomesLongerWithoutAnOutageCarriesItsLoad) {
   for (const Duration delay : {500ms, 700ms, 900ms, 1100ms, 1300ms, 1500ms, 2000ms}) {
     SCOPED_TRACE(testing::Message() << delay / 1ms << " ms");
-    EXPECT_LT(measure_backlog_after_added_delay(delay), 600'000U);
+    EXPECT_LT(measure_backlog_after_added_delays({delay}), 600'000U);
   }
+}
+
+// The second rise cannot be told from the queue of another limited connection.
+TEST(ReplayKnownIssueTest, PathThatBecomesLongerTwiceCarriesItsLoad) {
+  const std::size_t backlog_bytes = measure_backlog_after_added_delays({700ms, 1000ms});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(backlog_bytes, 600'000U), "backlog_bytes");
 }
 
 // Returns the time from the first to the last delivery of 8 MB, on an idle link that loses 2% of its records.
@@ -428,15 +437,28 @@ TEST(OverloadedLinkTest, QueueDoesNotGrowWithTheDurationOfTheOverload) {
   EXPECT_THAT(simulation.finish_run().notices, testing::IsEmpty());
 }
 
-// Bug 773. The link carries 60 packets a second, and its daemon sends about 130 messages.
-TEST(OverloadedLinkTest, LinkAtItsPacketRateKeepsItsSessionsAndReconnectsThemAfterAPartition) {
+// Each daemon sends about 130 messages a second.
+Options make_packet_limit_options(std::size_t packets_per_second) {
   Options options = make_options(Direction::uplink);
   options.packet_overhead_bytes = 1'000'000;
-  options.uplink_bytes_per_second = 60 * options.packet_overhead_bytes;
+  options.uplink_bytes_per_second = packets_per_second * options.packet_overhead_bytes;
   options.send_interval /= 4;
   options.payload_bytes /= 4;
   options.target_queueing_delay = {};
-  Simulation simulation(1, options);
+  return options;
+}
+
+// The link cannot carry the keepalives of 23 connections, and then fills with their handshakes.
+TEST(OverloadedLinkKnownIssueTest, LinkWithVeryFewPacketsForEachConnectionKeepsItsSessions) {
+  Simulation simulation(1, make_packet_limit_options(8));
+  simulation.run_for(30s);
+  const std::size_t disconnected_count = count_disconnected_sessions(simulation.get_process(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disconnected_count, 0U), "disconnected_count");
+}
+
+// Bug 773.
+TEST(OverloadedLinkTest, LinkAtItsPacketRateKeepsItsSessionsAndReconnectsThemAfterAPartition) {
+  Simulation simulation(1, make_packet_limit_options(60));
   Process& limited = simulation.get_process(0);
   simulation.run_for(30s);
   for (const Link* link : limited.list_links())
