@@ -76,7 +76,7 @@ bool TransmitQueue::activate_thread() {
     ++pending_activation_count_;
     // A wake-up takes as long as a send, and the other threads must not wait for it.
     mutex_.unlock();
-    activation_condition_.notify_one();
+    activation_semaphore_.release_permit();
     mutex_.lock();
     return true;
   }
@@ -97,8 +97,10 @@ bool TransmitQueue::activate_thread() {
 
 bool TransmitQueue::wait_for_activation() {
   const TimePoint deadline = Clock::now() + kThreadIdleTimeout;
-  while (pending_activation_count_ == 0 && !is_stopping_ &&
-         mutex_.wait_until(activation_condition_, deadline) != std::cv_status::timeout) {
+  for (bool is_woken = true; is_woken && pending_activation_count_ == 0 && !is_stopping_;) {
+    mutex_.unlock();
+    is_woken = activation_semaphore_.try_acquire_permit(deadline);
+    mutex_.lock();
   }
   if (pending_activation_count_ == 0) return false;
   --pending_activation_count_;
@@ -132,7 +134,7 @@ void TransmitQueue::stop_threads() {
     threads.swap(threads_);
     if (exited_thread_.joinable()) threads.push_back(std::move(exited_thread_));
   }
-  activation_condition_.notify_all();
+  for (std::size_t index = 0; index < threads.size(); ++index) activation_semaphore_.release_permit();
   for (std::thread& thread : threads) thread.join();
   release_links();
   RingQueue<std::shared_ptr<Transmitter>> links;  // Destroyed after the lock is released.

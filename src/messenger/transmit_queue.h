@@ -15,6 +15,7 @@
 
 #include "common/mutex.h"
 #include "common/ring_queue.h"
+#include "messenger/semaphore.h"
 #include "messenger/send_coalescer.h"
 
 namespace seqlink::detail {
@@ -94,7 +95,7 @@ class TransmitQueue {
   std::atomic<std::uint32_t> message_count_ = 0;
   std::atomic<Duration> hold_time_{};
   std::atomic<TimePoint> release_at_ = TimePoint::max();  // Changes only under mutex_.
-  std::condition_variable_any activation_condition_;
+  Semaphore activation_semaphore_;  // Wakes a thread to check pending_activation_count_ and is_stopping_.
 
   Mutex mutex_;
   RingQueue<std::shared_ptr<Transmitter>> links_ ABSL_GUARDED_BY(mutex_);
