@@ -48,7 +48,7 @@ std::vector<std::byte> P256Key::sign_message(wire::Bytes message) const {
   unsigned size = 0;
   const int status = ECDSA_sign(0, digest.data(), digest.size(),
                                 reinterpret_cast<unsigned char*>(signature.data()), &size, key_.get());
-  // Some versions report a failed encoding as a size of -1.
+  // If an allocation fails in the encoding, OpenSSL 3.0 reports a success with a size of -1.
   signature.resize(status == 1 && size <= kMaxSignatureBytes ? size : 0);
   return signature;
 }

@@ -6,6 +6,13 @@
 #include "transport/tls_state_machine.h"
 
 namespace seqlink::transport {
+namespace {
+
+tl::unexpected<Error> make_memory_error() {
+  return make_error(ErrorCode::resource_exhausted, "TLS handshake: out of memory");
+}
+
+}  // namespace
 
 TlsHandshake::TlsHandshake(std::shared_ptr<const TlsContext> context, std::string expected_name)
     : context_(std::move(context)),
@@ -28,7 +35,7 @@ Result<std::optional<TlsResult>> TlsHandshake::process_input(std::vector<std::by
   ERR_clear_error();
   if (OpenSslScope::is_cleanup_waiting()) return tl::unexpected(OpenSslScope::error());
   // OpenSSL may blame the peer's certificate for a failed allocation.
-  if (has_allocation_failed) return make_error(ErrorCode::resource_exhausted, "TLS handshake: out of memory");
+  if (has_allocation_failed) return make_memory_error();
   return tl::unexpected(status.error());
 }
 
@@ -40,6 +47,7 @@ Result<std::optional<TlsResult>> TlsHandshake::export_result() {
       authority_indexes.push_back(index);
   }
   const std::string& name = peer_chain.at(0).name;
+  if (name.empty() && errno == ENOMEM) return make_memory_error();
   SEQLINK_RETURN_IF_ERROR(validate_name(name));
   if (is_dialer() && name != expected_name_) {
     return make_error(

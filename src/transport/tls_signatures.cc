@@ -30,7 +30,7 @@ std::vector<std::byte> sign_with_evp(EVP_PKEY* key, const SignatureScheme& schem
   const bool has_succeeded =
       context && EVP_DigestSign(context.get(), reinterpret_cast<unsigned char*>(signature.data()), &size,
                                 get_unsigned_data(message), message.size()) == 1;
-  signature.resize(has_succeeded ? size : 0);
+  signature.resize(has_succeeded && size <= signature.size() ? size : 0);  // See P256Key::sign_message.
   return signature;
 }
 

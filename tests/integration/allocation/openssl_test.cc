@@ -1,8 +1,11 @@
 // One allocation of OpenSSL fails, as when another thread takes the memory that the library has freed for it.
 #include <gtest/gtest-spi.h>
 
+#include "common/result.h"
 #include "integration/allocation/failure_injection.h"
 #include "seqlink/credentials.h"
+#include "transport/tls.h"
+#include "unit/transport/test_certificates.h"
 
 namespace seqlink::test {
 namespace {
@@ -16,6 +19,52 @@ void create_authority() {
 // The runs are under four allocations apart, so one of them fails in each BIO_new.
 TEST(OpenSslAllocationTest, KeyIsCreatedAfterOneFailure) {
   fail_at_each_index(Allocator::openssl, {}, 700, create_authority);
+}
+
+TEST(OpenSslAllocationTest, SignatureIsValidOrMissingAfterOneFailure) {
+  using namespace transport;
+  const CertificateAuthority authority = create_certificate_authority("test").value();
+  for (const char* key_type : {"P-256", "P-384", "ED25519"}) {
+    SCOPED_TRACE(key_type);
+    const CertificateAuthority owner = create_certificate("owner", &authority, key_type);
+    const auto private_key = SignatureKey::import_private_key(parse_private_key(owner.private_key_pem));
+    const auto public_key = SignatureKey::import_public_key(parse_private_key(owner.private_key_pem));
+    const SignatureScheme& scheme = *std::ranges::find(
+        kSignatureSchemes, get_key_type(parse_private_key(owner.private_key_pem).get()), &SignatureScheme::key_type);
+    const wire::Bytes message = get_text_bytes("message");
+    fail_at_each_index(Allocator::openssl, {}, 1000, [&] {
+      // The thread's first calls allocate its state in OpenSSL.
+      ASSERT_TRUE(private_key->sign_message(scheme, message));
+      const auto signature = call_library([&] { return private_key->sign_message(scheme, message); });
+      EXPECT_TRUE(!signature || public_key.verify_signature(scheme.code, message, *signature));
+    });
+  }
+}
+
+// The first peer matches the certificate template, and OpenSSL decodes the second.
+TEST(OpenSslAllocationTest, HandshakeReportsOneFailureAndTheNextSucceeds) {
+  using namespace transport;
+  const CertificateAuthority authority = create_certificate_authority("test").value();
+  const auto create_context = [&](const std::string& name, const char* key_type) {
+    const auto [certificate, key] = create_certificate(name, &authority, key_type);
+    return TlsContext::create(name, {authority.certificate_pem, certificate, key}, Security::encrypted).value();
+  };
+  for (const char* key_type : {"P-256", "ED25519"}) {
+    SCOPED_TRACE(key_type);
+    const std::array contexts{create_context("dialer", "P-256"), create_context("acceptor", key_type)};
+    const auto run_handshake = [&]() -> Result<void> {
+      std::array<TlsHandshake, 2> ends{TlsHandshake(contexts[0], "acceptor"), TlsHandshake(contexts[1], "")};
+      std::array<std::vector<std::byte>, 2> inputs;
+      for (const std::size_t index : {0, 1, 0, 1})
+        SEQLINK_RETURN_IF_ERROR(ends[index].process_input(inputs[index], inputs[1 - index]));
+      return {};
+    };
+    fail_at_each_index(Allocator::openssl, {}, 200, [&] {
+      const Result<void> result = call_library(run_handshake);
+      EXPECT_TRUE(result || is_allocation_error(result.error())) << result.error().message;
+      EXPECT_TRUE(run_handshake());
+    });
+  }
 }
 
 [[noreturn]] void create_authority_after_failed_initialization() {
