@@ -150,6 +150,7 @@ Result<wire::MutableBytes> Connection::receive_bytes(ReadSize read_size) {
 }
 
 Result<void> Connection::receive_reply(wire::MutableBytes& input) {
+  const SecretScope secret_scope;
   const auto reply = parse_reply(input);
   if (reply && !*reply) return {};
   const Result<Secret> secret = reply ? open_reply(**reply, *reply_secret_) : tl::unexpected(reply.error());

@@ -146,6 +146,7 @@ class Connection {
   RecordCodec sender_;
   std::optional<RecordCodec> receiver_;
   std::optional<Secret> reply_secret_;  // Set exactly while receiver_ is not.
+  [[maybe_unused, no_unique_address]] SecretMoveGuard move_guard_;
 };
 
 }  // namespace seqlink::transport

@@ -40,6 +40,7 @@ ConnectionSetup::ConnectionSetup(std::shared_ptr<Authenticator> authenticator, F
       result_{.certificate_name = std::move(dialed_name), .started_at = started_at} {}
 
 ConnectionSetup::State ConnectionSetup::begin_dial() {
+  const SecretScope secret_scope;
   ResumeRequest request;
   auto authentication = authenticator_->create_request(socket_.get(), result_.certificate_name, request);
   if (!authentication) return State::needs_tls_step;
@@ -129,6 +130,7 @@ Result<ConnectionSetup::State> ConnectionSetup::answer_name_query(bool is_joined
 }
 
 Result<ConnectionSetup::State> ConnectionSetup::accept_request() {
+  const SecretScope secret_scope;
   ResumeRequest request;
   std::memcpy(&request, input_.data(), sizeof(request));
   if (request.magic != ResumeRequest::kMagic)
@@ -141,6 +143,7 @@ Result<ConnectionSetup::State> ConnectionSetup::accept_request() {
 }
 
 Result<ConnectionSetup::State> ConnectionSetup::run_tls_step() {
+  const SecretScope secret_scope;
   if (!tls_) tls_.emplace(authenticator_->get_tls_context(), result_.certificate_name);
   std::vector<std::byte> output;
   auto tls_result = tls_->process_input(input_, output);

@@ -22,6 +22,7 @@ RecordCodec::RecordCodec(Security security, const Secret& secret) : security_(se
 }
 
 void RecordCodec::derive_next_key() {
+  const SecretScope secret_scope;
   struct KeyMaterial {
     Secret next_secret;
     AesGcm::Key key;

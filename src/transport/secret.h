@@ -15,6 +15,27 @@ struct Secret : std::array<unsigned char, 32> {
   ~Secret() { ::explicit_bzero(data(), size()); }
 };
 
+// The first variable of each function in which work on secrets starts. At its end, it erases the thread's
+// vector registers and the stack below that function. Copies of a Secret pass through both, and a signal or
+// the first call of a function in a shared library saves the registers on the stack.
+class SecretScope {
+ public:
+  SecretScope() = default;
+  SecretScope(const SecretScope&) = delete;
+  SecretScope& operator=(const SecretScope&) = delete;
+  ~SecretScope();
+};
+
+// The last member of a movable class with secrets. It does the same after each move.
+struct SecretMoveGuard {
+  SecretMoveGuard() = default;
+  SecretMoveGuard(SecretMoveGuard&& /*other*/) noexcept { const SecretScope scope; }
+  SecretMoveGuard& operator=(SecretMoveGuard&& /*other*/) noexcept {
+    const SecretScope scope;
+    return *this;
+  }
+};
+
 // The object representation of a struct without padding.
 template <typename T>
 [[nodiscard]] wire::Bytes get_object_bytes(const T& object) {

@@ -29,8 +29,9 @@ TEST(OpenSslAllocationTest, SignatureIsValidOrMissingAfterOneFailure) {
     const CertificateAuthority owner = create_certificate("owner", &authority, key_type);
     const auto private_key = SignatureKey::import_private_key(parse_private_key(owner.private_key_pem));
     const auto public_key = SignatureKey::import_public_key(parse_private_key(owner.private_key_pem));
-    const SignatureScheme& scheme = *std::ranges::find(
-        kSignatureSchemes, get_key_type(parse_private_key(owner.private_key_pem).get()), &SignatureScheme::key_type);
+    const SignatureScheme& scheme =
+        *std::ranges::find(kSignatureSchemes, get_key_type(parse_private_key(owner.private_key_pem).get()),
+                           &SignatureScheme::key_type);
     const wire::Bytes message = get_text_bytes("message");
     fail_at_each_index(Allocator::openssl, {}, 1000, [&] {
       // The thread's first calls allocate its state in OpenSSL.
@@ -47,7 +48,8 @@ TEST(OpenSslAllocationTest, HandshakeReportsOneFailureAndTheNextSucceeds) {
   const CertificateAuthority authority = create_certificate_authority("test").value();
   const auto create_context = [&](const std::string& name, const char* key_type) {
     const auto [certificate, key] = create_certificate(name, &authority, key_type);
-    return TlsContext::create(name, {authority.certificate_pem, certificate, key}, Security::encrypted).value();
+    return TlsContext::create(name, {authority.certificate_pem, certificate, key}, Security::encrypted)
+        .value();
   };
   for (const char* key_type : {"P-256", "ED25519"}) {
     SCOPED_TRACE(key_type);

@@ -2,7 +2,8 @@ find_package(OpenSSL 3.0 REQUIRED)
 seqlink_add_test(transport_test LABEL unit SOURCES record_codec_test.cc LIBRARIES seqlink::transport)
 seqlink_add_test(handshake_test LABEL unit
                  SOURCES connection_test.cc connector_test.cc cpu_count_test.cc exit_order_test.cc exit_test.cc
-                         openssl_fork_test.cc resumption_test.cc revocation_test.cc send_rate_test.cc socket_limits_test.cc tls_test.cc
+                         openssl_fork_test.cc resumption_test.cc revocation_test.cc secret_scope_test.cc
+                         send_rate_test.cc socket_limits_test.cc tls_test.cc
                  LIBRARIES seqlink::transport OpenSSL::SSL)
 seqlink_add_test(tls_test LABEL unit
                  SOURCES certificate_verifier_test.cc tls_libssl_test.cc tls_state_machine_test.cc tls_vectors_test.cc
