@@ -150,3 +150,5 @@ The status also builds no entry for a client without work. A daemon with 18,000 
 The target of half of 0.4.0's time with 200 peers is **missed**. The kernel alone has 49%, for 41 keepalives in each direction, three address probes and 14 wake-ups a second. The ticks with their packets have about 45%
 of the profile, the address probes 22%, and the status pass had 14%. Halving that needs fewer packets. But the idle interval of 6 s is what lets a dead connection be replaced within P3's 10 s, and the rate of address probes bounds
 the detection of a wrong address, so neither was changed.
+
+[sparse-sessions.md](sparse-sessions.md) continues this.

@@ -49,6 +49,7 @@ Each row changes only the libraries, and not the load generator.
 | The whole heap in huge pages, the application's too | -2.4% | No: it is the host program's heap |
 
 Not built: a lazy ack wakes its receiver about 16 times a second, an estimated 2%. To leave it unread like an `IDLE`, every urgent record would need padding, and the peers would have to negotiate that.
+[A later design](sparse-sessions.md#the-silent-lazy-ack) needs no padding.
 
 ## Result
 
