@@ -149,6 +149,8 @@ TlsExpected<VerifiedPeer> verify_with_openssl(X509_STORE* store, std::span<const
 Result<void> CertificateVerifier::set_authorities(std::span<const OpenSslPointer<X509>> authorities) {
   store_.reset(X509_STORE_new());
   const auto add_authority = [&](const auto& entry) {
+    // OpenSSL decodes the extensions once, and keeps a failure. Here the caller can still start again.
+    X509_check_purpose(entry.get(), -1, 0);
     return X509_STORE_add_cert(store_.get(), entry.get()) == 1;
   };
   if (store_ && std::ranges::all_of(authorities, add_authority)) return {};

@@ -20,6 +20,7 @@ constexpr std::chrono::microseconds kPollInterval(200);
 std::atomic<int> open_scope_count = 0;
 std::atomic<int> waiting_fork_count = 0;
 std::atomic<bool> has_cleanup_started = false;
+std::atomic<bool> has_initialization_failed = false;
 thread_local int scope_depth = 0;
 
 int count_own_scopes() { return scope_depth > 0 ? 1 : 0; }
@@ -68,11 +69,13 @@ void add_open_scope() {
 
 bool initialize_openssl() {
   // OPENSSL_INIT_NO_ATEXIT has an effect only in the first initialization of the process.
-  return OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1 &&
-         OPENSSL_init_crypto(
-             OPENSSL_INIT_ADD_ALL_CIPHERS | OPENSSL_INIT_ADD_ALL_DIGESTS | OPENSSL_INIT_LOAD_CONFIG,
-             nullptr) == 1 &&
-         OPENSSL_atexit(&wait_for_open_scopes) == 1;
+  // The call fails after OPENSSL_cleanup.
+  if (OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) != 1) return false;
+  has_initialization_failed = OPENSSL_init_crypto(OPENSSL_INIT_ADD_ALL_CIPHERS |
+                                                      OPENSSL_INIT_ADD_ALL_DIGESTS | OPENSSL_INIT_LOAD_CONFIG,
+                                                  nullptr) != 1 ||
+                              OPENSSL_atexit(&wait_for_open_scopes) != 1;
+  return !has_initialization_failed;
 }
 
 // Runs at load time, because a child that is forked during the registration would wait for it permanently.
@@ -111,6 +114,14 @@ std::vector<std::byte> encode_object(int (*encode)(const T*, unsigned char**), c
 OpenSslScope::OpenSslScope() : is_usable_(enter_scope()) {}
 
 bool OpenSslScope::is_cleanup_waiting() { return has_cleanup_started; }
+
+Error OpenSslScope::error() {
+  if (!has_initialization_failed) return {ErrorCode::shutting_down, "the process is exiting"};
+  return {
+      ErrorCode::io_error,
+      "OpenSSL could not be initialized: memory was short, or its openssl.cnf has an error, which `openssl "
+      "list -providers` shows"};
+}
 
 OpenSslScope::~OpenSslScope() {
   if (is_usable_ && --scope_depth == 0) --open_scope_count;

@@ -35,7 +35,7 @@ class OpenSslScope {
   // From then on, calls in a scope that is still open can fail with misleading errors.
   [[nodiscard]] static bool is_cleanup_waiting();
   // With operator bool, this makes a scope an argument for SEQLINK_RETURN_IF_ERROR.
-  [[nodiscard]] static Error error() { return {ErrorCode::shutting_down, "the process is exiting"}; }
+  [[nodiscard]] static Error error();
 
  private:
   bool is_usable_;

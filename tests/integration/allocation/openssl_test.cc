@@ -69,6 +69,24 @@ TEST(OpenSslAllocationTest, HandshakeReportsOneFailureAndTheNextSucceeds) {
   }
 }
 
+TEST(OpenSslAllocationTest, SecondAuthorityIsUsableAfterOneFailureAtItsFirstUse) {
+  using namespace transport;
+  Credentials credentials = issue_credentials(create_certificate_authority("first").value(), "own").value();
+  const Credentials peer = issue_credentials(create_certificate_authority("second").value(), "peer").value();
+  credentials.ca_certificate_pem += peer.ca_certificate_pem;
+  const auto chain = encode_certificates(parse_certificates(peer.certificate_pem, nullptr));
+  fail_at_each_index(Allocator::openssl, {}, 200, [&] {
+    const auto context = TlsContext::create("own", credentials, Security::encrypted).value();
+    const auto verify_peer = [&] {
+      return context->get_verifier().verify_peer_chain(
+          std::array{wire::Bytes(chain[0])}, TlsRole::dialer,
+          std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+    };
+    std::ignore = call_library(verify_peer);
+    EXPECT_TRUE(verify_peer());
+  });
+}
+
 [[noreturn]] void create_authority_after_failed_initialization() {
   fail_first_openssl_allocation([] {
     const ScopedExemption exemption(false);

@@ -157,6 +157,22 @@ TEST_F(TlsTest, IgnoresTheMachinesOpenSslConfiguration) {
   ::unsetenv("OPENSSL_CONF");
 }
 
+TEST(OpenSslConfigurationTest, ErrorNamesTheFile) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto create_authority = [] {
+    {
+      const test::TemporaryDirectory directory;
+      const std::filesystem::path path = directory.get_path() / "openssl.cnf";
+      std::ofstream(path) << "openssl_conf = a\nconfig_diagnostics = 1\n[a]\nmissing_module = b\n";
+      ::setenv("OPENSSL_CONF", path.c_str(), 1);
+      std::cerr << get_error(create_certificate_authority("test")).message;
+    }
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(create_authority(), testing::ExitedWithCode(0),
+              "OpenSSL could not be initialized.*openssl.cnf");
+}
+
 class TlsKeyTypeTest : public TlsTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(TlsKeyTypeTest, AgreesOnKeysWithUnmodifiedOpenSsl) {
