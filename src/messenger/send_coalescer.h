@@ -55,8 +55,8 @@ class SendCoalescer {
     const auto reaches_each_link = [&](Duration time) {
       return means_.messages_per_window * divide(time, kWindow) >= static_cast<double>(link_count);
     };
-    const Duration time =
-        (std::min(means_.short_term_wait, means_.long_term_wait) - kToleratedWait) * kHoldTimePerExcessWait;
+    const Duration time = (std::min(2 * means_.short_term_wait, means_.long_term_wait) - kToleratedWait) *
+                          kHoldTimePerExcessWait;
     is_coalescing_ = reaches_each_link(time);
     const double factor =
         (means_.runnable_fraction - kMinRunnableFraction) / (kFullRunnableFraction - kMinRunnableFraction);
@@ -91,8 +91,8 @@ class SendCoalescer {
 
  private:
   struct Means {
-    // For one time slice. The lower one counts, so that a short burst of other work starts no hold, and holds
-    // end soon after a shortage.
+    // For one time slice. The long-term one counts, so that a short burst of other work starts no hold. The
+    // other one is noisy, and only ends the holds soon after a shortage.
     Duration short_term_wait{};
     Duration long_term_wait{};
     double runnable_fraction = 0;  // Of the time, in which the loop runs or waits for a CPU.
@@ -104,9 +104,10 @@ class SendCoalescer {
   static constexpr Duration kShortTerm = 4 * kWindow;
   static constexpr Duration kMediumTerm = 8 * kWindow;
   static constexpr Duration kLongTerm = 32 * kWindow;
-  // A loop that often sleeps is not behind. One that is behind still sleeps on the application's locks.
-  static constexpr double kMinRunnableFraction = 0.7;
-  static constexpr double kFullRunnableFraction = 0.9;
+  // A loop that mostly sleeps is not behind. One that is behind still sleeps on the application's locks, and
+  // while it waits for the answers to a hold's messages.
+  static constexpr double kMinRunnableFraction = 0.3;
+  static constexpr double kFullRunnableFraction = 0.5;
   // One long wait, such as a pause of the machine, says nothing about the load.
   static constexpr Duration kMaxWaitSample = std::chrono::milliseconds(2);
   // The senders of an open loop can also pause, when all of them wait for a CPU. So holds are suspended only

@@ -73,7 +73,7 @@ TEST_F(SendCoalescerTest, ShortBurstOfOtherWorkStartsNoHold) {
 
 TEST_F(SendCoalescerTest, HoldsEndSoonAfterTheShortageOrTheLoad) {
   run_load(2s, {5ms});
-  run_load(100ms, {20us});
+  run_load(150ms, {20us});
   EXPECT_FALSE(coalescer.is_coalescing());
   run_load(2s, {5ms});
   ASSERT_TRUE(coalescer.is_coalescing());
@@ -81,8 +81,8 @@ TEST_F(SendCoalescerTest, HoldsEndSoonAfterTheShortageOrTheLoad) {
   EXPECT_FALSE(coalescer.is_coalescing());
 }
 
-TEST_F(SendCoalescerTest, LoopThatOftenSleepsHoldsNothingButTakesTheSendsOfOtherThreads) {
-  run_load(5s, {.wait_time = 5ms, .runnable_percent = 60});
+TEST_F(SendCoalescerTest, LoopThatMostlySleepsHoldsNothingButTakesTheSendsOfOtherThreads) {
+  run_load(5s, {.wait_time = 5ms, .runnable_percent = 20});
   EXPECT_TRUE(coalescer.is_coalescing());
   EXPECT_EQ(coalescer.get_hold_time(), Duration::zero());
 }
