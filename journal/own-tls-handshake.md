@@ -95,3 +95,15 @@ The connector and TLS threads in a cold start of 300 daemons on 4 cores, by `per
 
 Three quarters of libcrypto's share is arithmetic. The largest other part is the nonce of a signature, 8% of the TLS steps with cold caches, for which OpenSSL fetches SHA-512 and runs its
 random generator. It stays, because a mistake in a nonce reveals the key.
+
+## After the review
+
+A tester's four finds were bugs [780](bug-780-secret-on-stack.md), [783](bug-783-signature-size-after-failed-allocation.md), [784](bug-784-openssl-configuration-error.md) and
+[785](bug-785-authority-refused-after-allocation-failure.md). Only 783 was a regression. With the fix of 780, three alternating runs of the benchmark on a busy machine gave, in us:
+
+| Caches | Certificates, libssl | Certificates, now | Resumed, before | Resumed, now |
+| --- | --- | --- | --- | --- |
+| Warm | 1,327, 1,251, 952 | 625, 601, 485 | 85, 89, 66 | 71, 62, 69 |
+| 128 MiB overwritten | 3,314, 3,424, 2,986 | 1,452, 1,520, 1,301 | 414, 462, 378 | 539, 605, 341 |
+
+So a resumption has no clear gain left, and with cold caches it may cost more. "TCP only" moved by as much in the same runs: 271, 284 and 279 against 409, 377 and 242.
