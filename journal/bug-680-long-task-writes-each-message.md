@@ -6,7 +6,7 @@ Found by a study of daemons that fall behind. After a short CPU shortage, a daem
 of 0.33 us. So the next task had more to send, and was longer still.
 
 **Fix.** A handler always queues its sends, and the standby thread or an I/O thread writes them. That also holds for the peers of other shards, which
-the first patch had left out. With `separate_handler_thread`, handlers still write for themselves, at a cost that does not grow with the backlog.
+the first patch had left out. With `separate_handler_thread`, handlers write only the first sends of a small round for themselves.
 
 **Test.** `LongHandlerTest.AnotherThreadWritesItsSendsForThePeersOfEveryShard`: 16 system calls of the handler before, none now.
 

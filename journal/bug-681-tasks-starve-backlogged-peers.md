@@ -10,5 +10,5 @@ Found by a study of daemons that fall behind. Beside tasks of 35 ms, 180 peers w
 
 In the tester's script, the handlers now get 0.96 of the tasks' time, against 0.02, and a peer's longest gap is 0.2 s, against 6.5 s.
 
-**Not done.** The backlogs' budget is still elapsed time, so one preemption uses it up. A budget in thread CPU time would not end for handlers that sleep. It would have to be elapsed time
-less the run-queue delay, on both sides of the comparison.
+**Later.** In elapsed time, one preemption used up the backlogs' budget, and in thread CPU time it would not end for handlers that sleep. It is now elapsed time
+less the run-queue delay, on both sides of the comparison. See [send coalescing](send-coalescing.md).
