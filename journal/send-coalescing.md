@@ -22,7 +22,7 @@ So a tenth of a core completes at most 10,000 writes a second with two replicas,
 | Application threads | Queue their sends for the I/O threads once that time would collect one message for each link |
 | Hold | The transmit queue releases its links together, after that time and at most 32 ms. Any sender releases an overdue hold, so it does not depend on the loop |
 | Closed loops | A hold ends after 1/16 of its time without a message. If that repeats, holds are suspended for 0.2 to 3.2 s |
-| Bulk transfers | The loop writes for them at each socket event, beside the hold |
+| Bulk transfers and probes | The loop writes for them at once, beside the hold. The shortest probe timeout leaves only 20 ms beside a blocked handler |
 
 Four smaller changes came with it. Time slices leave out the wait for a CPU (`RunClock`). The loop continues with work that is already read, instead of waiting for the standby thread.
 A semaphore wakes the I/O threads, because a quarter of the loop's remaining sleeps were on the mutex inside `condition_variable_any`. A separate handler thread queues all but the first sends of a small round.

@@ -60,7 +60,8 @@ bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
     set_polling_write(connection, connection.connection.has_unsent_bytes());
   }
   // A bulk transfer continues after each poll, and must not wait for a hold each time.
-  if (((events & EPOLLOUT) != 0 || connection.is_receiving_bulk) && shard_.is_holding_output())
+  if (shard_.is_holding_output() &&
+      ((events & EPOLLOUT) != 0 || connection.is_receiving_bulk || peer_.has_liveness_output()))
     write_records(Writer::loop);
   queue_transmit(shard_);
   queue_events();
@@ -100,6 +101,7 @@ void PeerLink::handle_wakeup(TimePoint now) {
   const PeerLock lock(mutex_);
   if (active_ != nullptr && peer_.is_probe_timer_expired()) receive_frames(*active_);
   peer_.handle_wakeup(now);
+  if (shard_.is_holding_output() && peer_.has_liveness_output()) write_records(Writer::loop);
   queue_transmit(shard_);
   queue_events();
 }
@@ -170,7 +172,7 @@ void PeerLink::finish_update() {
     if (SendBatch* batch = SendBatch::get_current()) {
       if (std::exchange(batch_id_, batch->id_) != batch->id_) batch->add_link(shared_from_this());
     } else if (const TimePoint now = Clock::now();
-               burst_detector_.record_send(now) || shard_.is_coalescing()) {
+               burst_detector_.record_send(now) || (shard_.is_coalescing() && !peer_.has_liveness_output())) {
       queue_transmit(shard_);
       shard_.release_overdue_output(now);
     } else {

@@ -156,9 +156,13 @@ Shard* Shard::choose_foreign_transmitter(Shard& owner) {
 
 // A handler that blocks on another shard must not delay this shard's messages until a standby thread starts.
 void Shard::assist_delayed_shards(TimePoint now) {
-  std::erase_if(assisted_shards_, [this](Shard* shard) {
-    if (shard->is_flush_delayed(2 * kMaxFlushDelay)) shard->transmit_queue_.flush_links(round_work_);
-    return !shard->transmit_queue_.has_links();
+  std::erase_if(assisted_shards_, [&](Shard* shard) {
+    TransmitQueue& queue = shard->transmit_queue_;
+    if (shard->is_flush_delayed(2 * kMaxFlushDelay)) {
+      if (now >= queue.get_release_time()) queue.release_links();
+      queue.flush_links(round_work_);
+    }
+    return !queue.has_links() && !queue.has_held_links();
   });
   assist_at_ = assisted_shards_.empty() ? TimePoint::max() : now + kMaxFlushDelay;
 }

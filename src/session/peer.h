@@ -213,6 +213,8 @@ class Peer {
   void handle_partial_record(ConnectionId connection, TimePoint now);
   // Whether something cannot wait for the next message or keepalive.
   [[nodiscard]] bool has_output() const { return connections_.is_streaming() && stream_.has_output(); }
+  // Whether that output includes a keepalive, a probe or its answer, whose delay counts as silence.
+  [[nodiscard]] bool has_liveness_output() const { return liveness_.has_output(); }
   // Fills one record for the active connection. Precondition: has_output(), and at least 1 KiB of space.
   void write_frames(wire::FrameWriter& writer, TimePoint now) { stream_.write_frames(writer, now); }
 
