@@ -32,9 +32,11 @@ constexpr Duration kAckDelay = 20ms;
 constexpr Duration kMaxPathDelay = 1s;
 // A dense overload keeps each session at a few messages, and late. That must not look like another cause.
 constexpr double kMinEvidenceCount = 12;
-// A loop's queue_wait is the time of its handlers. With reads, writes and preemptions, a round takes up to
-// this many times as long.
+// A loop's queue_wait is the time of its handlers. With reads and writes, a round takes up to this many times
+// as long.
 constexpr int kRoundTimeFactor = 8;
+// And if the same load keeps many loops waiting for one CPU, this many times.
+constexpr int kSharedRoundTimeFactor = 256;
 constexpr Duration kMaxLearnedDelay = 2s;
 // The time constant with which a learned delay is forgotten.
 constexpr Duration kLearnedDelayLifetime = 60s;
@@ -133,7 +135,8 @@ bool AdmissionWindow::advance_position(const Position& position) {
 
 void AdmissionWindow::update_sample(TimePoint now) {
   const Duration delay = std::max(now - sample_.started_at, Duration(1));
-  reported_delay_ = std::max(std::min(get_idle_gap(), kMaxPathDelay), get_service_time());
+  reported_delay_ =
+      std::max(std::min(get_idle_gap(kSharedRoundTimeFactor), kMaxPathDelay), get_service_time());
   const bool is_late = delay > (is_limited() ? get_base_delay() : get_max_base_delay()) + target_delay_;
   const bool is_complete = completed_count_ >= sample_.end_count;
   update_waiter_limit(delay, is_complete);
@@ -159,8 +162,8 @@ void AdmissionWindow::update_sample(TimePoint now) {
 
 // A session is served in bursts both by a loop that waits for a CPU and by one that is busy with other
 // sessions. Only the second has a queue.
-Duration AdmissionWindow::get_idle_gap() const {
-  return queue_state_ ? sample_.max_gap - kRoundTimeFactor * queue_state_->queue_wait : Duration::zero();
+Duration AdmissionWindow::get_idle_gap(int round_time_factor) const {
+  return queue_state_ ? sample_.max_gap - round_time_factor * queue_state_->queue_wait : Duration::zero();
 }
 
 Duration AdmissionWindow::get_service_time() const {
@@ -170,7 +173,7 @@ Duration AdmissionWindow::get_service_time() const {
 // An application that releases whole batches needs the limit that a stall has raised, however long that took.
 void AdmissionWindow::update_waiter_limit(Duration delay, bool is_complete) {
   const Duration allowed_delay =
-      std::max(get_base_delay(), get_idle_gap()) + kWaiterTargetCount * target_delay_;
+      std::max(get_base_delay(), get_idle_gap(kRoundTimeFactor)) + kWaiterTargetCount * target_delay_;
   const double timely_count = static_cast<double>(completed_count_ - sample_.initial_completed_count) *
                               to_seconds(allowed_delay) / to_seconds(delay);
   if (delay > allowed_delay) {

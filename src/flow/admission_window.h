@@ -1,7 +1,7 @@
 // Limits the new messages on one channel of one session by their queueing delay. See
 // docs/internals/sessions.md#admission. Guarded like its Peer.
 //
-// A message is in the backlog from its acceptance until the peer has released it or a later one, and this
+// A message is in the backlog from its acceptance until the peer reports that it has left its queue, and this
 // process has dispatched its answer. So its delay covers every queue of a request and of its answer.
 //
 // A message is late if it takes longer than the target delay plus the base delay, which is the part that no
@@ -122,7 +122,7 @@ class AdmissionWindow {
   void update_refusal(const Position& position, TimePoint now);
   void update_sample(TimePoint now);
   // The part of the sample's longest gap that no queue explains.
-  [[nodiscard]] Duration get_idle_gap() const;
+  [[nodiscard]] Duration get_idle_gap(int round_time_factor) const;
   [[nodiscard]] Duration get_service_time() const;
   void update_waiter_limit(Duration delay, bool is_complete);
   [[nodiscard]] bool is_held_by_memory() const;

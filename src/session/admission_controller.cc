@@ -30,7 +30,6 @@ void AdmissionController::start_session() {
 
 void AdmissionController::set_peer_frame_types(std::uint64_t frame_types) {
   reporter_.set_peer_frame_types(frame_types);
-  has_queue_reports_ = wire::has_frame_type<wire::QueueReport>(frame_types);
   if (wire::has_frame_type<wire::DispatchRequest>(frame_types)) return;
   next_sample_at_ = TimePoint::max();
   context_.session->has_writable_event |= has_waiter_;
@@ -168,8 +167,10 @@ Result<void> AdmissionController::handle_report(const wire::DispatchReport& repo
 Result<void> AdmissionController::handle_report(const wire::QueueReport& report, TimePoint now) {
   using Limit = wire::QueueReport::Limit;
   ChannelAdmission& admission = use_channel(report.channel);
-  const bool has_progress = report.released > admission.reported_position;
-  SEQLINK_RETURN_IF_ERROR(handle_report(wire::DispatchReport{report.channel, report.released}));
+  const bool has_progress = report.released > admission.reported_release;
+  SEQLINK_RETURN_IF_ERROR(
+      handle_report(wire::DispatchReport{report.channel, std::max(report.served, report.released)}));
+  admission.reported_release = std::max(admission.reported_release, report.released);
   if (!is_enabled()) return {};
   if (has_progress) set_answer_channels(admission, report.answer_channels, now);
   if (admission.window) {
@@ -206,12 +207,11 @@ AdmissionWindow::Position AdmissionController::get_position(const ChannelAdmissi
   const SendChannel& sender = admission.channel->sender;
   const bool is_connected = context_.session->connection.state == ConnectionState::connected;
   const SequenceNumber peer_position = admission.get_peer_position();
-  AdmissionWindow::Position position{
-      .accepted_count = admission.get_accepted_count(),
-      .peer_dispatched_count = peer_position.value,
-      .confirmed_count = (has_queue_reports_ ? peer_position : sender.get_highest_confirmed()).value,
-      .inbox_dispatched_count = admission.dispatched_count_offset,
-      .has_memory_refusal = is_connected && sender.has_refusal()};
+  AdmissionWindow::Position position{.accepted_count = admission.get_accepted_count(),
+                                     .peer_dispatched_count = peer_position.value,
+                                     .confirmed_count = admission.get_released().value,
+                                     .inbox_dispatched_count = admission.dispatched_count_offset,
+                                     .has_memory_refusal = is_connected && sender.has_refusal()};
   for (const ChannelState& channel : std::as_const(context_.session->channels)) {
     if (channel.index < admission.channel->index || (admission.answer_channels >> channel.index & 1U) == 0)
       continue;

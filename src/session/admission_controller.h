@@ -100,6 +100,7 @@ class AdmissionController {
     std::optional<flow::AdmissionWindow> window{};
     std::size_t last_cost = 0;  // Of a new message.
     SequenceNumber reported_position{};
+    SequenceNumber reported_release{};
     SequenceNumber sent_request{};                // On this connection.
     std::uint8_t answer_channels = kAllChannels;  // Unless a recent report has named them.
     TimePoint answer_channels_set_at{};
@@ -111,12 +112,15 @@ class AdmissionController {
     [[nodiscard]] SequenceNumber get_peer_position() const {
       return std::max(reported_position, channel->sender.get_confirmed());
     }
+    [[nodiscard]] SequenceNumber get_released() const {
+      return std::max(reported_release, channel->sender.get_highest_confirmed());
+    }
     [[nodiscard]] std::uint64_t get_accepted_count() const {
       return channel->sender.get_last_accepted().value;
     }
     [[nodiscard]] bool is_at_peer_limit() const {
       return peer_limit && !peer_limit->has_turn &&
-             get_accepted_count() - get_peer_position().value >= peer_limit->backlog_count;
+             get_accepted_count() - get_released().value >= peer_limit->backlog_count;
     }
     // The accepted count up to which the peer must report its progress without delay.
     [[nodiscard]] std::uint64_t get_report_end() const {
@@ -155,7 +159,6 @@ class AdmissionController {
   TimePoint next_sample_at_ = TimePoint::max();  // The maximum while this side has no windows.
   std::uint32_t new_message_count_ = 0;          // Since start_samples.
   std::uint8_t sending_channels_ = 0;            // Bit c: channel c has had a new message.
-  bool has_queue_reports_ = false;               // Otherwise the peer runs release 0.5.0.
   // update_flags derives these four from channels_.
   std::uint8_t closed_channels_ = 0;  // Bit c: channel c has a limit for senders that do not wait.
   bool is_timing_ = false;

@@ -53,6 +53,11 @@ class HeldMessages {
   // The limit on requests in progress.
 
   [[nodiscard]] bool is_limit_reached() const { return request_count_ >= request_limit_; }
+  // Whether a queue may have formed behind the dispatch: the limit is reached, has been raised, or does not
+  // apply.
+  [[nodiscard]] bool may_have_worker_queue() const {
+    return is_limit_reached() || request_limit_ > max_request_count_ || (newest_.is_plain && !is_request({}));
+  }
   // A plain message is a request if the channel's messages get replies, or until that is known.
   [[nodiscard]] bool is_request(CallTag tag) const {
     return is_plain_tag(tag) ? has_reply_ || delivered_.value < max_request_count_ : is_request_tag(tag);

@@ -54,10 +54,18 @@ QueueReporter::ChannelReport& QueueReporter::use_report(Channel channel) {
   return found != reports_.end() ? *found : reports_.emplace_back(ChannelReport{channel});
 }
 
+// A release can also wait for the queues of forwards. In an overload each of them multiplies the backlog that
+// forms before the first report, so the dispatch counts wherever no worker's queue follows it.
 SequenceNumber QueueReporter::get_position(Channel channel) const {
   const ChannelState* state = context_.session->channels.find_channel(channel);
   if (state == nullptr) return {};
-  return member_ ? state->receiver.get_last_released() : state->receiver.get_dispatched();
+  const bool ends_at_release = member_ && (may_have_worker_queue(*state) || queues_->is_limiting(channel));
+  return ends_at_release ? state->receiver.get_last_released() : state->receiver.get_dispatched();
+}
+
+// The RequestScheduler holds the requests of clients back before a session reaches its own limit.
+bool QueueReporter::may_have_worker_queue(const ChannelState& channel) const {
+  return context_.is_peer_client || channel.receiver.may_have_worker_queue();
 }
 
 // The first release after a request counts too, because it may end a stall.
@@ -142,17 +150,24 @@ void QueueReporter::write_reports(wire::FrameWriter& writer, TimePoint now) {
   for (ChannelReport& report : reports_) {
     const SequenceNumber position = get_position(report.channel);
     if (!report.has_new_limit && !(report.owes_report() && position > report.sent_position)) continue;
-    const bool has_progress = std::exchange(report.sent_position, position) < position;
+    report.sent_position = std::max(report.sent_position, position);
     report.next_report_at = now + kReportInterval;
     if (!member_) {
       writer.write_frame(wire::DispatchReport{report.channel, position});
       continue;
     }
-    const flow::QueueState state = queues_->get_state(report.channel, now);
+    const ChannelState* channel = context_.session->channels.find_channel(report.channel);
+    const SequenceNumber released =
+        channel != nullptr ? channel->receiver.get_last_released() : SequenceNumber{};
+    const bool has_progress = std::exchange(report.sent_released, released) < released;
+    flow::QueueState state = queues_->get_state(report.channel, now);
+    if (channel == nullptr || !may_have_worker_queue(*channel))
+      state.service_time = {};  // It follows the dispatch.
     const QueueReport::Limit limit = report.is_turn ? QueueReport::Limit::turn : QueueReport::Limit::backlog;
     writer.write_frame(QueueReport{
         .channel = report.channel,
-        .released = position,
+        .served = position,
+        .released = released,
         .queue_wait_us = to_microseconds(state.queue_wait),
         .service_time_us = to_microseconds(state.service_time),
         .is_draining = static_cast<std::uint8_t>(state.is_draining),

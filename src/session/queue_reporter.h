@@ -32,7 +32,7 @@ class QueueReporter {
   }
   void record_dispatch(Channel channel) {
     held_channels_ |= static_cast<std::uint8_t>(1U << channel);
-    if (owes_report_ && !member_) update_flags(context_.host.get_time());
+    if (owes_report_) update_flags(context_.host.get_time());
   }
   void record_release(ChannelState& channel, ReleasedBy released_by) {
     if (channel.receiver.get_held_count() == 0)
@@ -78,14 +78,16 @@ class QueueReporter {
     TimePoint limited_at{};
     SequenceNumber peer_request{};
     SequenceNumber sent_position{};
+    SequenceNumber sent_released{};
     TimePoint next_report_at{};
 
     [[nodiscard]] bool owes_report() const { return sent_position < peer_request; }
   };
 
   [[nodiscard]] ChannelReport& use_report(Channel channel);
-  // The last message that has left the queue, as the peer's release defines that.
+  // The last message that has left the queue.
   [[nodiscard]] SequenceNumber get_position(Channel channel) const;
+  [[nodiscard]] bool may_have_worker_queue(const ChannelState& channel) const;
   [[nodiscard]] bool is_report_complete(const ChannelState& channel) const;
   [[nodiscard]] std::uint8_t take_answer_channels(Channel request_channel);
   void renew_limit(Channel channel, TimePoint now);

@@ -174,6 +174,7 @@ class ReceiveChannel {
   [[nodiscard]] bool is_overtaken_by_worker() const { return held_.is_overtaken_by_worker(); }
   [[nodiscard]] SequenceNumber get_dispatched() const { return held_.get_dispatched(); }
   [[nodiscard]] SequenceNumber get_last_released() const { return held_.get_last_released(); }
+  [[nodiscard]] bool may_have_worker_queue() const { return held_.may_have_worker_queue(); }
   [[nodiscard]] std::size_t get_held_count() const { return held_.get_count(); }
   [[nodiscard]] std::size_t get_undispatched_count() const { return entries_.size(); }
   [[nodiscard]] SequenceNumber get_received() const {

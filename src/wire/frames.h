@@ -269,6 +269,7 @@ struct QueueReport {
   static constexpr Duration kLimitLifetime = std::chrono::seconds(2);
 
   Channel channel = 0;
+  SequenceNumber served;    // The last message that has left the queue: a dispatched or a released one.
   SequenceNumber released;  // The highest one, also if an earlier message is still held.
   std::uint32_t queue_wait_us = 0;
   std::uint32_t service_time_us = 0;
@@ -278,7 +279,7 @@ struct QueueReport {
   Limit limit = Limit::unchanged;
   std::uint32_t backlog_limit = kNoLimit;
   void visit_fields(auto&& visit) {
-    visit(channel, released, queue_wait_us, service_time_us, is_draining, answer_channels, limit,
+    visit(channel, served, released, queue_wait_us, service_time_us, is_draining, answer_channels, limit,
           backlog_limit);
   }
 };
