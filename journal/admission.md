@@ -1,5 +1,7 @@
 # Admission by delay, and tenants
 
+This is the window of release 0.5.0. Release 0.5.1 adds [the receiver's report](queue-report.md) to it.
+
 **Problem.** Memory limits let small messages queue for 20 s ([bug 70](bug-070-starvation.md), [bug 119](bug-119-many-senders-defeat-admission.md), and bug 202: client writes at
 twice the capacity lost two thirds of their goodput). A tenant with 100 sessions put 6,400 requests before a FIFO worker.
 

@@ -1,0 +1,67 @@
+# The receiver reports its queue
+
+**Problem.** In release 0.5.0 each sender inferred the receiver's queue from its own session's counts ([the window](admission.md)). Testers found it wrong in both directions:
+it refused writes beside a backfill (690), after a worker's stall (691) and for a peer without CPU time (777). It admitted an overload by 3,000 tenants (692), by a `send_wait` loop (693),
+behind small memory limits (695) and before a worker (778). And it starved `send_wait` (694).
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The receiver rejects calls on arrival | Rejected by reasoning. It is exact, but a plain message cannot be rejected, and an accepted call would fail |
+| The receiver alone sets every limit | Rejected by reasoning. It cannot see the link or the sender's inbox. A shared count also hides one slow session behind a fast one |
+| The receiver tells each session a pacing interval | Rejected by calculation. A tenant with a call every 3.3 s learns it too late: the wait peaks at 1.8 s |
+| The receiver stops all senders for the time of its backlog | Rejected by reasoning. 3,000 waiting senders would then resume together, which is 6 s of work |
+| The window stays, and the receiver's report supplies what it had guessed, and a limit for many sessions | Kept |
+
+So the window of 0.5.0 is not removed: it still covers the link and the sender's inbox, and a peer of 0.5.0. Its learned delay stays too, because the report cannot tell every
+wait for a CPU from a queue (see below). `send_wait` does not share the threshold of `send`. With one threshold, a backfill keeps the window full, and the calls beside it are refused.
+
+## Results
+
+The testers' scripts, one run each, on four cores of a busy machine. The figures of 691, 693 and 694 before the change are the testers'.
+
+| Script | Window alone | With the report |
+| --- | --- | --- |
+| 690: calls refused | 4,006 of 4,243 | 0 |
+| 691: calls refused | 98 to 460 | 0 |
+| 692: the wait of clients; of another daemon | 12.9; 7.0 s | 0.33; 0.22 s |
+| 693: the wait of accepted messages | 68 s | 0.31 s |
+| 694: messages of `send_wait` in a minute | 11 to 23 | 593 |
+| 695: admitted p99 | 6.7 s | 1.0 s |
+
+In the simulator, 3 to 300 tenants offered twice the capacity through `call`, `send` or `send_wait`, to a handler or a worker: 36 cases with 8 seeds each. The goodput was at least 98%.
+The admitted p99 from the third second on was at most 972 ms, except for 1,133 ms in one run with 100 tenants.
+
+On real processes, with `seqlink bench` on four cores. Each cell has the operations completed and refused, and the admitted p99.
+
+| Load | Window alone | With the report |
+| --- | --- | --- |
+| 64 daemons, replicated writes, 256,000 a second for 4 s | 746,987; 278,808; 604 ms | 739,932; 285,863; 478 ms |
+
+## What failed
+
+| Attempt | Result | Change |
+| --- | --- | --- |
+| Every delay ends at the release, and the first message's time is the base delay | The simulator passed. But 60 daemons on four cores at three times 60,000 client writes a second had a p99 of 4.4 to 7.5 s, against 0.9 to 1.9 s before | The dispatch counts unless a worker's queue may follow. That alone left 4.4 to 5.5 s. Without the service time in that case, it is 0.9 s |
+| A gap counts as base delay once it exceeds twice the queue | A daemon whose loop lacked CPU time kept a p99 of 2 to 6 s, against 0.2 to 1.4 s. With 8 times, a dense mesh still had 1.6 s against 0.6 s | 256 times. Loops that share a CPU run their round at full speed, and so look like the light session of bug 777 |
+| Sessions learn the limit from their next message | 300 tenants had a p99 of 1.7 to 3.4 s, because each sent one more while the backlog drained | An overload starts with turns |
+| The limit ends once a round is short | It lapsed every 2 s for 10 to 30 tenants: 1.1 to 1.6 s | It lasts while the queue does |
+| Turns follow the count of queued sessions | One tenant's 30 backlogs kept a quiet tenant waiting for minutes | Turns end when the wait at the head of a tenant is short |
+| The clock is read at every 32nd release after two quick ones | A batch of slow releases looked like one gap, and the rate was four times too high | After 32 quick ones |
+| No channel counts as an answer until a report names it | A fast peer never caused a sample, so a sender that was behind on its answers was never refused | All count until then, and again after 1 s |
+| The guaranteed share is exempt only up to 8 messages | The simulator's check of P3 failed | The window keeps the exemption. Only the receiver's limit overrides it |
+
+## Costs
+
+- **Packets.** None without a queue: 22,017 and 22,022 segments a second for 12,757 messages.
+- **CPU time.** In profiles of 64 daemons, the functions of admission went from 0.12% to 0.59% at 12,800 messages a second, and from 0.47% to 1.17% at 128,000. That was before
+  handlers stopped timing their releases without a backlog, which removes the clock, the mutex and the meter from that path. A stream of `send_wait` differs by less than the noise of 30%.
+- **A receiver that needs many messages before it confirms one** gets them later from `send_wait`: the limit grows fourfold with each tick of 250 ms, so 20,000 take about 1.3 s. After earlier progress, it grows once a second.
+- **A session within its guaranteed share** can now be refused, while many senders overload its peer.
+
+## What remains
+
+- [Bug 776](bug-776-sudden-overload.md), and the open parts of [693](bug-693-send-wait-queues-a-minute.md) and [778](bug-778-plain-messages-before-a-worker.md).
+- By the code, requests that a handler answers at once hide an overload of a worker by thousands of sessions on the same channel, because they overtake its queue.
+- The sweep of the session simulator still meets the known gap of a client whose writes alternate between a stuck and a healthy replica: in 3 of its 2,930 seeds below 600,000, and in 2 before.
