@@ -137,10 +137,10 @@ void QueueReporter::set_limit(ChannelReport& report, std::uint32_t backlog_limit
 
 void QueueReporter::update_flags(TimePoint now) {
   owes_report_ = false;
-  for (const ChannelReport& report : reports_) {
+  for (ChannelReport& report : reports_) {
     if (!report.owes_report()) continue;
     owes_report_ = true;
-    const SequenceNumber position = get_position(report.channel);
+    const SequenceNumber position = report.position = std::max(report.position, get_position(report.channel));
     has_output_ |=
         position > report.sent_position && (position >= report.peer_request || now >= report.next_report_at);
   }
@@ -148,9 +148,9 @@ void QueueReporter::update_flags(TimePoint now) {
 
 void QueueReporter::write_reports(wire::FrameWriter& writer, TimePoint now) {
   for (ChannelReport& report : reports_) {
-    const SequenceNumber position = get_position(report.channel);
+    const SequenceNumber position = report.position = std::max(report.position, get_position(report.channel));
     if (!report.has_new_limit && !(report.owes_report() && position > report.sent_position)) continue;
-    report.sent_position = std::max(report.sent_position, position);
+    report.sent_position = position;
     report.next_report_at = now + kReportInterval;
     if (!member_) {
       writer.write_frame(wire::DispatchReport{report.channel, position});

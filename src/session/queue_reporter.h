@@ -77,6 +77,8 @@ class QueueReporter {
     std::uint32_t backlog_limit = wire::QueueReport::kNoLimit;
     TimePoint limited_at{};
     SequenceNumber peer_request{};
+    SequenceNumber
+        position{};  // The highest so far. A switch from dispatches to releases lowers get_position.
     SequenceNumber sent_position{};
     SequenceNumber sent_released{};
     TimePoint next_report_at{};

@@ -86,7 +86,8 @@ TEST_F(KeepaliveTest, SessionWithAMessageEvery5SecondsNeedsOnlyTheAcks) {
 class LazyAckTest : public KeepaliveTest {
  protected:
   void SetUp() override {
-    connect_daemons({.limit_bytes = MessengerConfig().inbox_limit_bytes});
+    // A burst would otherwise be timed, and the report would carry its ack.
+    connect_daemons({.limit_bytes = MessengerConfig().inbox_limit_bytes, .target_queueing_delay = {}});
     requester = &simulation->get_process(1).get_link("daemon.0");
   }
   void exchange_messages(int reply_count = 1, std::size_t reply_bytes = 100) const {
