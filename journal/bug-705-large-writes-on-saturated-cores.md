@@ -21,6 +21,12 @@ Even in perfect order, one write for each of 59 peers takes 22 s at this rate. S
 | A wait for credit at a ready peer counts as progress, and an inbox serves higher channels first | 35 | 7,838 | 31 |
 | Deferred messages pass the delay limit | 34 | 7,263 | 3,279 |
 | That, and an inbox serves higher channels first | 29 | 10,842 | 997 |
+| A sender with an overloaded higher channel queues at most 26 MiB on a lower one, stalled bytes included | 20 | 8,391 | 0 |
+| That, with the two changes of the row above it | 13 | 8,215 | 0 |
+| A sender with an overloaded higher channel admits nothing large beside 8 MiB of stalled bytes | 18 | 7,353 | 0 |
+
+The last three confirm the cause: no healthy peer counts as stuck any more. The session simulator's tests pass with the last one. But by reading, one peer that pauses during such an overload would keep large messages
+from healthy peers for up to 10 s, and a client that forwards nothing has no such signal. A complete fix needs the primary to say that it has paused a channel for an overload, and not for a stuck replica.
 
 Wrong guesses: TCP's memory limit (the sockets held a tenth of it, and dropped nothing), and the wait for credit (see step 2).
 
