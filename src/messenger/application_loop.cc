@@ -43,6 +43,7 @@ bool ApplicationDriver::run_round() noexcept {
       shard_.record_cpu_shortage(now);
     shard_.dispatch_events(now, nullptr, *delay_reader_);
     shard_.get_poller().wake_waiter_at(shard_.begin_wait());
+    shard_.get_probe_timers().detach_polling_thread();
   }
   if (!shard_.is_stopping()) return true;
   finish_shard();

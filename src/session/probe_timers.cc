@@ -35,6 +35,11 @@ void ProbeTimers::stop_timer(Timer& timer) {
   timer.has_expired_.store(false, std::memory_order_relaxed);
 }
 
+void ProbeTimers::detach_polling_thread() {
+  const MutexLock lock(mutex_);
+  polling_thread_ = nullptr;
+}
+
 void ProbeTimers::remove_entry(std::uint32_t index) {
   Entry& entry = entries_[index];
   if (!entry.is_limited) add_running_count(-1);

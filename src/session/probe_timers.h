@@ -50,6 +50,9 @@ class ProbeTimers {
   void expire_timers(TimePoint now) {
     if (now >= next_scan_time_ || now - last_scan_time_ >= kScanInterval / 2) scan_timers(now);
   }
+  // The polling thread has armed its deadline and runs other code. Until the next scan, it counts as another
+  // thread.
+  void detach_polling_thread();
   // A timer that another thread starts waits for the next poll or tick, unless such timers are frequent.
   [[nodiscard]] TimePoint get_next_deadline() const {
     return expects_foreign_wait_ || running_count_.load(std::memory_order_relaxed) > 0 ? next_scan_time_

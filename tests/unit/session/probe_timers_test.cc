@@ -54,5 +54,12 @@ TEST_F(ProbeTimersTest, ScansContinueWhileAnotherThreadStartsWaits) {
   EXPECT_EQ(timers_.get_next_deadline(), TimePoint::max());
 }
 
+TEST_F(ProbeTimersTest, ScansContinueWhileTheDetachedPollingThreadStartsWaits) {
+  timers_.detach_polling_thread();
+  start_and_stop_wait();
+  poll_at(now_ + 15ms);
+  EXPECT_LE(timers_.get_next_deadline(), now_ + ProbeTimers::kPingDelay);
+}
+
 }  // namespace
 }  // namespace seqlink::session
