@@ -59,6 +59,7 @@ It now leaves a record of one byte unread, as a real host does.
 ### What failed
 
 - The first version withheld credit that was borrowed. Such memory returns only after its grant, so an idle account kept 256 bytes. Seed 11976 found it before it landed.
+- It also ended no probe's wait: [bug 800](bug-800-short-ack-starves-probes.md).
 - The earlier ack at first applied to every message. On a session that had been quiet, it then preempted the reply that would have carried it.
 - Allowing one keepalive more than three times the average in a tick left bursts among 15 daemons.
 - Listing only the changed sessions was considered in place of the sampler. The observer also needs unchanged ones, for reports of confirmations and for the leader's queries.

@@ -41,6 +41,11 @@ class PeerProbe {
     if (new_message_count_ > 0) record_messages(now);
     if (state_ != State::idle) handle_answer(now);
   }
+  // A ShortAck has confirmed every written message, so the peer has run since the wait began. It can still be
+  // older than a Ping.
+  void record_short_ack(TimePoint now) {
+    if (state_ == State::waiting) handle_answer(now);
+  }
   // The time of a reconnect is no evidence. A peer that is listed stays so.
   void end_connection();
   void reset_state();

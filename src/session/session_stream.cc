@@ -127,9 +127,11 @@ Result<void> SessionStream::handle_short_ack(const wire::ShortAck& ack, TimePoin
   SessionState& session = *context_.session;
   SEQLINK_RETURN_IF_ERROR(
       handle_ack({ack.channel, {session.get_confirmed(ack.channel).value + ack.count}}, now));
-  // No Keepalive reports these fragments, and a later one must not make them count as progress.
-  if (!session.has_data_in_flight()) session.arrived_fragment_count = session.written_fragment_count;
   liveness_.handle_short_ack();
+  if (session.has_data_in_flight()) return {};
+  // No Keepalive reports these fragments, and a later one must not make them count as progress.
+  session.arrived_fragment_count = session.written_fragment_count;
+  liveness_.get_peer_probe().record_short_ack(now);
   return {};
 }
 

@@ -208,6 +208,39 @@ TEST_F(CallTimingTest, UnansweredCallCountsWithItsAgeUnlessLaterOnesAreAnswered)
   EXPECT_EQ(sample.response_count, 0);
 }
 
+// Such waits would take the Pings that a later wait for a failed peer needs.
+TEST(ProbeLimitTest, ShortAckEndsAWaitThatTheLimitOnPingsHasDelayed) {
+  constexpr std::size_t kDaemonCount = 61;
+  Simulation simulation(1, {.daemon_count = kDaemonCount,
+                            .limit_bytes = MessengerConfig().inbox_limit_bytes,
+                            .has_probes = true,
+                            .send_interval = 1'000'000h});
+  Process& primary = simulation.get_process(0);
+  primary.application.send_to_all_daemons();
+  const auto send_requests = [&] {
+    for (Link* link : primary.list_links()) primary.application.send_message(*link, 0, 100);
+  };
+  const auto send_replies = [&] {
+    for (std::size_t index = 1; index < kDaemonCount; ++index) {
+      Process& replica = simulation.get_process(index);
+      replica.application.send_message(replica.get_link(primary.name), 0, 100);
+    }
+  };
+  // The first rounds grant credit. The last one ends with a message that gets no answer.
+  for (int round = 0; round < 4; ++round) {
+    simulation.run_for(3s);
+    send_requests();
+    simulation.run_for(5ms);
+    send_replies();
+    simulation.run_for(5ms);
+  }
+  send_requests();
+  simulation.run_for(2s);
+  const std::uint64_t ping_count = simulation.get_statistics().pings;
+  simulation.run_for(20s);
+  EXPECT_EQ(simulation.get_statistics().pings, ping_count);
+}
+
 TEST_F(ProbeTest, OneWayTrafficCausesFewPingsAndStillShowsAFailure) {
   constexpr int kMessageCount = 3000;
   const std::uint64_t ping_count = simulation.get_statistics().pings;
