@@ -25,13 +25,17 @@ class StartupPacer {
   // `delay` is that of the calling thread. `queued_count` handshakes remain.
   void record_handshake(const RunQueueDelay& delay, std::size_t queued_count, TimePoint now) {
     if (delay.wait_count > last_delay_.wait_count) {
-      const Duration wait =
-          (delay.wait_time - last_delay_.wait_time) / (delay.wait_count - last_delay_.wait_count);
-      mean_wait_ += (std::min(wait, kMaxInterval) - mean_wait_) / kSmoothingCount;
+      last_wait_ = (delay.wait_time - last_delay_.wait_time) / (delay.wait_count - last_delay_.wait_count);
+      mean_wait_ += (std::min(last_wait_, kMaxInterval) - mean_wait_) / kSmoothingCount;
       last_delay_ = delay;
     }
-    const Duration even_interval = (end_time_ - now) / static_cast<Duration::rep>(queued_count + 1);
-    next_start_ = now + std::min({mean_wait_ * kIntervalPerWait, even_interval, kMaxInterval});
+    if (++handshake_count_ % kBatchSize != 0) return;
+    // The wait for a CPU counts toward the interval. Otherwise a long one would slow the pace further.
+    const TimePoint batch_time = std::max(next_start_, now - last_wait_);
+    const Duration even_interval =
+        (end_time_ - batch_time) / static_cast<Duration::rep>(queued_count + kBatchSize);
+    next_start_ =
+        batch_time + kBatchSize * std::min({mean_wait_ * kIntervalPerWait, even_interval, kMaxInterval});
   }
 
   [[nodiscard]] TimePoint get_next_start() const { return std::min(next_start_, end_time_); }
@@ -40,7 +44,11 @@ class StartupPacer {
   // With spare CPUs, a wake-up waits for under 0.1 ms.
   static constexpr int kIntervalPerWait = 10;
   static constexpr int kSmoothingCount = 8;
+  // Handshakes that begin together share their wake-ups, and find warm CPU caches.
+  static constexpr int kBatchSize = 4;
 
+  std::uint64_t handshake_count_ = 0;
+  Duration last_wait_{};
   RunQueueDelay last_delay_;
   Duration mean_wait_{};
   TimePoint end_time_;

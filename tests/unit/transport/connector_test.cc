@@ -85,6 +85,26 @@ TEST(StartupPacerTest, SpreadsDialsOnlyWhileTheyWaitForACpu) {
   EXPECT_GT(measure_startup(200, 4ms), 4s);
 }
 
+TEST(StartupPacerTest, BeginsSeveralDialsInEachWakeupAndCatchesUpAfterLongWaits) {
+  for (const Duration wait : {2ms, 200ms}) {
+    const TimePoint start_time(1h);
+    StartupPacer pacer;
+    pacer.start_pacing(start_time);
+    RunQueueDelay delay;
+    TimePoint now = start_time;
+    for (std::size_t dial_count = 200; dial_count > 0;) {
+      now = std::max(now, pacer.get_next_start()) + wait;
+      delay = {delay.wait_time + wait, delay.wait_count + 1};
+      while (dial_count > 0 && pacer.get_next_start() <= now)
+        pacer.record_handshake(delay, --dial_count, now);
+      if (now - start_time >= 4s) {
+        EXPECT_LE(dial_count, 50) << "wait " << wait / 1ms << " ms";
+      }
+    }
+    EXPECT_LE(delay.wait_count, 50) << "wait " << wait / 1ms << " ms";
+  }
+}
+
 TEST(StartupPacerTest, DelaysNoDialBeyondItsDurationAndFewDialsHardly) {
   for (const std::size_t dial_count : {200, 5000})
     EXPECT_LE(measure_startup(dial_count, 1s), StartupPacer::kDuration);
