@@ -28,6 +28,8 @@ and with debug logs changed their monitor 2,526 times in about a minute.
 
 So the start is slow, and no livelock. The other work on the core differed between rows, so the kept change's gain is not isolated. Even without monitors it misses the test's limit of about 77 s.
 
+With [the cheaper handshake](own-tls-handshake.md) and [fewer map updates](storm-cost.md), all 7,000 sessions were connected after 132 s in one run. The periodic work still took most of the core.
+
 ## Test
 
 `test_cost_of_a_cold_start_is_linear` is the expected failure.

@@ -22,7 +22,8 @@ The rest is CPU time. In the run with 1,307, the connectors had 16.4% of the cor
 
 ## Test
 
-`test_restarted_daemons_connect_within_10_s` is the expected failure, with 128 busy loops. It still fails with the earlier 48, but a faster core could pass that.
+`test_restarted_daemons_connect_within_10_s` is the expected failure, with 256 busy loops. Since [the cheaper handshake](own-tls-handshake.md), it passes with 48 (three runs), and 1,180 to 1,270 sessions
+connect beside 128, which a faster core could pass.
 `DialThrottleTest.IntervalNeedsBothAnOwnWaitAndLateAnswers` and `ConnectorTest.AnswerDelayExcludesTheTimeForWhichTheAnswerIsUnread` test the fix. `storm-full` has none.
 
 `OverloadedLinkKnownIssueTest` is the expected failure for a link with 200 kB/s and a load of 300 kB/s. Its queue is unlimited, and all 23 sessions are still disconnected after 10 s.
