@@ -56,7 +56,11 @@ The last four rows follow the host's load as much as their variant, so they show
 | Without rule 7 | 6.3, 7.1, 6.3 | 0, 33,435, 7,560 | 12, 18, 19 |
 | 64 times the wait above 0.6 ms, at most 32 ms, at all times | 5.8, 5.6, 6.0 | 1,680, 501, 645 | 30, 39, 57 |
 | 64 times the wait above 0.3 ms, at most 48 ms, at all times | 4.4, 4.5, 5.1 | 0, 0, 0 | 33, 47, 73 |
-RULE7
+| In a later series, with more work beside it: without rule 7 | 7.2, 7.3, 9.8 | 23,642, 35,439, 48,093 | 28, 24, 206 |
+| **The second law, but only for 5 s after waits of 3 ms** | 6.0, 5.0, 6.3 | 5,384, 0, 0 | 107, 56, 94 |
+
+Two runs of the chosen form just before that series had 8.5 and 5.7 s, and refused 39,398 and 0. At all times, the long interval would also slow a caller that waits for each answer, on a host with a few CPU-bound
+threads. So it needs long waits to start, and ends if the event rate halves. The price is the latency of light streams on an overloaded machine. **The chosen form has not run on 32 cores.**
 
 Rule 6 took the connector of a restarted daemon from 142 to 119 ms of CPU time and from 460 to 263 wake-ups, with both versions in one cluster.
 
