@@ -89,7 +89,8 @@ void AdmissionWindow::update_window(const Position& position, TimePoint now) {
   if (has_progress) {
     sample_.max_gap = std::max(sample_.max_gap, now - std::max(progress_at_, sample_.started_at));
     progress_at_ = now;
-    has_moved_ = true;
+    // Nothing of this session was ahead of its first message.
+    if (!std::exchange(has_moved_, true) && has_sample()) waiter_base_delay_ = now - sample_.started_at;
     if (has_sample()) update_sample(now);
   } else if ((!is_open() || has_waiter_) && get_backlog_count() > 0) {
     // An application that has released nothing yet may first need all of the messages.
@@ -170,10 +171,36 @@ Duration AdmissionWindow::get_service_time() const {
   return queue_state_ ? std::min(queue_state_->service_time, kMaxLearnedDelay) : Duration::zero();
 }
 
+// A delay that stays although the backlog has shrunk is no queue. The estimate falls while a queue exists, so
+// one that a stall or a slower peer has raised does not last.
+void AdmissionWindow::update_waiter_base(Duration delay) {
+  const auto count = static_cast<double>(sample_.initial_outstanding_count);
+  const Duration allowed_delay = get_waiter_delay();
+  const bool is_unchanged = waiter_cut_ && delay >= waiter_cut_->delay * 9 / 10;
+  if (is_unchanged && count <= std::max(kMinLimit, 0.75 * waiter_cut_->count)) {
+    waiter_base_delay_ = std::min(delay, waiter_cut_->delay);
+    waiter_limit_ = std::max(waiter_limit_, std::exchange(waiter_cut_, std::nullopt)->count);
+    return;
+  }
+  if (delay <= allowed_delay) {
+    waiter_cut_.reset();
+  } else if (!is_unchanged) {
+    waiter_cut_ = {count, delay};
+  }
+  if (delay >= allowed_delay * 9 / 10 || sample_.has_memory_refusal)
+    waiter_base_delay_ -= waiter_base_delay_ / 4;
+}
+
 // An application that releases whole batches needs the limit that a stall has raised, however long that took.
+// With a long base delay, a fixed allowance would raise the limit by only a few percent for each sample.
+Duration AdmissionWindow::get_waiter_delay() const {
+  const Duration base_delay = std::max({path_delay_, get_idle_gap(kRoundTimeFactor), waiter_base_delay_});
+  return base_delay + std::max(kWaiterTargetCount * target_delay_, base_delay / 2);
+}
+
 void AdmissionWindow::update_waiter_limit(Duration delay, bool is_complete) {
-  const Duration allowed_delay =
-      std::max(get_base_delay(), get_idle_gap(kRoundTimeFactor)) + kWaiterTargetCount * target_delay_;
+  if (is_complete && last_waiter_count_ > sample_.initial_completed_count) update_waiter_base(delay);
+  const Duration allowed_delay = get_waiter_delay();
   const double timely_count = static_cast<double>(completed_count_ - sample_.initial_completed_count) *
                               to_seconds(allowed_delay) / to_seconds(delay);
   if (delay > allowed_delay) {
@@ -181,7 +208,9 @@ void AdmissionWindow::update_waiter_limit(Duration delay, bool is_complete) {
   } else if (is_complete) {
     // A small sample shows only a lower bound of the rate, and other sessions may take their part of it.
     const double max_count = kStallGrowthFactor * static_cast<double>(sample_.max_outstanding_count);
-    waiter_limit_ = std::max(waiter_limit_, std::min(timely_count, max_count));
+    const bool has_queue = delay > allowed_delay * 3 / 4;
+    const double min_count = has_queue ? 0 : 2 * static_cast<double>(sample_.initial_outstanding_count);
+    waiter_limit_ = std::max({waiter_limit_, min_count, std::min(timely_count, max_count)});
   }
 }
 

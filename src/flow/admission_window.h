@@ -107,6 +107,11 @@ class AdmissionWindow {
     bool has_memory_refusal = false;
   };
 
+  struct LateSample {
+    double count = 0;
+    Duration delay{};
+  };
+
   [[nodiscard]] std::uint64_t count_outstanding_messages(std::uint64_t accepted_count) const {
     return accepted_count - std::min(completed_count_, position_.confirmed_count);
   }
@@ -124,6 +129,9 @@ class AdmissionWindow {
   // The part of the sample's longest gap that no queue explains.
   [[nodiscard]] Duration get_idle_gap(int round_time_factor) const;
   [[nodiscard]] Duration get_service_time() const;
+  void update_waiter_base(Duration delay);
+  // What a message of a waiting sender may take.
+  [[nodiscard]] Duration get_waiter_delay() const;
   void update_waiter_limit(Duration delay, bool is_complete);
   [[nodiscard]] bool is_held_by_memory() const;
   void start_limiting();
@@ -147,7 +155,9 @@ class AdmissionWindow {
   Sample sample_;
   ThroughputMeter throughput_;
   double waiter_limit_ = kInitialWaiterLimit;
-  std::uint64_t last_waiter_count_ = 0;  // accepted_count after the last message of a waiting sender.
+  Duration waiter_base_delay_{};          // Unlike the base delay, it has no upper bound.
+  std::optional<LateSample> waiter_cut_;  // The first of those that have cut waiter_limit_ without effect.
+  std::uint64_t last_waiter_count_ = 0;   // accepted_count after the last message of a waiting sender.
   bool has_waiter_turn_ = false;
   bool has_waiter_ = false;
   bool has_moved_ = false;                 // A message has left the backlog.

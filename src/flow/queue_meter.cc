@@ -28,10 +28,8 @@ constexpr Duration kStallLifetime = 4s;
 // These two are in target delays.
 constexpr int kMinStallTargetCount = 3;
 constexpr int kLimitedTargetCount = 3;  // The wait of a session that uses its whole backlog limit.
-// From this limit on, a session exceeds its guaranteed share, so its own window applies.
-constexpr std::int64_t kMaxBacklogLimit = 128;
-// Fewer sessions add a bounded wait with one message each, and turns would refuse a light one for nothing.
-constexpr std::uint64_t kMinTurnSessionCount = 16;
+// Fewer sources add a bounded wait with one message each, and turns would refuse a light one for nothing.
+constexpr std::uint64_t kMinTurnSourceCount = 16;
 // The mean head wait lags behind a queue that grows by this factor faster than it is served.
 constexpr int kHeadWaitFactor = 4;
 constexpr Duration kOverloadTimeout = 2s;
@@ -67,7 +65,7 @@ bool QueueMeter::record_release(const Counts& counts, TimePoint started_at, Time
 void QueueMeter::record_service_time(Duration time) {
   // A limit that has emptied the queue has cut messages that ran in parallel, so it must not wait for two.
   const Duration previous = std::exchange(last_service_time_, time);
-  service_time_ = backlog_limit_ ? time : std::min(previous, time);
+  service_time_ = released_at_ < overloaded_until_ ? time : std::min(previous, time);
 }
 
 void QueueMeter::update_drain(const Counts& counts, Duration gap, TimePoint now) {
@@ -104,16 +102,14 @@ bool QueueMeter::finish_interval(const Counts& counts, TimePoint now) {
   releases_per_second_ = std::max((release_count - 1) / Seconds(busy_time).count(),
                                   was_overloaded ? releases_per_second_ * 0.9 : 0);
   queue_wait_ = std::max(queue_wait_, get_wait(interval.max_unpassed_count));
-  backlog_limit_.reset();
-  are_turns_needless_ = true;
   const Duration wait = std::min(previous_wait, get_wait(counts.queued_count));  // One rate is noisy.
   if (!was_overloaded && (drain_ceiling_ > 0 ||
                           wait - kServiceTimeFactor * service_time_ <= kToleratedTargetCount * target_delay_))
     return false;
 
-  // The time in which each session with a queued message has one released, and the part of it that is a wait.
+  // The time in which each source with a queued message has one released, and the part of it that is a wait.
   const Duration round_time =
-      get_wait(std::max<std::uint64_t>(1, std::min(counts.session_count, counts.unpassed_count)));
+      get_wait(std::max<std::uint64_t>(1, std::min(counts.source_count, counts.unpassed_count)));
   const Duration head_wait = interval.total_head_wait / interval.head_wait_count;
   const Duration round_wait = std::min(round_time - service_time_,
                                        kHeadWaitFactor * (head_wait - std::max(service_time_, get_wait(1))));
@@ -121,24 +117,26 @@ bool QueueMeter::finish_interval(const Counts& counts, TimePoint now) {
       round_wait >= target_delay_ / 4 ||
       get_wait(std::min(counts.queued_count, counts.unpassed_count)) - service_time_ >= target_delay_;
   if (!was_overloaded && !has_queue) return false;
-  // The queued sessions are those of a few tenants, and delay no other.
-  are_turns_needless_ =
-      round_wait < target_delay_ / 4 && get_wait(counts.session_count) > kLimitedTargetCount * target_delay_;
-  if (has_queue) overloaded_until_ = now + kOverloadTimeout;
-  const std::int64_t limit =
-      (kLimitedTargetCount * target_delay_ + service_time_) /
-      std::max({Duration(1), get_wait(1), std::min(round_time, kHeadWaitFactor * (head_wait - get_wait(1)))});
-  if (limit <= kMaxBacklogLimit) backlog_limit_ = std::max<std::int64_t>(1, limit);
+  if (!was_overloaded) overloaded_since_ = now;
+  if (has_queue) extend_overload(now);
+  backlog_limit_ = std::max<std::int64_t>(
+      1, (kLimitedTargetCount * target_delay_ + service_time_) /
+             std::max({Duration(1), get_wait(1),
+                       std::min(round_time, kHeadWaitFactor * (head_wait - get_wait(1)))}));
   // A session learns the limit from its next message. At the start, those messages would delay the backlog
   // further.
   return round_wait > (was_overloaded ? kLimitedTargetCount : 1) * target_delay_ &&
-         counts.session_count >= kMinTurnSessionCount;
+         counts.source_count >= kMinTurnSourceCount;
 }
 
-std::uint64_t QueueMeter::take_turn_count(const Counts& counts, TimePoint now) {
-  constexpr std::uint64_t kMaxTurnCount = std::uint64_t{1} << 32;
-  if (are_turns_needless_) return kMaxTurnCount;
-  const std::uint64_t queued_count = std::min(counts.session_count, counts.unpassed_count);
+std::uint64_t QueueMeter::take_turn_count(const Counts& counts, std::uint64_t waiter_count, TimePoint now) {
+  // New sessions would overtake the backlog with which the overload has started, and keep it from draining.
+  const std::uint64_t queued_count = now - overloaded_since_ < kToleratedTargetCount * target_delay_
+                                         ? counts.source_count
+                                         : std::min(counts.source_count, counts.unpassed_count);
+  // The backlog limit alone then suffices, and refuses no light session.
+  if (get_wait(std::max(queued_count, waiter_count)) <= target_delay_ * 3 / 2 + service_time_)
+    return waiter_count;
   const double room = std::max(1.0, releases_per_second_ * Seconds(target_delay_ + service_time_).count()) -
                       static_cast<double>(queued_count);
   // Nothing but ticks follows while the queue is empty or has stopped, so each of them doubles the turns.
@@ -146,7 +144,7 @@ std::uint64_t QueueMeter::take_turn_count(const Counts& counts, TimePoint now) {
     if (now - turns_taken_at_ < target_delay_) return 0;
     turns_taken_at_ = now;
     idle_turn_count_ = std::max(2 * idle_turn_count_, static_cast<std::uint64_t>(std::max(1.0, room)));
-    return idle_turn_count_ = std::min(idle_turn_count_, kMaxTurnCount);
+    return idle_turn_count_ = std::min(idle_turn_count_, waiter_count);
   }
   if (now <= turns_taken_at_) return 0;
   idle_turn_count_ = 0;
@@ -156,6 +154,8 @@ std::uint64_t QueueMeter::take_turn_count(const Counts& counts, TimePoint now) {
   turn_credit_ -= count;
   return static_cast<std::uint64_t>(count);
 }
+
+void QueueMeter::extend_overload(TimePoint now) { overloaded_until_ = now + kOverloadTimeout; }
 
 QueueState QueueMeter::get_state(TimePoint now) const {
   const double age = std::max(0.0, Seconds(now - interval_.started_at) / kWaitLifetime);

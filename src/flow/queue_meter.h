@@ -38,7 +38,7 @@ class QueueMeter {
     std::uint64_t queued_count = 0;
     // The arrivals since the newest released message that was its session's only one.
     std::uint64_t unpassed_count = 0;
-    std::uint64_t session_count = 0;  // Of those with a queued message.
+    std::uint64_t source_count = 0;  // The tenants, and the sessions without one, that have a queued message.
   };
 
   explicit QueueMeter(Duration target_delay = {}) : target_delay_(target_delay) {}
@@ -49,11 +49,16 @@ class QueueMeter {
   [[nodiscard]] bool record_release(const Counts& counts, TimePoint started_at, TimePoint head_since,
                                     TimePoint now);
   // For how many of the waiting sessions the queue has room. Called at releases and ticks.
-  [[nodiscard]] std::uint64_t take_turn_count(const Counts& counts, TimePoint now);
+  [[nodiscard]] std::uint64_t take_turn_count(const Counts& counts, std::uint64_t waiter_count,
+                                              TimePoint now);
+  // A release has left sessions waiting, so the queue is short only because of the limit.
+  void extend_overload(TimePoint now);
 
   [[nodiscard]] QueueState get_state(TimePoint now) const;
-  // The messages that each session may have queued. It is at least 1, and empty without an overload.
-  [[nodiscard]] std::optional<std::uint32_t> get_backlog_limit() const { return backlog_limit_; }
+  // The messages that each source may have queued. It is at least 1, and empty without an overload.
+  [[nodiscard]] std::optional<std::uint64_t> get_backlog_limit(TimePoint now) const {
+    return now < overloaded_until_ ? std::optional(backlog_limit_) : std::nullopt;
+  }
 
  private:
   // The releases from which the next rate is computed.
@@ -88,9 +93,9 @@ class QueueMeter {
   TimePoint backlog_started_at_;  // The end of a stall, or the last release from a short queue.
   double drain_ceiling_ = 0;      // The backlog drains while it stays below this.
 
+  TimePoint overloaded_since_;
   TimePoint overloaded_until_;
-  std::optional<std::uint32_t> backlog_limit_;
-  bool are_turns_needless_ = false;
+  std::uint64_t backlog_limit_ = 0;
   TimePoint turns_taken_at_;
   double turn_credit_ = 0;
   std::uint64_t idle_turn_count_ = 0;  // Of the last tick that has followed no release.

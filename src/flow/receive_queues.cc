@@ -11,6 +11,12 @@ namespace {
 // After this many releases that are less than kShortReleaseInterval apart, only one in as many is timed.
 constexpr std::uint64_t kReleasesPerClockRead = 32;
 constexpr Duration kShortReleaseInterval = std::chrono::microseconds(200);
+// From this limit on, a session exceeds its guaranteed share, so its own window applies.
+constexpr std::uint64_t kMaxSessionLimit = 128;
+// A turn may stay unused, so a release gives more than the one that replaces it.
+constexpr std::uint64_t kTurnsPerRelease = 2;
+// Each stop of a tenant visits all sessions of the shard.
+constexpr Duration kMinStopInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -26,35 +32,51 @@ QueueMeter::Counts ReceiveQueues::Counters::load_counts() const {
   return {.released_count = released,
           .queued_count = subtract_saturating(arrived, finished),
           .unpassed_count = subtract_saturating(arrived, passed),
-          .session_count = session_count};
+          .source_count = source_count};
 }
 
-void ReceiveQueues::update_entry(Channel channel, QueueEntry& entry, std::uint64_t count, TimePoint now) {
+ReceiveQueues::TenantQueues& ReceiveQueues::add_tenant_session(const Tenant& tenant) {
+  const MutexLock lock(mutex_);
+  TenantQueues& queues = tenants_[&tenant];
+  queues.tenant = &tenant;
+  ++queues.session_count;
+  return queues;
+}
+
+void ReceiveQueues::remove_tenant_session(TenantQueues& tenant) {
+  const MutexLock lock(mutex_);
+  if (--tenant.session_count == 0) tenants_.erase(tenants_.find(tenant.tenant));
+}
+
+void ReceiveQueues::update_entry(Channel channel, QueueEntry& entry, TenantQueues* tenant,
+                                 std::uint64_t count, TimePoint now) {
   Counters& counters = counters_[channel];
   const std::uint64_t previous_count = std::exchange(entry.count, count);
   if (count < previous_count) [[unlikely]] {
     counters.discarded_count += previous_count - count;
-    if (count == 0) --counters.session_count;
-    return;
+    return remove_messages(channel, entry, tenant, previous_count - count);
   }
   const std::uint64_t ticket =
       counters.arrived_count.fetch_add(count - previous_count, std::memory_order_relaxed) + 1;
+  if (tenant != nullptr)
+    tenant->queues[channel].message_count.fetch_add(count - previous_count, std::memory_order_relaxed);
   if (previous_count > 0) return;
   entry.ticket = ticket;
   entry.head_since = now;
-  if (counters.session_count.fetch_add(1, std::memory_order_relaxed) == 0)
+  if (tenant != nullptr && tenant->queues[channel].session_count.fetch_add(1, std::memory_order_relaxed) > 0)
+    return;
+  if (counters.source_count.fetch_add(1, std::memory_order_relaxed) == 0)
     counters.started_at.store(now, std::memory_order_relaxed);
 }
 
-void ReceiveQueues::record_timed_release(Channel channel, const QueueEntry& entry, Tenant* tenant,
+void ReceiveQueues::record_timed_release(Channel channel, const QueueEntry& entry, TenantQueues* tenant,
                                          TimePoint now) {
   Counters& counters = counters_[channel];
+  const MutexLock lock(mutex_);
   // A tenant's sessions wait for each other, which says nothing about the wait of another tenant.
   const TimePoint head_since =
-      tenant == nullptr
-          ? entry.head_since
-          : std::max(entry.head_since, tenant->released_at[channel].exchange(now, std::memory_order_relaxed));
-  const MutexLock lock(mutex_);
+      tenant == nullptr ? entry.head_since
+                        : std::max(entry.head_since, std::exchange(tenant->queues[channel].released_at, now));
   ChannelQueue& queue = queues_[channel];
   const QueueMeter::Counts counts = counters.load_counts();
   const TimePoint previous_time = counters.released_at.load(std::memory_order_relaxed);
@@ -69,13 +91,33 @@ void ReceiveQueues::record_timed_release(Channel channel, const QueueEntry& entr
   counters.released_at.store(now, std::memory_order_relaxed);
   if (queue.meter.record_release(counts, counters.started_at.load(std::memory_order_relaxed), head_since,
                                  now)) {
-    for (Member* member : members_) {
-      if ((member->waiting_channels_ >> channel & 1U) != 0) continue;
-      add_waiter(channel, *member);
-      member->handler_.schedule_wakeup();
-    }
+    for (Member* member : members_) stop_member(queue.waiters, channel, *member);
   }
   serve_waiters(channel, now);
+  if (tenant == nullptr) return;
+  stop_tenant_above_limit(channel, *tenant, now);
+  serve_tenant(channel, *tenant, kTurnsPerRelease * release_count, now);
+  if (!tenant->queues[channel].waiters.empty()) queue.meter.extend_overload(now);
+}
+
+// A session that has nothing queued knows no limit, and the tenant has too many of them to admit one message
+// each.
+void ReceiveQueues::stop_tenant_above_limit(Channel channel, TenantQueues& tenant, TimePoint now) {
+  TenantQueues::Queue& queue = tenant.queues[channel];
+  const std::optional<std::uint64_t> limit = queues_[channel].meter.get_backlog_limit(now);
+  if (!limit || std::min<std::uint64_t>(queue.message_count, tenant.session_count) <= *limit ||
+      now - queue.stopped_at < kMinStopInterval)
+    return;
+  queue.stopped_at = now;
+  for (Member* member : members_) {
+    if (member->tenant_ == &tenant) stop_member(queue.waiters, channel, *member);
+  }
+}
+
+void ReceiveQueues::stop_member(std::list<Member*>& waiters, Channel channel, Member& member) {
+  if ((member.waiting_channels_ >> channel & 1U) != 0) return;
+  add_waiter(waiters, channel, member);
+  member.handler_.schedule_wakeup();
 }
 
 QueueState ReceiveQueues::get_state(Channel channel, TimePoint now) const {
@@ -83,27 +125,42 @@ QueueState ReceiveQueues::get_state(Channel channel, TimePoint now) const {
   return queues_[channel].meter.get_state(now);
 }
 
-void ReceiveQueues::add_waiter(Channel channel, Member& member) {
-  queues_[channel].waiters.push_back(&member);
+void ReceiveQueues::add_waiter(std::list<Member*>& waiters, Channel channel, Member& member) {
+  waiters.push_back(&member);
   member.waiting_channels_ |= static_cast<std::uint8_t>(1U << channel);
+}
+
+void ReceiveQueues::give_turns(std::list<Member*>& waiters, Channel channel, std::uint64_t count) {
+  for (; count > 0 && !waiters.empty(); --count) {
+    Member& member = *waiters.front();
+    waiters.pop_front();
+    member.waiting_channels_ &= static_cast<std::uint8_t>(~(1U << channel));
+    member.handler_.schedule_wakeup();
+  }
 }
 
 void ReceiveQueues::serve_waiters(Channel channel, TimePoint now) {
   ChannelQueue& queue = queues_[channel];
-  std::uint64_t turn_count =
-      queue.waiters.empty() ? 0 : queue.meter.take_turn_count(counters_[channel].load_counts(), now);
-  for (; turn_count > 0 && !queue.waiters.empty(); --turn_count) {
-    Member& member = *queue.waiters.front();
-    queue.waiters.pop_front();
-    member.waiting_channels_ &= static_cast<std::uint8_t>(~(1U << channel));
-    member.handler_.schedule_wakeup();
+  if (!queue.waiters.empty()) {
+    give_turns(queue.waiters, channel,
+               queue.meter.take_turn_count(counters_[channel].load_counts(), queue.waiters.size(), now));
   }
-  counters_[channel].is_limiting.store(!queue.waiters.empty() || queue.meter.get_backlog_limit().has_value(),
-                                       std::memory_order_relaxed);
+  counters_[channel].is_limiting.store(
+      !queue.waiters.empty() || queue.meter.get_backlog_limit(now).has_value(), std::memory_order_relaxed);
 }
 
-ReceiveQueues::Member::Member(ReceiveQueues& queues, WakeupHandler& handler)
-    : queues_(queues), handler_(handler) {
+// The other half of the limit is for the turns that are given and not yet used.
+void ReceiveQueues::serve_tenant(Channel channel, TenantQueues& tenant, std::uint64_t turn_count,
+                                 TimePoint now) {
+  TenantQueues::Queue& queue = tenant.queues[channel];
+  if (queue.waiters.empty()) return;
+  const std::optional<std::uint64_t> limit = queues_[channel].meter.get_backlog_limit(now);
+  const std::uint64_t room = limit ? subtract_saturating((*limit + 1) / 2, queue.message_count) : 0;
+  give_turns(queue.waiters, channel, limit ? std::min(turn_count, room) : queue.waiters.size());
+}
+
+ReceiveQueues::Member::Member(ReceiveQueues& queues, TenantQueues* tenant, WakeupHandler& handler)
+    : queues_(queues), tenant_(tenant), handler_(handler) {
   const MutexLock lock(queues_.mutex_);
   index_ = static_cast<std::uint32_t>(queues_.members_.size());
   queues_.members_.push_back(this);
@@ -115,15 +172,32 @@ ReceiveQueues::Member::~Member() {
   queues_.members_[index_]->index_ = index_;
   queues_.members_.pop_back();
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
-    if ((waiting_channels_ >> channel & 1U) != 0) queues_.queues_[channel].waiters.remove(this);
+    if ((waiting_channels_ >> channel & 1U) == 0) continue;
+    queues_.queues_[channel].waiters.remove(this);
+    if (tenant_ != nullptr) tenant_->queues[channel].waiters.remove(this);
   }
 }
 
-std::optional<std::uint32_t> ReceiveQueues::Member::renew_limit(Channel channel) {
+std::optional<std::uint32_t> ReceiveQueues::Member::renew_limit(Channel channel, TimePoint now) {
   const MutexLock lock(queues_.mutex_);
-  const ChannelQueue& queue = queues_.queues_[channel];
-  if (queue.waiters.empty()) return queue.meter.get_backlog_limit();
-  if ((waiting_channels_ >> channel & 1U) == 0) queues_.add_waiter(channel, *this);
+  if ((waiting_channels_ >> channel & 1U) != 0) return 0;
+  ChannelQueue& queue = queues_.queues_[channel];
+  std::list<Member*>* waiters = &queue.waiters;
+  if (waiters->empty()) {
+    std::optional<std::uint64_t> limit = queue.meter.get_backlog_limit(now);
+    if (!limit) {
+      queues_.counters_[channel].is_limiting = false;
+      return std::nullopt;
+    }
+    if (tenant_ != nullptr) {
+      TenantQueues::Queue& tenant_queue = tenant_->queues[channel];
+      waiters = &tenant_queue.waiters;
+      *limit /= std::max<std::uint64_t>(1, tenant_queue.session_count + waiters->size());
+    }
+    if (*limit > kMaxSessionLimit) return std::nullopt;
+    if (*limit > 0) return *limit;
+  }
+  add_waiter(*waiters, channel, *this);
   return 0;
 }
 
@@ -131,7 +205,10 @@ void ReceiveQueues::Member::handle_tick(TimePoint now) {
   if (waiting_channels_ == 0) return;
   const MutexLock lock(queues_.mutex_);
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
-    if ((waiting_channels_ >> channel & 1U) != 0) queues_.serve_waiters(channel, now);
+    if ((waiting_channels_ >> channel & 1U) == 0) continue;
+    queues_.serve_waiters(channel, now);
+    if (tenant_ != nullptr)
+      queues_.serve_tenant(channel, *tenant_, tenant_->queues[channel].message_count == 0 ? 1 : 0, now);
   }
 }
 

@@ -1,6 +1,9 @@
 // The queues that the sessions of one shard share, one for each channel. It counts their messages for a
-// QueueMeter, and gives the sessions turns while even one message of each would be too much. See
-// docs/internals/sessions.md#admission.
+// QueueMeter, and divides the meter's limit among them. See docs/internals/sessions.md#admission.
+//
+// A *source* is a tenant, or a session that has none. Each source gets the same limit, and a tenant's
+// sessions share it. Sessions take turns while even one message of each would be too much: within their
+// tenant, or among all sources.
 //
 // Thread-safe. A message takes no lock and reads no clock while releases are frequent. Its mutex is held
 // during WakeupHandler::schedule_wakeup.
@@ -10,6 +13,7 @@
 #include <atomic>
 #include <list>
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "common/mutex.h"
@@ -23,26 +27,41 @@ struct QueueEntry {
   std::uint64_t count = 0;
   std::uint64_t ticket = 0;  // The arrival number of the oldest message, if it has arrived at an empty entry.
   TimePoint head_since;      // When that message became the oldest.
+  Duration service_time{};   // Of the last such message, if later arrivals have passed it.
 };
 
 class ReceiveQueues {
  public:
   class Member;
+  struct TenantQueues;
   // Which releases read the clock, and so reach the QueueMeter.
   enum class Timing : std::uint8_t { always, unless_frequent, during_backlog };
 
   explicit ReceiveQueues(Duration target_delay);
 
-  // The entry has `count` messages, because some have arrived, or have been discarded.
-  void update_entry(Channel channel, QueueEntry& entry, std::uint64_t count, TimePoint now);
-  // `tenant` may be null. `get_time` returns the current time. Precondition: entry.count > 0.
+  // One call of each for a client's session, whose entries are empty at the second.
+  [[nodiscard]] TenantQueues& add_tenant_session(const Tenant& tenant);
+  void remove_tenant_session(TenantQueues& tenant);
+
+  // The entry has `count` messages, because some have arrived, or have been discarded. `tenant` may be null.
+  void update_entry(Channel channel, QueueEntry& entry, TenantQueues* tenant, std::uint64_t count,
+                    TimePoint now);
+  // `get_time` returns the current time. Precondition: entry.count > 0.
   template <typename GetTime>
-  void record_release(Channel channel, QueueEntry& entry, Tenant* tenant, Timing timing, GetTime get_time) {
+  void record_release(Channel channel, QueueEntry& entry, TenantQueues* tenant, Timing timing,
+                      GetTime get_time) {
     Counters& counters = counters_[channel];
-    if (entry.ticket > counters.passed_ticket.load(std::memory_order_relaxed))
-      counters.passed_ticket.store(entry.ticket, std::memory_order_relaxed);
-    entry.ticket = 0;
-    if (--entry.count == 0) counters.session_count.fetch_sub(1, std::memory_order_relaxed);
+    const std::uint64_t ticket = std::exchange(entry.ticket, 0);
+    if (const std::uint64_t passed_ticket = counters.passed_ticket.load(std::memory_order_relaxed);
+        ticket > passed_ticket) {
+      counters.passed_ticket.store(ticket, std::memory_order_relaxed);
+      entry.service_time = {};
+    } else if (ticket != 0 && timing != Timing::during_backlog) {
+      entry.service_time =
+          counters.is_passed_by_most(ticket) ? get_time() - entry.head_since : Duration::zero();
+    }
+    --entry.count;
+    remove_messages(channel, entry, tenant, 1);
     const std::uint64_t count = counters.released_count.fetch_add(1, std::memory_order_relaxed) + 1;
     if (timing == Timing::always || (count >= counters.next_timed_count.load(std::memory_order_relaxed) &&
                                      (timing == Timing::unless_frequent || counters.has_backlog(count))))
@@ -60,6 +79,22 @@ class ReceiveQueues {
     return counters_[channel].is_limiting.load(std::memory_order_relaxed);
   }
 
+  // A tenant's part of each queue. It is opaque to the caller.
+  struct TenantQueues {
+    struct Queue {
+      std::atomic<std::uint64_t> message_count = 0;
+      std::atomic<std::uint32_t> session_count = 0;  // Of those with a queued message.
+      // The mutex guards the rest.
+      TimePoint released_at;
+      TimePoint stopped_at;
+      std::list<Member*> waiters;
+    };
+
+    const Tenant* tenant = nullptr;
+    std::size_t session_count = 0;
+    std::array<Queue, kChannelCount> queues;
+  };
+
  private:
   struct alignas(64) Counters {
     std::atomic<std::uint64_t> arrived_count = 0;
@@ -68,11 +103,15 @@ class ReceiveQueues {
     std::atomic<std::uint64_t> next_timed_count = 0;
     std::atomic<std::uint64_t> discarded_count = 0;
     std::atomic<TimePoint> released_at{};
-    std::atomic<TimePoint> started_at{};  // When the queue last stopped being empty.
-    std::atomic<std::uint32_t> session_count = 0;
+    std::atomic<TimePoint> started_at{};          // When the queue last stopped being empty.
+    std::atomic<std::uint32_t> source_count = 0;  // Of those with a queued message.
     std::atomic<bool> is_limiting = false;
 
     [[nodiscard]] QueueMeter::Counts load_counts() const;
+    // Workers that share a FIFO queue also reorder a few messages.
+    [[nodiscard]] bool is_passed_by_most(std::uint64_t ticket) const {
+      return 4 * (passed_ticket - ticket) >= 3 * (arrived_count - ticket);
+    }
     [[nodiscard]] bool has_backlog(std::uint64_t released) const {
       constexpr std::uint64_t kMinBacklogCount = 8;
       return is_limiting.load(std::memory_order_relaxed) ||
@@ -88,28 +127,42 @@ class ReceiveQueues {
     std::list<Member*> waiters;
   };
 
-  void record_timed_release(Channel channel, const QueueEntry& entry, Tenant* tenant, TimePoint now);
-  void add_waiter(Channel channel, Member& member) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // They have left entry.count already.
+  void remove_messages(Channel channel, const QueueEntry& entry, TenantQueues* tenant, std::uint64_t count) {
+    if (tenant != nullptr) tenant->queues[channel].message_count.fetch_sub(count, std::memory_order_relaxed);
+    if (entry.count == 0 && (tenant == nullptr || tenant->queues[channel].session_count.fetch_sub(
+                                                      1, std::memory_order_relaxed) == 1))
+      counters_[channel].source_count.fetch_sub(1, std::memory_order_relaxed);
+  }
+  void record_timed_release(Channel channel, const QueueEntry& entry, TenantQueues* tenant, TimePoint now);
+  static void add_waiter(std::list<Member*>& waiters, Channel channel, Member& member);
+  static void stop_member(std::list<Member*>& waiters, Channel channel, Member& member);
+  void stop_tenant_above_limit(Channel channel, TenantQueues& tenant, TimePoint now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  static void give_turns(std::list<Member*>& waiters, Channel channel, std::uint64_t count);
   void serve_waiters(Channel channel, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void serve_tenant(Channel channel, TenantQueues& tenant, std::uint64_t turn_count, TimePoint now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::array<Counters, kChannelCount> counters_;
   mutable Mutex mutex_;
   std::array<ChannelQueue, kChannelCount> queues_ ABSL_GUARDED_BY(mutex_);
   std::vector<Member*> members_ ABSL_GUARDED_BY(mutex_);
+  std::map<const Tenant*, TenantQueues> tenants_ ABSL_GUARDED_BY(mutex_);
 };
 
 // A session whose peer obeys limits and turns. Guarded like its Peer. A wakeup follows each change of its
 // bits.
 class ReceiveQueues::Member {
  public:
-  Member(ReceiveQueues& queues, WakeupHandler& handler);
+  Member(ReceiveQueues& queues, TenantQueues* tenant, WakeupHandler& handler);
   Member(const Member&) = delete;
   Member& operator=(const Member&) = delete;
   ~Member();
 
-  // Messages have arrived. While others wait for a turn, this session joins them, and the result is 0.
-  // Otherwise it is QueueMeter::get_backlog_limit.
-  [[nodiscard]] std::optional<std::uint32_t> renew_limit(Channel channel);
+  // Messages have arrived. Returns what the session may have queued, if that is limited. With 0, it waits for
+  // a turn.
+  [[nodiscard]] std::optional<std::uint32_t> renew_limit(Channel channel, TimePoint now);
   // Bit c: the session waits for a turn on channel c.
   [[nodiscard]] std::uint8_t get_waiting_channels() const { return waiting_channels_; }
   void handle_tick(TimePoint now);
@@ -118,6 +171,7 @@ class ReceiveQueues::Member {
   friend class ReceiveQueues;
 
   ReceiveQueues& queues_;
+  TenantQueues* const tenant_;  // Null unless the peer is a client.
   WakeupHandler& handler_;
   // These two change only with the mutex held.
   std::uint32_t index_ = 0;  // In members_.

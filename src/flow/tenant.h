@@ -42,7 +42,6 @@ struct Tenant {
   std::atomic<std::uint64_t> message_count = 0;
   std::atomic<std::uint64_t> payload_bytes = 0;
   std::atomic<std::uint64_t> refusal_count = 0;
-  std::array<std::atomic<TimePoint>, kChannelCount> released_at{};  // For ReceiveQueues.
 };
 
 // The tenants of one peer group, and the limits of each name. Thread-safe.

@@ -20,9 +20,11 @@ std::uint32_t to_microseconds(Duration duration) {
 
 void QueueReporter::start_session() {
   const Duration target_delay = context_.settings.target_queueing_delay;
-  if (queues_ != nullptr || target_delay == Duration::zero()) return;
+  if (target_delay == Duration::zero()) return;
   queues_ = &context_.settings.receive_queues->use_shard(context_.session->channels.get_shard_index(),
                                                          target_delay);
+  if (const flow::Tenant* tenant = context_.session->channels.get_tenant())
+    tenant_ = &queues_->add_tenant_session(*tenant);
 }
 
 void QueueReporter::end_session(SessionState& session) {
@@ -30,15 +32,17 @@ void QueueReporter::end_session(SessionState& session) {
   member_.reset();
   held_channels_ = 0;
   for (ChannelState& channel : session.channels) {
-    if (channel.queue_entry.count > 0) queues_->update_entry(channel.index, channel.queue_entry, 0, {});
+    if (channel.queue_entry.count > 0)
+      queues_->update_entry(channel.index, channel.queue_entry, tenant_, 0, {});
   }
+  if (tenant_ != nullptr) queues_->remove_tenant_session(*std::exchange(tenant_, nullptr));
 }
 
 void QueueReporter::set_peer_frame_types(std::uint64_t frame_types) {
   if (queues_ == nullptr || !wire::has_frame_type<QueueReport>(frame_types) ||
       !wire::has_frame_type<wire::DispatchRequest>(frame_types))
     return member_.reset();
-  if (!member_) member_.emplace(*queues_, context_.host);
+  if (!member_) member_.emplace(*queues_, tenant_, context_.host);
 }
 
 // The peer forgets its limits too. A session that waits for a turn keeps its position, and its next
@@ -103,7 +107,7 @@ void QueueReporter::handle_request(const wire::DispatchRequest& request, TimePoi
 
 void QueueReporter::renew_limit(Channel channel, TimePoint now) {
   if (!member_ || (!queues_->is_limiting(channel) && (limited_channels_ >> channel & 1U) == 0)) return;
-  const std::uint32_t limit = member_->renew_limit(channel).value_or(QueueReport::kNoLimit);
+  const std::uint32_t limit = member_->renew_limit(channel, now).value_or(QueueReport::kNoLimit);
   ChannelReport& report = use_report(channel);
   const bool is_expiring = limit != 0 && now - report.limited_at >= QueueReport::kLimitLifetime / 2;
   // The limit varies with each measurement, and a packet for every change would add to the overload.
@@ -161,8 +165,10 @@ void QueueReporter::write_reports(wire::FrameWriter& writer, TimePoint now) {
         channel != nullptr ? channel->receiver.get_last_released() : SequenceNumber{};
     const bool has_progress = std::exchange(report.sent_released, released) < released;
     flow::QueueState state = queues_->get_state(report.channel, now);
-    if (channel == nullptr || !may_have_worker_queue(*channel))
-      state.service_time = {};  // It follows the dispatch.
+    // That time follows the dispatch.
+    const bool has_service_time = channel != nullptr && may_have_worker_queue(*channel);
+    state.service_time =
+        has_service_time ? std::max(state.service_time, channel->queue_entry.service_time) : Duration::zero();
     const QueueReport::Limit limit = report.is_turn ? QueueReport::Limit::turn : QueueReport::Limit::backlog;
     writer.write_frame(QueueReport{
         .channel = report.channel,

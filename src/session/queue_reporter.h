@@ -26,7 +26,7 @@ class QueueReporter {
   void update_entry(ChannelState& channel, TimePoint now) {
     const std::uint64_t count = channel.receiver.get_held_count() + channel.receiver.get_undispatched_count();
     if (count == channel.queue_entry.count || queues_ == nullptr) return;
-    queues_->update_entry(channel.index, channel.queue_entry, count, now);
+    queues_->update_entry(channel.index, channel.queue_entry, tenant_, count, now);
     if (queues_->is_limiting(channel.index) || limited_channels_ != 0) [[unlikely]]
       renew_limit(channel.index, now);
   }
@@ -42,8 +42,8 @@ class QueueReporter {
     using Timing = flow::ReceiveQueues::Timing;
     Timing timing = released_by == ReleasedBy::worker ? Timing::unless_frequent : Timing::during_backlog;
     if (owes_report_) timing = is_report_complete(channel) ? Timing::always : Timing::unless_frequent;
-    queues_->record_release(channel.index, channel.queue_entry, context_.session->channels.get_tenant(),
-                            timing, [this] { return context_.host.get_time(); });
+    queues_->record_release(channel.index, channel.queue_entry, tenant_, timing,
+                            [this] { return context_.host.get_time(); });
     if (owes_report_) update_flags(queues_->get_release_time(channel.index));
   }
   // A reply, a forward or a message of a handler is sent on `channel`. It may answer any message that is
@@ -99,7 +99,8 @@ class QueueReporter {
   void write_reports(wire::FrameWriter& writer, TimePoint now);
 
   PeerContext& context_;
-  flow::ReceiveQueues* queues_ = nullptr;  // Null if target_queueing_delay is 0.
+  flow::ReceiveQueues* queues_ = nullptr;                // Null if target_queueing_delay is 0.
+  flow::ReceiveQueues::TenantQueues* tenant_ = nullptr;  // While a client has a session.
   bool owes_report_ = false;
   bool has_output_ = false;
   // Bit c: the last limit of channel c is not kNoLimit, or says that the peer waits for a turn.

@@ -352,23 +352,117 @@ TEST(AdmissionTest, ParallelWorkersAreNoQueue) {
   }
 }
 
+// Bugs 792 and 795. The delay is there from the start, or begins during the stream.
 TEST(AdmissionTest, WaitingSenderFillsALongPathAndParallelWorkers) {
-  for (const bool has_long_path : {true, false}) {
-    LoadOptions options = make_options(2);
-    options.worker_kind = WorkerKind::parallel;
-    options.worker_time = has_long_path ? 1ms : 500ms;
-    options.worker_time_range_percent = 0;
-    LoadCluster cluster(1, options);
-    if (has_long_path) cluster.set_round_trip_time(500ms);
-    cluster.add_source({.process_index = 1,
-                        .pattern = LoadPattern::worker_message,
-                        .operations_per_second = 3000,
-                        .payload_bytes = 16,
-                        .target_index = 0,
-                        .is_waiting = true});
-    cluster.run_for(10s);
-    EXPECT_GE(cluster.take_results().waits.size(), 0.9 * 3000 * 10) << has_long_path;
+  for (const bool is_path : {true, false}) {
+    for (const Duration delay : {500ms, 1500ms, 3000ms}) {
+      for (const Duration start_time : {0s, 3s}) {
+        LoadOptions options = make_options(2);
+        options.worker_kind = WorkerKind::parallel;
+        options.worker_time_range_percent = 0;
+        LoadCluster cluster(1, options);
+        cluster.add_source({.process_index = 1,
+                            .pattern = LoadPattern::worker_message,
+                            .operations_per_second = 300,
+                            .payload_bytes = 16,
+                            .target_index = 0,
+                            .is_waiting = true});
+        cluster.run_for(start_time);
+        is_path ? cluster.set_round_trip_time(delay) : cluster.set_worker_time(delay);
+        cluster.run_for(20 * delay);
+        EXPECT_GE(cluster.take_results().waits.size(), 0.8 * 300 * ((start_time + 20 * delay) / 1ms) / 1000)
+            << "is_path " << is_path << ", delay " << delay / 1ms << " ms, start_time " << start_time / 1s
+            << " s";
+      }
+    }
   }
+}
+
+// The first message's wait looks like a long service time.
+TEST(AdmissionTest, SendWaitLoopThatStartsDuringAStallGetsShortWaits) {
+  LoadCluster cluster(1, make_options(2));
+  cluster.block_handlers(0, 2s);
+  cluster.add_source({.process_index = 1,
+                      .pattern = LoadPattern::handler_message,
+                      .concurrency = SIZE_MAX,
+                      .payload_bytes = 65536,
+                      .added_handler_cost = 1ms,
+                      .is_waiting = true});
+  EXPECT_LE(measure_p99_ms(cluster, 30s, 5s), kMaxAdmittedP99Ms);
+}
+
+// Bug 789.
+TEST(AdmissionTest, FastTenantThrottlesNoParallelWorkOfOthers) {
+  LoadOptions options = make_options(1);
+  options.client_names = {"client.fast", "client.sending", "client.waiting"};
+  options.worker_kind = WorkerKind::parallel;
+  options.worker_time = 500ms;
+  options.worker_time_range_percent = 0;
+  LoadCluster cluster(1, options);
+  cluster.add_source({.process_index = 1,
+                      .stream_index = 1,
+                      .pattern = LoadPattern::handler_call,
+                      .operations_per_second = 500});
+  cluster.run_for(1s);
+  for (const std::size_t index : {2, 3}) {
+    cluster.add_source({.process_index = index,
+                        .stream_index = index,
+                        .pattern = LoadPattern::worker_message,
+                        .operations_per_second = 500,
+                        .is_waiting = index == 3});
+  }
+  cluster.run_for(20s);
+  for (const std::size_t index : {2, 3})
+    EXPECT_GE(cluster.take_results(index).waits.size(), 0.9 * 20 * 500) << index;
+}
+
+// Bugs 790 and 791. The tenants offer twice the capacity, and a quiet one a third of its share.
+TEST(AdmissionTest, TenantsWithManySessionsWaitBrieflyAndRefuseNoQuietTenant) {
+  for (const auto& [tenant_count, session_count] : {std::pair(1, 100), {3, 100}, {5, 30}, {10, 10}}) {
+    SCOPED_TRACE(fmt::format("tenant_count {}, session_count {}", tenant_count, session_count));
+    LoadOptions options = make_options(1);
+    options.worker_time = 10ms;
+    for (int index = 0; index < tenant_count * session_count; ++index)
+      options.client_names.push_back(fmt::format("client.{}", index % tenant_count));
+    options.client_names.emplace_back("client.quiet");
+    LoadCluster cluster(1, options);
+    for (std::size_t index = 1; index <= options.client_names.size(); ++index) {
+      const bool is_quiet = index == options.client_names.size();
+      cluster.add_source({.process_index = index,
+                          .stream_index = is_quiet ? 1U : 0U,
+                          .pattern = LoadPattern::worker_call,
+                          .operations_per_second = is_quiet ? 3 : 200.0 / (tenant_count * session_count)});
+    }
+    cluster.run_for(5s);
+    std::ignore = cluster.take_results();
+    cluster.run_for(10s);
+    const LoadResults results = cluster.take_results();
+    EXPECT_GE(results.waits.size(), 0.9 * 10 * 97);
+    EXPECT_LE(results.get_wait_percentile(99) / 1ms, kMaxAdmittedP99Ms);
+    EXPECT_EQ(cluster.take_results(1).refused_count, 0);
+  }
+}
+
+// Bug 793. No release follows the overload.
+TEST(AdmissionTest, LimitOfAnEndedOverloadRefusesNoLaterSender) {
+  constexpr std::size_t kTenantCount = 100;
+  LoadOptions options = make_options(1);
+  options.worker_time = 2ms;
+  for (std::size_t index = 0; index <= kTenantCount; ++index)
+    options.client_names.push_back(fmt::format("client.{}", index));
+  LoadCluster cluster(1, options);
+  for (std::size_t index = 1; index <= kTenantCount; ++index)
+    cluster.add_source(
+        {.process_index = index, .pattern = LoadPattern::worker_call, .operations_per_second = 10});
+  cluster.run_for(3s);
+  cluster.remove_sources();
+  cluster.run_for(5s);
+  ASSERT_GT(cluster.take_results().refused_count, 0);
+  cluster.block_workers(3s);
+  cluster.add_source(
+      {.process_index = kTenantCount + 1, .pattern = LoadPattern::worker_call, .operations_per_second = 50});
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.take_results().refused_count, 0);
 }
 
 }  // namespace
