@@ -160,8 +160,8 @@ bool LinkSearch::has_common_domain(const Link& link, std::size_t end_index) cons
 }
 
 // The daemons that explain the cluster's other bad paths also explain their own across this link. A cover can
-// choose either side of a wide cut, so each daemon that is down with such paths counts too. A zone with a
-// majority is exempt, because it returns by the evidence of those daemons.
+// choose either side of a wide cut, so each daemon that is down with such a path to one that is up counts
+// too. A zone with a majority is exempt, because it returns by the evidence of those daemons.
 bool LinkSearch::is_explained_by_daemons(const ZoneNames& names, const Link& link) const {
   std::vector<std::vector<std::uint32_t>> neighbors(evidence_.daemons.size());
   for (const DaemonPair& path : evidence_.bad_paths) {
@@ -171,11 +171,13 @@ bool LinkSearch::is_explained_by_daemons(const ZoneNames& names, const Link& lin
   }
   remove_duplicate_edges(neighbors);
   std::vector<bool> is_faulty = find_vertex_cover(neighbors);
+  const auto is_up = [this](DaemonIndex index) {
+    return evidence_.daemons[index].entry->state == DaemonState::up;
+  };
   for (const Zone* zone : {link.kept_zone, link.yielding_zone}) {
     if (has_majority(*zone)) continue;
     for (const DaemonIndex index : zone->running_daemons) {
-      if (evidence_.daemons[index].entry->state != DaemonState::up && !neighbors[index].empty())
-        is_faulty[index] = true;
+      if (!is_up(index) && std::ranges::any_of(neighbors[index], is_up)) is_faulty[index] = true;
     }
   }
   std::vector<DaemonPair> paths = link.bad_paths;

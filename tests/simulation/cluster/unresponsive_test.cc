@@ -290,6 +290,23 @@ TEST_P(ZoneLinkTest, OneOfTwoZonesWithoutALinkIsFlaggedAndThenStaysDown) {
   }
 }
 
+TEST_P(ZoneLinkTest, DaemonThatRestartsInTheDownZoneIsMarkedDownBesideAnIsolatedHost) {
+  start_cluster({.host_count = 15, .daemons_per_host = 1, .zone_host_counts = {6, 4, 5}});
+  constexpr std::size_t kRestartedIndex = 7;
+  constexpr std::size_t kIsolatedIndex = 14;
+  world->cut_host_groups_apart({0, 1, 2, 3, 4, 5}, {6, 7, 8, 9}, 120s);
+  world->run_for(20s);
+  world->cut_host(kIsolatedIndex, Scope::peers, 100s);
+  world->run_for(20s);
+  ASSERT_THAT(list_down_daemons(), ElementsAre(6, kRestartedIndex, 8, 9, kIsolatedIndex));
+  world->kill_daemon(kRestartedIndex);
+  world->start_daemon(kRestartedIndex);
+  world->run_for(2s);
+  ASSERT_EQ(world->get_entry(kRestartedIndex).state, DaemonState::up);
+  world->run_for(13s);
+  EXPECT_THAT(list_down_daemons(), ElementsAre(6, kRestartedIndex, 8, 9, kIsolatedIndex));
+}
+
 TEST_P(ZoneLinkTest, OneZoneYieldsIfNearlyAllPeersAreAcrossTheLink) {
   create_world({.host_count = 8, .daemons_per_host = 2, .hosts_per_zone = 4});
   for (const std::size_t index : make_indexes(2 * kZoneSize)) {
