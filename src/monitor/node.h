@@ -314,6 +314,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   std::deque<std::pair<TimePoint, consensus::LogIndex>> applied_index_samples_;
 
   std::optional<consensus::MonitorId> disconnected_leader_;
+  // Outlasts ReplicaStatus::leader, which the replica clears before it starts an election.
+  std::optional<consensus::MonitorId> last_followed_leader_;
   std::string logged_wait_reason_;
   std::string logged_peer_conflict_;
   std::uint64_t rollback_report_count_ = 0;

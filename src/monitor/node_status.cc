@@ -68,12 +68,14 @@ void Node::log_role_change(const consensus::ReplicaStatus& status) {
     write_line(fmt::format("election: {}, because the connection to leader {} closed", to_string(status.role),
                            directory_->get_name(*disconnected_leader_)));
   } else if (status.role != previous.role && status.role != Role::follower) {
-    write_line(fmt::format("election: {}, because {} within election_timeout", to_string(status.role),
-                           previous.leader
-                               ? "leader " + directory_->get_name(*previous.leader) + " sent nothing"
-                               : "no leader was heard"));
+    write_line(fmt::format("election: {}, because {}", to_string(status.role),
+                           last_followed_leader_ ? "leader " + directory_->get_name(*last_followed_leader_) +
+                                                       " is silent or has resigned"
+                                                 : "no leader was heard within election_timeout"));
   }
-  if (status.leader) disconnected_leader_.reset();
+  if (!status.leader) return;
+  disconnected_leader_.reset();
+  last_followed_leader_ = status.role == Role::leader ? std::nullopt : status.leader;
 }
 
 std::vector<std::string> Node::list_awaited_monitors(const consensus::ReplicaStatus& status) const {

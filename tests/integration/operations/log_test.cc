@@ -41,6 +41,17 @@ TEST_F(LogTest, GivesTheCauseOfAnElectionAndASync) {
   wait_for_log_line({leader_name}, "sync: starting, because .*sync: installed the store");
 }
 
+TEST_F(LogTest, NamesASilentLeaderAsTheCauseOfAnElection) {
+  start_cluster({});
+  const std::string leader_name = wait_for_leader();
+  std::vector<std::string> followers = get_layout().list_names("monitor");
+  std::erase(followers, leader_name);
+  for (const std::string& name : followers) wait_for_log_line({name}, "following " + leader_name);
+  pause_process(leader_name);
+  wait_for_log_line(followers, "election: [a-z_]+, because [^\n]*leader " + leader_name);
+  resume_process(leader_name);
+}
+
 TEST_F(LogTest, LimitsTheLinesOfAMarkDownStormAndCountsTheRest) {
   start_cluster({.monitor_count = 1, .daemon_count = 13});
   start_load_daemons();
