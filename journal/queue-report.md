@@ -30,13 +30,15 @@ The testers' scripts, one run each, on four cores of a busy machine. The figures
 | 694: messages of `send_wait` in a minute | 11 to 23 | 593 |
 | 695: admitted p99 | 6.7 s | 1.0 s |
 
-In the simulator, 3 to 300 tenants offered twice the capacity through `call`, `send` or `send_wait`, to a handler or a worker: 36 cases with 8 seeds each. The goodput was at least 98%.
+In the simulator, 3 to 300 tenants offered twice the capacity through `call`, `send` or `send_wait`, to a handler or a worker: 36 cases with 8 seeds each, before the fixes of bugs 789 to 796. The goodput was at least 98%.
 The admitted p99 from the third second on was at most 972 ms, except for 1,133 ms in one run with 100 tenants.
 
-On real processes, with `seqlink bench` on four cores. Each cell has the operations completed and refused, and the admitted p99.
+On real processes, with `seqlink bench` on four cores. The machine was busy, and each is one run. Each cell has the operations completed and refused, and the admitted p99.
 
 | Load | Window alone | With the report |
 | --- | --- | --- |
+| 60 daemons, client writes, 180,000 a second | In 8 s: 796,085; 645,284; 906 ms | In 4 s: 369,031; 350,921; 940 ms |
+| The same, 90,000 a second | In 8 s, three runs: 5,823 to 65,686 refused; 755 to 1,174 ms | In 4 s: 358,959; 1; 461 ms |
 | 64 daemons, replicated writes, 256,000 a second for 4 s | 746,987; 278,808; 604 ms | 739,932; 285,863; 478 ms |
 
 ## What failed
@@ -63,5 +65,7 @@ On real processes, with `seqlink bench` on four cores. Each cell has the operati
 ## What remains
 
 - [Bug 776](bug-776-sudden-overload.md), and the open parts of [693](bug-693-send-wait-queues-a-minute.md) and [778](bug-778-plain-messages-before-a-worker.md).
-- By the code, requests that a handler answers at once hide an overload of a worker by thousands of sessions on the same channel, because they overtake its queue.
+- Bugs [797](bug-797-many-send-wait-loops.md), [798](bug-798-fast-calls-hide-overload.md) and [801](bug-801-thirty-tenants-before-a-handler.md). The same tester found seven more that are fixed: 789 to 793, 795 and 796.
+- By the code, a worker's stall at a channel's very first message counts as its service time until the queue is next empty. `send` then tolerates up to 7 s.
+- Bug 703 was not measured at full size with this change.
 - The sweep of the session simulator still meets the known gap of a client whose writes alternate between a stuck and a healthy replica: in 3 of its 2,930 seeds below 600,000, and in 2 before.

@@ -177,7 +177,10 @@ void AdmissionWindow::update_waiter_base(Duration delay) {
   const auto count = static_cast<double>(sample_.initial_outstanding_count);
   const Duration allowed_delay = get_waiter_delay();
   const bool is_unchanged = waiter_cut_ && delay >= waiter_cut_->delay * 9 / 10;
-  if (is_unchanged && count <= std::max(kMinLimit, 0.75 * waiter_cut_->count)) {
+  // One session's cut does not shorten a queue that the other sessions keep.
+  const bool has_shared_queue =
+      queue_state_ && queue_state_->queue_wait > 2 * queue_state_->service_time + delay / 4;
+  if (is_unchanged && !has_shared_queue && count <= std::max(kMinLimit, 0.75 * waiter_cut_->count)) {
     waiter_base_delay_ = std::min(delay, waiter_cut_->delay);
     waiter_limit_ = std::max(waiter_limit_, std::exchange(waiter_cut_, std::nullopt)->count);
     return;
@@ -208,8 +211,9 @@ void AdmissionWindow::update_waiter_limit(Duration delay, bool is_complete) {
   } else if (is_complete) {
     // A small sample shows only a lower bound of the rate, and other sessions may take their part of it.
     const double max_count = kStallGrowthFactor * static_cast<double>(sample_.max_outstanding_count);
-    const bool has_queue = delay > allowed_delay * 3 / 4;
-    const double min_count = has_queue ? 0 : 2 * static_cast<double>(sample_.initial_outstanding_count);
+    const bool is_long_base =
+        allowed_delay > 2 * kWaiterTargetCount * target_delay_ && delay <= allowed_delay * 3 / 4;
+    const double min_count = is_long_base ? 2 * static_cast<double>(sample_.initial_outstanding_count) : 0;
     waiter_limit_ = std::max({waiter_limit_, min_count, std::min(timely_count, max_count)});
   }
 }

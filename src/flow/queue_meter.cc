@@ -35,6 +35,8 @@ constexpr int kHeadWaitFactor = 4;
 constexpr Duration kOverloadTimeout = 2s;
 // A turn's message takes about this long to arrive, so the room is given away once in that time.
 constexpr Duration kTurnInterval = 20ms;
+// Turns for each release, whatever the queue. Peers of release 0.5.0 wait for no turn, and can keep it full.
+constexpr double kMinTurnRatio = 1.0 / 8;
 // Without a release for this long, the application may need more messages.
 constexpr Duration kStallTimeout = 1s;
 
@@ -149,7 +151,8 @@ std::uint64_t QueueMeter::take_turn_count(const Counts& counts, std::uint64_t wa
   if (now <= turns_taken_at_) return 0;
   idle_turn_count_ = 0;
   const Duration elapsed = std::min(now - std::exchange(turns_taken_at_, now), kTurnInterval);
-  turn_credit_ += std::max(0.0, room) * Seconds(elapsed) / kTurnInterval;
+  turn_credit_ += std::max(room * Seconds(elapsed) / kTurnInterval,
+                           kMinTurnRatio * releases_per_second_ * Seconds(elapsed).count());
   const double count = std::floor(turn_credit_);
   turn_credit_ -= count;
   return static_cast<std::uint64_t>(count);

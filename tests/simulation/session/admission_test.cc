@@ -241,7 +241,7 @@ std::string format_load_name(const testing::TestParamInfo<TwiceTheCapacityTest::
 }
 
 INSTANTIATE_TEST_SUITE_P(Loads, TwiceTheCapacityTest,
-                         testing::Combine(testing::Values(3, 10, 100, 1000),
+                         testing::Combine(testing::Values(3, 10, 30, 100, 1000),
                                           testing::Values(Sending::call, Sending::send, Sending::send_wait),
                                           testing::Bool()),
                          format_load_name);
@@ -441,6 +441,60 @@ TEST(AdmissionTest, TenantsWithManySessionsWaitBrieflyAndRefuseNoQuietTenant) {
     EXPECT_LE(results.get_wait_percentile(99) / 1ms, kMaxAdmittedP99Ms);
     EXPECT_EQ(cluster.take_results(1).refused_count, 0);
   }
+}
+
+LoadOptions make_tenant_options(std::size_t tenant_count, std::size_t daemon_count = 1) {
+  LoadOptions options = make_options(daemon_count);
+  options.worker_time = 5ms;
+  for (std::size_t index = 0; index < tenant_count; ++index)
+    options.client_names.push_back(fmt::format("client.{}", index));
+  return options;
+}
+
+// Bug 796. The others keep the queue full, as clients of release 0.5.0 do.
+TEST(AdmissionTest, SessionGetsTurnsBesideSendersThatObeyNone) {
+  constexpr std::size_t kOtherCount = 200;
+  LoadOptions options = make_tenant_options(1 + kOtherCount);
+  options.first_unlimited_index = 2;
+  LoadCluster cluster(1, options);
+  for (std::size_t index = 2; index < 2 + kOtherCount; ++index)
+    cluster.add_source(
+        {.process_index = index, .stream_index = 1, .pattern = LoadPattern::worker_call, .concurrency = 4});
+  cluster.run_for(15s);
+  cluster.add_source({.process_index = 1, .pattern = LoadPattern::worker_call, .operations_per_second = 2});
+  cluster.run_for(20s);
+  EXPECT_GE(cluster.take_results().waits.size(), 10);
+}
+
+// Bug 797. Each loop may queue its first 64 messages.
+TEST(AdmissionKnownIssueTest, ManySendWaitLoopsThatStartTogetherKeepWaitsShort) {
+  constexpr std::size_t kTenantCount = 20;
+  LoadCluster cluster(1, make_tenant_options(kTenantCount));
+  for (std::size_t index = 1; index <= kTenantCount; ++index) {
+    cluster.add_source({.process_index = index,
+                        .pattern = LoadPattern::worker_message,
+                        .concurrency = SIZE_MAX,
+                        .is_waiting = true});
+  }
+  const std::int64_t p99_ms = measure_p99_ms(cluster, 3s, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+// Bug 798. The fast calls overtake the worker's queue, and raise the measured rate.
+TEST(AdmissionKnownIssueTest, FastCallsHideNoOverloadOfAWorker) {
+  constexpr std::size_t kTenantCount = 100;
+  LoadCluster cluster(1, make_tenant_options(kTenantCount, 2));
+  cluster.add_source({.process_index = 1,
+                      .stream_index = 1,
+                      .pattern = LoadPattern::handler_call,
+                      .operations_per_second = 500});
+  for (std::size_t index = 2; index < 2 + kTenantCount; ++index)
+    cluster.add_source({.process_index = index,
+                        .pattern = LoadPattern::worker_call,
+                        .operations_per_second = 4,
+                        .target_index = 0});
+  const std::int64_t p99_ms = measure_p99_ms(cluster, 8s, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
 }
 
 // Bug 793. No release follows the overload.

@@ -85,7 +85,9 @@ class LoadProcess final : public SocketOwner {
                  .session_timeout = MessengerConfig().session_timeout,
                  .send_budget = &send_budget,
                  .inbox_budget = &inbox_budget} {
-    settings.target_queueing_delay = cluster.options_.target_queueing_delay;
+    settings.target_queueing_delay = index < cluster.options_.first_unlimited_index
+                                         ? cluster.options_.target_queueing_delay
+                                         : Duration::zero();
     settings.is_in_message_handler = [] { return is_in_message_handler; };
     schedule_tick();
   }

@@ -36,6 +36,7 @@ struct LoadOptions {
   // Reads and writes continue between the turns of slow handlers, and links get turns in the order of their
   // events.
   bool has_standby_thread = false;
+  std::size_t first_unlimited_index = SIZE_MAX;  // From this process on, target_queueing_delay is 0.
 };
 
 // Operations from one process. One that the library refuses is dropped, except in a closed loop. An

@@ -1,0 +1,11 @@
+# Bug 791: an overload by tenants with many sessions is not refused
+
+Found by a tester, a model, within an hour after [the receiver's report](queue-report.md) was added. With three tenants of 100 sessions each, calls waited for 7 to 12 s, as in release 0.5.0.
+
+**Cause.** Each session got the limit that was computed for its whole tenant.
+
+**Fix.** A tenant's sessions share its limit, and take turns if that leaves less than one message each. A tenant above its limit is stopped whole, because its idle sessions know no limit. The script's median is 356 ms.
+
+**What failed.** The turns kept the queue so short that the overload ended every few seconds, which gave a p99 of 1.1 s. It now lasts while sessions wait.
+
+**Tests.** `AdmissionTest.TenantsWithManySessionsWaitBrieflyAndRefuseNoQuietTenant`.
