@@ -113,6 +113,7 @@ SendResult CallTracker::send_message(SessionState& session, const Message& messa
   if (!is_admission_needed || context_.settings.is_in_message_handler()) {
     flow_.get_queue_reporter().record_answer(message.channel);
   } else if (!flow_.get_admission().try_admit_message(message, retry == Retry::by_waiting)) {
+    if (is_request_tag(message.call_tag)) flow_.record_refused_call();
     return tl::unexpected(ErrorCode::would_block);
   }
   if (retry != Retry::unneeded && !context_.use_channel(session, message.channel).sender.try_reserve_slot())

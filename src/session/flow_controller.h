@@ -24,6 +24,7 @@ class FlowController {
   FlowController(PeerContext& context, LivenessTracker& liveness) : context_(context), liveness_(liveness) {}
 
   [[nodiscard]] AdmissionController& get_admission() { return admission_; }
+  void record_refused_call() { liveness_.get_peer_probe().record_refused_call(); }
   [[nodiscard]] const AdmissionController& get_admission() const { return admission_; }
   [[nodiscard]] QueueReporter& get_queue_reporter() { return admission_.get_reporter(); }
 

@@ -34,6 +34,7 @@ class PeerProbe {
       start_wait(is_plain_tag(message.call_tag), now);
     }
   }
+  void record_refused_call() { call_timer_.record_refused_request(); }
   // Sends a Ping at once, unless one is unanswered. Precondition: the connection is streaming.
   void start_ping(TimePoint now);
   // Call after the frames of a record. Any frame answers.

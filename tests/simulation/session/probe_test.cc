@@ -208,6 +208,28 @@ TEST_F(CallTimingTest, UnansweredCallCountsWithItsAgeUnlessLaterOnesAreAnswered)
   EXPECT_EQ(sample.response_count, 0);
 }
 
+TEST_F(CallTimingTest, PeriodInWhichAdmissionRefusesEveryCallHasAResponseTime) {
+  const auto count_accepted_calls = [&] {
+    return link.peer.get_status(*link.current_session, link.get_time()).messages_accepted;
+  };
+  std::ignore = measure_calls(5ms);
+  simulation.get_process(1).application.get_calls().worker_time = 100ms;
+  int refused_period_count = 0;
+  for (int period = 0; period < 15; ++period) {
+    const std::uint64_t accepted_count = count_accepted_calls();
+    for (int count = 0; count < 100; ++count) {
+      link.owner.application.get_calls().send_request(link, 100);
+      simulation.run_for(10ms);
+    }
+    const ResponseSample sample = link.peer.take_response_sample();
+    if (count_accepted_calls() > accepted_count) continue;
+    ++refused_period_count;
+    ASSERT_TRUE(sample.has_time()) << "period " << period;
+    EXPECT_GE(sample.min_response_time, 100ms) << "period " << period;
+  }
+  EXPECT_GT(refused_period_count, 0);
+}
+
 // Such waits would take the Pings that a later wait for a failed peer needs.
 TEST(ProbeLimitTest, ShortAckEndsAWaitThatTheLimitOnPingsHasDelayed) {
   constexpr std::size_t kDaemonCount = 61;
