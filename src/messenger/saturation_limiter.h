@@ -27,6 +27,8 @@ class SaturationLimiter {
   static constexpr Duration kSaturatedWait = std::chrono::milliseconds(3);
   // As long as the handshakes of a restart are paced.
   static constexpr Duration kEpisodeDuration = std::chrono::seconds(5);
+  // A longer saturation is not a burst that sleeps can relieve. It gets no episode until it has ended.
+  static constexpr Duration kMaxSaturationDuration = 2 * kEpisodeDuration;
 
   // Counts the events of one poll. Calls read_delay() -> RunQueueDelay at most once in kWindow.
   template <typename ReadDelay>
@@ -74,12 +76,14 @@ class SaturationLimiter {
                           std::max(delay.wait_count - previous->wait_count, std::int64_t{1});
     mean_wait_ += (std::min(wait, kMaxWaitSample) - mean_wait_) / kSmoothingWindowCount;
     const bool is_saturated = std::min(wait, std::exchange(last_wait_, wait)) >= kSaturatedWait;
+    if (is_saturated && now - std::exchange(last_saturation_time_, now) > kEpisodeDuration)
+      saturation_start_ = now;
     if (now >= episode_end_) initial_event_rate_ = event_rate_;
     if (event_rate_ < initial_event_rate_ / 2) {
       episode_end_ = now;
       next_episode_time_ = now + kEpisodeDuration;
     } else if (is_saturated && now >= next_episode_time_) {
-      episode_end_ = now + kEpisodeDuration;
+      episode_end_ = std::min(now + kEpisodeDuration, saturation_start_ + kMaxSaturationDuration);
     }
   }
 
@@ -90,6 +94,8 @@ class SaturationLimiter {
   double initial_event_rate_ = 0;  // Of the episode.
   Duration mean_wait_{};
   Duration last_wait_{};
+  TimePoint saturation_start_;
+  TimePoint last_saturation_time_;
   TimePoint episode_end_;
   TimePoint next_episode_time_;
   std::optional<RunQueueDelay> last_delay_;  // At window_start_, if it was read then.

@@ -94,9 +94,17 @@ TEST_F(WakeupLimiterTest, SenderThatWaitsForEachAnswerKeepsMostOfItsRate) {
   constexpr Duration kRoundTrip = 8ms;
   Duration gap = kRoundTrip;
   int event_count = 0;
-  for (Duration time{}; time < 60s; time += gap, ++event_count)
+  for (Duration time{}; time < 10s; time += gap, ++event_count)
     gap = std::max(kRoundTrip, simulate_load(gap, gap, 4ms));
-  EXPECT_GT(event_count, 60s / kRoundTrip * 8 / 10);
+  EXPECT_GT(event_count, 10s / kRoundTrip * 8 / 10);
+}
+
+TEST_F(WakeupLimiterTest, LastingSaturationEndsTheLongIntervalUntilItHasEnded) {
+  ASSERT_EQ(simulate_load(9s, 10ms, 20ms), SaturationLimiter::kMaxPollInterval);
+  simulate_load(2s, 10ms, 20ms);
+  for (int step = 0; step < 60; ++step) ASSERT_EQ(simulate_load(1s, 10ms, 20ms), 0us);
+  simulate_load(6s, 10ms, 100us);
+  EXPECT_EQ(simulate_load(1s, 10ms, 20ms), SaturationLimiter::kMaxPollInterval);
 }
 
 TEST(RunQueueDelayReaderTest, CountsWakeupsButNotSleepTime) {
