@@ -1,5 +1,7 @@
 # An overloaded link lost its connections, and did not reconnect
 
+**Open again.** The fix below [was undone](bug-794-longer-path-throttles-a-busy-session.md), and its tests are expected failures in `OverloadedLinkKnownIssueTest`.
+
 **Found by** runs on 200 machines ([fleet.md](fleet.md)).
 
 **Symptom.** A machine at its packet rate limit had not reconnected 55 s after a partition, and was marked down falsely. In the simulator, sessions on a link with 1.5 times its capacity as load reconnected without a fault.

@@ -1,5 +1,7 @@
 # Recovery on a saturated link
 
+**The start of the limit without an outage [was undone](bug-794-longer-path-throttles-a-busy-session.md).** The results for `overloaded-link.toml` below need it. The rules for a replay remain.
+
 ## Problem
 
 On the [fleet](fleet.md), a machine whose link carried less than its load had round trips of 1.2 to 2.5 s, had not reconnected 55 s after a partition, and was marked down falsely.
@@ -85,8 +87,9 @@ A probe that times out makes its daemon probe every peer in each status interval
 
 **The probes are the cause on seed 2.** In one run with the probes of observed peers removed (the condition in `AddressChecker::schedule_probes`), the round trip stayed at 0.35 to 0.65 s, the longest reconnect took 2.2 s
 instead of 49 to 53, and 687 operations were refused instead of 7,400. That is no fix, because those probes find unreachable addresses. The next step is to probe a peer rarely while its session is heard and
-its path is congested, and to count no timeout there as a failure. It changes the failure detector's evidence, so it needs the cluster simulator's sweep. It was not built.
+its path is congested, and to count no timeout there as a failure. [A first attempt](bug-781-link-full-of-dials.md) was not enough.
 
 Tried without a gain: no replacement dial beside a congested connection. The SYN-ACKs stayed, and the link collapsed as before.
 
-**Bug [782](bug-782-second-rise-of-the-round-trip.md), which this change introduced:** a second, moderate rise of a long round trip throttles a session.
+**This change throttled sessions on a path that has become longer.** See bugs [782](bug-782-second-rise-of-the-round-trip.md), [794](bug-794-longer-path-throttles-a-busy-session.md)
+and [799](bug-799-longer-path-delays-large-requests.md).

@@ -196,7 +196,6 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   liveness_.advance_probe(connections_.is_awaiting_address() ? elapsed : std::min(elapsed, kMaxTickInterval));
   handle_memory_tick(std::min(elapsed, kMaxTickInterval), now);
   if (connections_.is_streaming()) {
-    stream_.check_congestion(now);
     liveness_.update_keepalive(now);
     flow_.return_unused_credit(now);
   }

@@ -51,6 +51,9 @@ constexpr Duration kMinStandingTime = std::chrono::seconds(1);
 constexpr double kSmallWindowBytes = kMinBurstBytes * 5 / 4;
 // A constant delay varies this much through the polls and TCP's delayed acknowledgements.
 constexpr Duration kStandingDelayTolerance = milliseconds(100);
+// A queue of connections that may grow does not stay constant for this many periods: they exceed their
+// standing delay, and then shrink.
+constexpr int kConstantPeriodCount = 4;
 
 constexpr Duration kMinPollInterval = milliseconds(1);
 constexpr Duration kMaxPollInterval = milliseconds(100);
@@ -160,6 +163,11 @@ void ReplayLimiter::measure_round_trip(SendPosition& position, TimePoint now) {
     const TimePoint written_at = timed_write_->time;
     measured_round_trip_time_ =
         std::clamp(position.round_trip_time, std::min(now, next_poll_at_) - written_at, now - written_at);
+    // The write may have waited in the socket for TCP's own window, which is no queue of the path.
+    if (position.round_trip_deviation > Duration::zero()) {
+      measured_round_trip_time_ =
+          std::min(*measured_round_trip_time_, position.round_trip_time + 4 * position.round_trip_deviation);
+    }
     timed_write_.reset();
   }
   if (!measured_round_trip_time_) return;
@@ -237,6 +245,7 @@ void ReplayLimiter::update_standing_delay(SendPosition position, double min_rate
       static_cast<double>(position.acked_bytes - period.acked_bytes) / Seconds(duration).count();
   const bool is_slow =
       rate < min_rate * 5 / 4 || rate * Seconds(position.round_trip_time).count() < kSmallWindowBytes;
+  slow_period_count_ = is_slow && variation <= kStandingDelayTolerance ? slow_period_count_ + 1 : 0;
   if (!is_slow || base_round_trip_time_ + period.min_delay < get_delay_limit(position) * 4 / 5) return;
   // Only a shallow queue needs the halvings.
   if (halving_count_ > 0 && (is_congested_ || position.retransmission_count == 0)) {
@@ -244,9 +253,10 @@ void ReplayLimiter::update_standing_delay(SendPosition position, double min_rate
     halving_count_ = std::clamp(std::log2(ratio), 0.0, halving_count_);
   }
   // A queue that is draining is no standing delay. And connections that each took the other's queue for one
-  // would lengthen it without end, so a second one must be far above the first.
-  const Duration min_delay =
-      standing_delay_ > kMaxQueueDelay ? standing_delay_ + kMaxQueueDelay : Duration::zero();
+  // would lengthen it without end, so a second one must be far above the first, or constant for long.
+  const Duration min_delay = standing_delay_ > kMaxQueueDelay && slow_period_count_ < kConstantPeriodCount
+                                 ? standing_delay_ + kMaxQueueDelay
+                                 : Duration::zero();
   if (period.max_delay > kMaxQueueDelay * 4 / 5 && period.min_delay >= min_delay &&
       variation < kMaxQueueDelay)
     standing_delay_ = period.max_delay;

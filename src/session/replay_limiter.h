@@ -1,4 +1,4 @@
-// Limits what one connection has in flight, after a long outage and on a congested path. See
+// Limits what one connection has in flight, after a long outage. See
 // docs/internals/sessions.md#replay. Guarded like its Peer.
 //
 // TCP sets the rate. But each connection keeps a few segments in flight however full the link is, so
@@ -101,6 +101,7 @@ class ReplayLimiter {
   Duration standing_delay_{};
   Duration constant_delay_time_{};  // For how long the queueing delay has been that, and hardly varied.
   DelayPeriod period_;
+  int slow_period_count_ = 0;  // Consecutive ones, in which a constant delay has kept this connection slow.
   // These two are empty unless the path is congested.
   std::optional<TimedWrite> timed_write_;
   std::optional<Duration> measured_round_trip_time_;

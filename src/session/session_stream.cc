@@ -76,22 +76,10 @@ void SessionStream::start_streaming(const wire::Resume& resume, TimePoint now) {
   context_.session->connection.established_at = now;
   context_.session->set_connection_state(
       context_.session->is_replaying() ? ConnectionState::replaying : ConnectionState::connected, now);
-  sampled_fragment_count_ = resume.fragment_count;
-  if (liveness_.has_recent_outage(now)) start_limit_if_needed(/*follows_outage=*/true, now);
+  if (liveness_.has_recent_outage(now)) start_limit_if_needed(now);
 }
 
-void SessionStream::check_congestion(TimePoint now) {
-  // A sample costs two system calls, and fewer writes between two ticks cannot fill a link.
-  constexpr std::uint64_t kMinFragmentCount = 3;
-  const std::uint64_t fragment_count = context_.session->written_fragment_count;
-  if (replay_limiter_ ||
-      (fragment_count - sampled_fragment_count_ < kMinFragmentCount && !liveness_.has_send_backlog()))
-    return;
-  sampled_fragment_count_ = fragment_count;
-  start_limit_if_needed(/*follows_outage=*/false, now);
-}
-
-void SessionStream::start_limit_if_needed(bool follows_outage, TimePoint now) {
+void SessionStream::start_limit_if_needed(TimePoint now) {
   // Linux forgets a connection's minimum after this time, so a path that has become longer is learned too.
   constexpr Duration kBaseRoundTripLifetime = std::chrono::minutes(5);
   const SendPosition position = context_.host.get_send_position();
@@ -102,7 +90,7 @@ void SessionStream::start_limit_if_needed(bool follows_outage, TimePoint now) {
   std::size_t backlog_bytes = 0;
   for (const ChannelState& channel : context_.session->channels)
     backlog_bytes += channel.sender.get_account().get_used_bytes();
-  if ((follows_outage && backlog_bytes > ReplayLimiter::kMinBacklogBytes) ||
+  if (backlog_bytes > ReplayLimiter::kMinBacklogBytes ||
       ReplayLimiter::has_congestion(base_round_trip_time_, position))
     replay_limiter_ = std::make_unique<ReplayLimiter>(backlog_bytes, base_round_trip_time_, position, now);
 }

@@ -35,10 +35,8 @@ class SessionStream {
   [[nodiscard]] bool has_output() const;
   void write_frames(wire::FrameWriter& writer, TimePoint now);
 
-  // The limit after a long outage, and on a congested path.
+  // The limit after a long outage.
 
-  // Call at each tick of a streaming connection.
-  void check_congestion(TimePoint now);
   void record_new_message(const Message& message) {
     if (replay_limiter_) replay_limiter_->record_new_message(flow::get_message_cost(message));
   }
@@ -55,7 +53,7 @@ class SessionStream {
   [[nodiscard]] Result<void> handle_short_ack(const wire::ShortAck& ack, TimePoint now);
   [[nodiscard]] Result<void> handle_control_frame(const wire::Frame& frame, TimePoint now);
   void record_arrivals(std::uint64_t fragment_count, TimePoint now);
-  void start_limit_if_needed(bool follows_outage, TimePoint now);
+  void start_limit_if_needed(TimePoint now);
   // For the messages of the next record.
   [[nodiscard]] std::size_t get_write_budget() const {
     return replay_limiter_ ? replay_limiter_->get_record_budget() : std::numeric_limits<std::size_t>::max();
@@ -66,7 +64,6 @@ class SessionStream {
   FlowController& flow_;
   std::unique_ptr<ReplayLimiter> replay_limiter_;
   Duration base_round_trip_time_ = Duration::max();  // TCP's minimum, over the peer's connections.
-  std::uint64_t sampled_fragment_count_ = 0;         // Written, at the last sample of check_congestion.
   bool is_skipping_early_message_ = false;           // It has found no credit, so the peer replays it.
 };
 

@@ -174,6 +174,24 @@ TEST_F(ReplayLimiterTest, LatePollDoesNotProlongTheCongestion) {
   EXPECT_TRUE(limiter->is_finished(/*has_backlog=*/false, now));
 }
 
+TEST_F(ReplayLimiterTest, WaitInTheSocketDoesNotProlongTheCongestion) {
+  position.round_trip_time = 700ms;
+  start_replay(1ms);
+  position.written_bytes = 100;
+  position.round_trip_time = 200ms;
+  position.round_trip_deviation = 5ms;
+  limiter->finish_record(/*has_message=*/false, 1500ms, now);
+  const TimePoint acked_at = now + 1s;
+  SendPosition waiting_position = position;
+  waiting_position.round_trip_time = 700ms;
+  position.acked_bytes = position.written_bytes;
+  while (now < acked_at) {
+    now = limiter->take_poll_time().value_or(now + 1h);
+    limiter->update_budget(now < acked_at ? waiting_position : position, now);
+  }
+  EXPECT_TRUE(limiter->is_finished(/*has_backlog=*/false, now));
+}
+
 TEST_F(ReplayLimiterTest, EndsWithTheBacklogUnlessPacketsAreLostAndAtTheLatestAfterTheMaxDuration) {
   segment_bytes = 60'000;
   start_replay(round_trip_time);
