@@ -441,6 +441,8 @@ void Link::check_replacement(const Socket& closed) const {
 
 void Link::close_connection(ConnectionId connection) {
   owner.world.scheduler.write_trace("{} closes connection {}", owner.label, connection.value);
+  // An eviction closes the connection before it returns the memory that this step may have granted.
+  if (current_session != nullptr && get_certificate_name(peer_name) != peer_name) update_eviction_state();
   std::erase(connections, connection);
   may_back_off_ = connection != healthy_connection_;
   check_replacement(owner.world.network.get_socket(connection));
