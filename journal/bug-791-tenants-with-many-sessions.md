@@ -8,4 +8,8 @@ Found by a tester, a model, within an hour after [the receiver's report](queue-r
 
 **What failed.** The turns kept the queue so short that the overload ended every few seconds, which gave a p99 of 1.1 s. It now lasts while sessions wait.
 
+The first version also missed a case of the isolation matrix, `pause --size 4K --clients 1000 --saturating --retry new-session`: healthy clients waited for 1.7 to 2.1 s instead of 0.3 s.
+Their tenant's other requests waited for a paused replica, so no release gave a turn. Ignoring overtaken requests alone did not help. With turns at each tick of a stalled queue, the wait is 0.4 s.
+Only that benchmark shows this.
+
 **Tests.** `AdmissionTest.TenantsWithManySessionsWaitBrieflyAndRefuseNoQuietTenant`.

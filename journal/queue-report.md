@@ -67,5 +67,7 @@ On real processes, with `seqlink bench` on four cores. The machine was busy, and
 - [Bug 776](bug-776-sudden-overload.md), and the open parts of [693](bug-693-send-wait-queues-a-minute.md) and [778](bug-778-plain-messages-before-a-worker.md).
 - Bugs [797](bug-797-many-send-wait-loops.md), [798](bug-798-fast-calls-hide-overload.md) and [801](bug-801-thirty-tenants-before-a-handler.md). The same tester found seven more that are fixed: 789 to 793, 795 and 796.
 - By the code, a worker's stall at a channel's very first message counts as its service time until the queue is next empty. `send` then tolerates up to 7 s.
+- **A dense overload on shared CPUs may be slower than with the window alone.** With the final code and a busier machine, 60 daemons at 180,000 client writes a second completed 181,000 to 243,000 in 4 s
+  (five runs, p99 1.6 to 2.5 s), and the earlier code 260,000 and 361,000 (1.2 and 0.9 s). Those builds also differ in other changes. Without the receiver's limit it was 237,000 and 240,000 (1.6 and 1.5 s).
 - Bug 703 was not measured at full size with this change.
 - The sweep of the session simulator still meets the known gap of a client whose writes alternate between a stuck and a healthy replica: in 3 of its 2,930 seeds below 600,000, and in 2 before.

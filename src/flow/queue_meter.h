@@ -54,6 +54,11 @@ class QueueMeter {
   // A release has left sessions waiting, so the queue is short only because of the limit.
   void extend_overload(TimePoint now);
 
+  // Whether several releases are overdue.
+  [[nodiscard]] bool is_stalled(TimePoint now) const {
+    constexpr std::uint64_t kOverdueCount = 4;
+    return now - released_at_ >= target_delay_ / 2 + get_wait(kOverdueCount);
+  }
   [[nodiscard]] QueueState get_state(TimePoint now) const;
   // The messages that each source may have queued. It is at least 1, and empty without an overload.
   [[nodiscard]] std::optional<std::uint64_t> get_backlog_limit(TimePoint now) const {

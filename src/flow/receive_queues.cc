@@ -105,7 +105,9 @@ void ReceiveQueues::record_timed_release(Channel channel, const QueueEntry& entr
 void ReceiveQueues::stop_tenant_above_limit(Channel channel, TenantQueues& tenant, TimePoint now) {
   TenantQueues::Queue& queue = tenant.queues[channel];
   const std::optional<std::uint64_t> limit = queues_[channel].meter.get_backlog_limit(now);
-  if (!limit || std::min<std::uint64_t>(queue.message_count, tenant.session_count) <= *limit ||
+  if (!limit ||
+      std::min<std::uint64_t>(bound_by_unpassed(channel, queue.message_count), tenant.session_count) <=
+          *limit ||
       now - queue.stopped_at < kMinStopInterval)
     return;
   queue.stopped_at = now;
@@ -118,6 +120,11 @@ void ReceiveQueues::stop_member(std::list<Member*>& waiters, Channel channel, Me
   if ((member.waiting_channels_ >> channel & 1U) != 0) return;
   add_waiter(waiters, channel, member);
   member.handler_.schedule_wakeup();
+}
+
+// Requests that wait for a stuck replica must not use up the limit of their tenant's other sessions.
+std::uint64_t ReceiveQueues::bound_by_unpassed(Channel channel, std::uint64_t count) const {
+  return std::min(count, counters_[channel].load_counts().unpassed_count);
 }
 
 QueueState ReceiveQueues::get_state(Channel channel, TimePoint now) const {
@@ -155,7 +162,8 @@ void ReceiveQueues::serve_tenant(Channel channel, TenantQueues& tenant, std::uin
   TenantQueues::Queue& queue = tenant.queues[channel];
   if (queue.waiters.empty()) return;
   const std::optional<std::uint64_t> limit = queues_[channel].meter.get_backlog_limit(now);
-  const std::uint64_t room = limit ? subtract_saturating((*limit + 1) / 2, queue.message_count) : 0;
+  const std::uint64_t room =
+      limit ? subtract_saturating((*limit + 1) / 2, bound_by_unpassed(channel, queue.message_count)) : 0;
   give_turns(queue.waiters, channel, limit ? std::min(turn_count, room) : queue.waiters.size());
 }
 
@@ -192,7 +200,8 @@ std::optional<std::uint32_t> ReceiveQueues::Member::renew_limit(Channel channel,
     if (tenant_ != nullptr) {
       TenantQueues::Queue& tenant_queue = tenant_->queues[channel];
       waiters = &tenant_queue.waiters;
-      *limit /= std::max<std::uint64_t>(1, tenant_queue.session_count + waiters->size());
+      *limit /= std::max<std::uint64_t>(
+          1, queues_.bound_by_unpassed(channel, tenant_queue.session_count) + waiters->size());
     }
     if (*limit > kMaxSessionLimit) return std::nullopt;
     if (*limit > 0) return *limit;
@@ -207,8 +216,13 @@ void ReceiveQueues::Member::handle_tick(TimePoint now) {
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     if ((waiting_channels_ >> channel & 1U) == 0) continue;
     queues_.serve_waiters(channel, now);
-    if (tenant_ != nullptr)
+    if (tenant_ == nullptr) continue;
+    // The queued requests may all wait for a stuck replica, and then no release gives a turn.
+    if (queues_.queues_[channel].meter.is_stalled(now)) {
+      give_turns(tenant_->queues[channel].waiters, channel, 1);
+    } else {
       queues_.serve_tenant(channel, *tenant_, tenant_->queues[channel].message_count == 0 ? 1 : 0, now);
+    }
   }
 }
 

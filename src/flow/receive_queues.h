@@ -139,6 +139,7 @@ class ReceiveQueues {
   static void stop_member(std::list<Member*>& waiters, Channel channel, Member& member);
   void stop_tenant_above_limit(Channel channel, TenantQueues& tenant, TimePoint now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] std::uint64_t bound_by_unpassed(Channel channel, std::uint64_t count) const;
   static void give_turns(std::list<Member*>& waiters, Channel channel, std::uint64_t count);
   void serve_waiters(Channel channel, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void serve_tenant(Channel channel, TenantQueues& tenant, std::uint64_t turn_count, TimePoint now)
