@@ -352,6 +352,25 @@ TEST(AdmissionTest, ParallelWorkersAreNoQueue) {
   }
 }
 
+TEST(AdmissionTest, FastWaitingSenderFillsALongPathAndParallelWorkers) {
+  for (const bool has_long_path : {true, false}) {
+    LoadOptions options = make_options(2);
+    options.worker_kind = WorkerKind::parallel;
+    options.worker_time = has_long_path ? 1ms : 500ms;
+    options.worker_time_range_percent = 0;
+    LoadCluster cluster(1, options);
+    if (has_long_path) cluster.set_round_trip_time(500ms);
+    cluster.add_source({.process_index = 1,
+                        .pattern = LoadPattern::worker_message,
+                        .operations_per_second = 3000,
+                        .payload_bytes = 16,
+                        .target_index = 0,
+                        .is_waiting = true});
+    cluster.run_for(10s);
+    EXPECT_GE(cluster.take_results().waits.size(), 0.9 * 3000 * 10) << has_long_path;
+  }
+}
+
 // Bugs 792 and 795. The delay is there from the start, or begins during the stream.
 TEST(AdmissionTest, WaitingSenderFillsALongPathAndParallelWorkers) {
   for (const bool is_path : {true, false}) {
@@ -477,6 +496,22 @@ TEST(AdmissionKnownIssueTest, ManySendWaitLoopsThatStartTogetherKeepWaitsShort) 
                         .is_waiting = true});
   }
   const std::int64_t p99_ms = measure_p99_ms(cluster, 3s, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+// Bug 805. The limit grows during the stall.
+TEST(AdmissionKnownIssueTest, SendWaitLoopKeepsWaitsShortAfterALongStall) {
+  LoadOptions options = make_options(2);
+  options.worker_time = 1ms;
+  LoadCluster cluster(1, options);
+  cluster.block_workers(8s);
+  cluster.add_source({.process_index = 1,
+                      .pattern = LoadPattern::worker_message,
+                      .concurrency = SIZE_MAX,
+                      .payload_bytes = 100,
+                      .target_index = 0,
+                      .is_waiting = true});
+  const std::int64_t p99_ms = measure_p99_ms(cluster, 15s, 3s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
 }
 
