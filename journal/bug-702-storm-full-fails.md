@@ -14,6 +14,7 @@ the share of any other thread, under a tenth of a core.
 ## Fix
 
 [Cheaper handshakes](own-tls-handshake.md), a cheaper load, and [the changes of the storms themselves](storm-cost.md), which also lists the measurements and what remains.
+**The violations are gone in three of three runs, and the refusals remain:** 2,600 to 19,100 ([figures](figures-0.5.1.md#after-the-speed-changes)). So the bug stays open.
 
 ## Tests
 

@@ -22,3 +22,5 @@ e0232e824aa0 ran `storm` with its own generator after each pair: worst seconds o
 A likely reason is that 0.4.0 stalls and then sends its backlog in batches. That was not isolated, so the guard counts as missed.
 
 The cost of a reset in `storm` is worse than in 0.4.0 on two seeds ([storm.md](storm.md)). `recovery` and `storm-full` were not in this set.
+
+An idle daemon took 0.287% of a core on 0.4.0, and 0.293% on 0.5.0. In `storm` without faults, a message took 1.44 times the CPU time of plain TCP (one run, target 1.2). A restarted zone had all its sessions after 4.3 to 5.0 s.

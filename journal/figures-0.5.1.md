@@ -40,3 +40,43 @@ cbf51342 and 7236cfbf ran alternately, three times each, on the same kind of mac
 | The same with 64 KiB | 4.9; 5.4-5.7; 4.7-5.1; 43-46 | 6.9-8.1; 8.3-10.1; 7.0-7.9; 44-49 |
 
 Writes are 2 to 4% fewer in the two quiet pairs. The other rows of `measure_features.py` differ by less than their spread, except that reading 500 epochs of 64 KiB took 123 to 147 ms instead of 115 to 122 in the libraries.
+
+## After the speed changes
+
+cbf51342 and 77f9e100 ran alternately on an idle virtual machine with 32 cores, with seeds 52101 to 52103. Each had its own load generator, whose code is the same except for one field of its manifest.
+Steal time was under 1% in every run. Each cell has the three seeds. A p99 is that of the surviving writes in the worst second, and "refused" there means over 1%.
+
+| Measure | 0.5.0 | 77f9e100 | Target |
+| --- | --- | --- | --- |
+| `storm-full`: violations | 182,410; 197,019; 180,854 | 0; 0; 0 | 0: met |
+| Refused | 168,673; 92,480; 86,180 | 14,758; 19,086; 2,600 | 0: **missed** |
+| Recovery from the restart, s | 11.0; 10.6; 10.6 | 5.3; 5.4; 5.2 | 4: **missed** |
+| Cold start, s | 39.5; 36.8; 33.0 | 17.2; 16.4; 16.7 | 19: met |
+| CPU time for a message, µs | 110.7; 110.1; 108.3 | 87.4; 87.7; 86.9 | A fifth less: 21, 20 and 20%, so just met |
+| p99 in the mark-down, and in the reset, ms | 243, refused; 105, 419; 94, 478 | 44, 201; 73, 126; 60, 193 | |
+| False verdicts | 1; 3; 1 | 0; 0; 0 | |
+| An idle daemon, % of a core | 0.305; 0.291; 0.272 | 0.248; 0.237; 0.248 | Half: **missed** |
+| `storm-overlap`: refused | 73,484; 40,052; 66,038 | 17,944; 10,151; 1,398 | 0: **missed** |
+| Its worst second | Refused in all | Refused; refused; 1,275 ms | 1 s: **missed** |
+| `failover`: p99 of its two faults, ms | 105, 52; 58, 147; 84, 78 | 52, 67; 73, 46; 67, 51 | 50: **missed in 5 of 6** |
+| `storm`: p99 of the reset, ms | 10.7; 11.8; 10.5 | 10.7; 11.3; 11.5 | 4.5: **missed** |
+| `storm`: CPU time for a message, µs | 65.4; 66.6; 65.5 | 65.5; 65.1; 64.3 | |
+| `silent`: p99 of its two faults, ms | 78, 56; 111, 56; 88, 124 | 82, 58; 113, 64; 78, **352** | 150: **missed in 1 of 6** |
+| `silent`: refused, including the writes of the faults' targets | 0; 0; 21,903 | 38,512; 58; 32,257 | |
+
+No run had a false mark-down, and those with 400 or 500 daemons had no violation and no false verdict. With 400 daemons a message costs what it did: the gains are in idle work and sparse sessions, which that load hardly has.
+
+Two earlier runs of `storm-full` on hosts with about 6% steal time refused 124,500 and 215,000 writes. The first had 18 false verdicts, and the second 65,697 `slow_operation`. So the workload passes only with nearly all of its 32 cores.
+
+### What stands in the way
+
+| Miss | Obstacle and measurement |
+| --- | --- |
+| `storm-full`'s refusals and recovery | The restart needs 63 CPU-s, and the load leaves about ten cores ([storm-cost.md](storm-cost.md)). In a full machine the busiest loop gets 0.05 cores, and needs 0.13 without any send ([send-coalescing.md](send-coalescing.md)) |
+| An idle daemon | The system calls of its keepalives and address probes alone are 41% of the old time, and fewer would detect faults later ([sparse-sessions.md](sparse-sessions.md)) |
+| `storm-overlap` | The load takes 87% of the machine, and its four busiest daemons a core each ([bug 703](bug-703-refusals-in-overlapping-storms.md)) |
+| `failover` | The 20 processes need 0.4 CPU-s to start, on the survivors' cores |
+| The reset | It is a burst of 70 µs for each session, which fills the machine for 25 to 30 ms. The target needs a third of that |
+| A hot daemon | Met during a shortage, in single runs: it catches up within 2 s, and completes as much as 0.4.0 or more. Over a whole run, 0.4.0 completes more, because it queues what admission refuses |
+
+The fleet has not run with these changes.
