@@ -68,6 +68,21 @@ No run had a false mark-down, and those with 400 or 500 daemons had no violation
 
 Two earlier runs of `storm-full` on hosts with about 6% steal time refused 124,500 and 215,000 writes. The first had 18 false verdicts, and the second 65,697 `slow_operation`. So the workload passes only with nearly all of its 32 cores.
 
+### The last fixes
+
+ebc862c7 adds the fixes of bugs 786, 794, 802 and 804, and the turns beside a stuck replica. It ran on another host.
+
+| Run | 0.5.0 | ebc862c7 |
+| --- | --- | --- |
+| `silent`, seed 52103, much steal time: p99, ms; refused | 214, 159; 22,008 | **620**, 138; 36,458 |
+| The same on the quiet host | 99, 120; 9,584 | 96, 105; 41,912 |
+| Seed 52101, quiet | 86, 120; 17,155 | 75, 58; 38,976 |
+| `storm-full`, seed 52103, in a run with much steal time | | No violation, one false verdict, 68,300 refused, recovery 6.2 s, cold start 19.4 s, 88 µs |
+| `storm-full`, seed 52104, quiet, beside the time table's sampler | | No violation, 42,651 refused, recovery 6.0 s, cold start 18.3 s |
+
+Both runs of `storm-full` are worse than the three above. The host, the sampler and the bound of bug 804 can each be the cause, and they were not told apart.
+The refusals in `silent` are [bug 806](bug-806-paused-daemon-refuses-more-of-its-backlog.md).
+
 ### What stands in the way
 
 | Miss | Obstacle and measurement |

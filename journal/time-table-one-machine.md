@@ -28,3 +28,19 @@ So the fixes of bugs 680 and 681 did not make it pass.
 
 Without faults, a message takes 90 µs and the machine sends 574,000 TCP segments a second. The same load on plain TCP takes 55 µs and 284,000 segments (one run each, seed 52003; the second had much steal time).
 An idle daemon takes 0.26% of a core, so 2,400 take 6.2 cores.
+
+## After the changes (ebc862c7, seed 52104)
+
+The limits count a first connection at 0.52 ms, which is [the new handshake](own-tls-handshake.md) with warm caches.
+
+| Phase | Limit, s | Half, s | 90%, s | Last, s | User; kernel; idle, % | Cores in handshakes; in loops | Loops that wait for a CPU |
+| --- | ---: | ---: | ---: | ---: | --- | --- | ---: |
+| Cold start | 3.9 | 18.0 | 18.2 | 18.3 | 62; 29; 9 | 16.5; 8.1 | 128 |
+| Load without a fault | | | | | 38; 48; 13 | 0.7; 23.4 | 82 |
+| 120 marked down and reset | 0.2 | 1.7 | 1.8 | 1.8 | 40; 48; 13 | 0.8; 22.9 | 98 |
+| 120 restart | 0.4 | 5.4 | 5.7 | 6.0 | 52; 42; 6 | 7.0; 18.8 | 287 |
+
+No time was spent on a disk. A write took 1.5 ms at the median and 25 ms at the quiet p99; one of `peak` 6.3 and 36 ms. The run had no violation, and refused 42,651 writes.
+
+The machine is still busy, and still has no tail. The phases take half as long, with the same shares. A first connection takes 1.2 ms of the handshake threads in the cold start, and 1.7 ms in the restart.
+The two busiest loops get 0.4 cores together during the restart, instead of 0.1, and need 0.9. [The figures](figures-0.5.1.md#what-stands-in-the-way) say what stands in the way.
