@@ -24,3 +24,9 @@ So the real-process tests ran repeatedly, in random order, with three to six tes
 
 - The cluster simulator checked an update's gap when the daemon applied it, and daemons now ignore such an update. It checks each delivery instead, and two new mutations confirm that.
 - Of 21 earlier mutations that were run, `one_of_several_cut_zones_yields` survived. `NoZoneYieldsIfTwoSeparateLinksFail` detects it.
+
+## `ShardTest.OwnerWritesTheSendsOfABatchedRoundAtOnce`
+
+It failed once under AddressSanitizer, and then in 5 of 2,400 runs under load, against none of 1,200 on 0.5.0. `strace` showed the extra write on `seqlink-peers`.
+That thread stores a new peer's incarnation and then updates the link, which also writes the sends that another shard has queued. That is harmless, but the test counts writes.
+It now waits until that thread has ended, and its assertions are the same. It then passed 1,791 of 1,791 runs under load. Nobody else has reviewed that change.
