@@ -30,3 +30,9 @@ So the real-process tests ran repeatedly, in random order, with three to six tes
 It failed once under AddressSanitizer, and then in 5 of 2,400 runs under load, against none of 1,200 on 0.5.0. `strace` showed the extra write on `seqlink-peers`.
 That thread stores a new peer's incarnation and then updates the link, which also writes the sends that another shard has queued. That is harmless, but the test counts writes.
 It now waits until that thread has ended, and its assertions are the same. It then passed 1,791 of 1,791 runs under load. Nobody else has reviewed that change.
+
+## `MultiHostTest.HostsDeriveTheSameFaultsAndTheirHistoriesMerge` (open)
+
+It failed once under AddressSanitizer, in the fourth run of that suite with the new handshake: two of three monitors reported a leak of 121 bytes at their exit. The test deletes their logs, so the stack is unknown.
+80 repeats under load, with `ASAN_OPTIONS=log_path=...`, all passed. **The cause is not found, the test is unchanged, and it can fail again.**
+An unchecked guess: a P-256 private key in SEC 1 form has 121 bytes, and the decoding of that key has changed.
