@@ -78,6 +78,7 @@ void Leader::promote_learner() {
     if (!state_.config.may_promote_learner(member)) continue;
     Membership promoted = state_.get_membership();
     promoted.members.at(id).is_voter = true;
+    promoted.change = {.member_name = member.name};
     append_membership(std::move(promoted));
     return;
   }

@@ -81,6 +81,8 @@ std::string encode_membership(const Membership& membership) {
     item.set_undecided_count(fork.undecided_count);
     item.set_id(fork.id.value);
   }
+  record.set_changed_member_name(membership.change.member_name);
+  record.set_requester_name(membership.change.requester_name);
   return kMembershipTag + record.SerializeAsString();
 }
 
@@ -92,7 +94,8 @@ std::optional<Membership> decode_membership(std::string_view encoded) {
       record.forks_size() > static_cast<int>(kMaxForkCount)) {
     return std::nullopt;
   }
-  Membership membership{.index = {record.index()}};
+  Membership membership{.index = {record.index()},
+                        .change = {record.changed_member_name(), record.requester_name()}};
   for (const proto::Member& item : record.members()) {
     const Member member{item.name(), item.address(), item.is_voter()};
     if (!membership.members.emplace(get_monitor_id(member.name), member).second) return std::nullopt;

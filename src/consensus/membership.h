@@ -25,10 +25,17 @@ struct Member {
   friend bool operator==(const Member&, const Member&) = default;
 };
 
+// Why a list was appended, for the event log. Release 0.5.0 neither writes nor relays it.
+struct ListChange {
+  std::string member_name;     // The monitor that was added, removed or promoted. Empty for any other list.
+  std::string requester_name;  // Empty for a promotion.
+};
+
 struct Membership {
   LogIndex index;  // Of its entry. 0 for the list with which the cluster was formed.
   std::map<MonitorId, Member> members;
   Forks forks;  // Those up to its entry.
+  ListChange change;
 
   void add_fork(const Fork& fork);
   [[nodiscard]] bool has_voter(MonitorId id) const;
@@ -45,7 +52,9 @@ struct Membership {
   // A hash of the members' IDs. 0 only for an empty list.
   [[nodiscard]] std::uint64_t compute_fingerprint() const;
 
-  friend bool operator==(const Membership&, const Membership&) = default;
+  friend bool operator==(const Membership& left, const Membership& right) {
+    return left.index == right.index && left.members == right.members && left.forks == right.forks;
+  }
 };
 
 // A list of voters with index 0. `addresses` maps each name to its HOST:PORT.

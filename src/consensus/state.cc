@@ -129,6 +129,7 @@ void State::append_fork(HistoryId id) {
   Membership membership = get_membership();
   membership.add_fork({parent, get_term(), settled_index, settled_index.value - settled_index_.value, id});
   membership.index = parent.index.get_next();
+  membership.change = {};
   log.put_entry({get_term(), membership.index, Payload::adopt_string(encode_membership(membership))});
 }
 

@@ -252,16 +252,16 @@ Result<bool> MembershipService::advance_request(PendingRequest& pending, consens
   if (pending.request.operation() == MembershipRequest::LIST) return true;
 
   const bool is_addition = pending.request.operation() == MembershipRequest::ADD;
-  const Result<Membership> membership = is_addition ? plan_addition(pending) : plan_removal(pending);
+  Result<Membership> membership = is_addition ? plan_addition(pending) : plan_removal(pending);
   SEQLINK_RETURN_IF_ERROR(membership);
   consensus::LogIndex change_index = replica_.get_membership().index;
   // After a retry, the list may have the change already.
   if (*membership != replica_.get_membership()) {
     SEQLINK_RETURN_IF_ERROR(check_expected_version(pending));
+    membership->change = {pending.request.name(), pending.client_name};
     const Result<consensus::Position> position = replica_.propose_membership(*membership);
     SEQLINK_RETURN_IF_ERROR(position);
     change_index = position->index;
-    events_.record_request(*position, pending.client_name, pending.request.name(), is_addition);
     environment_.write_log(LogLevel::info,
                            fmt::format("{} {} {}", pending.client_name, is_addition ? "adds" : "removes",
                                        pending.request.name()));
