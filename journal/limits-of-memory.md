@@ -11,7 +11,7 @@ Which of the narrowed promises on memory can be restored. These are arguments, e
 | One unconfirmed plain message fills its sender's queue | A notice returns every plain message from the first unconfirmed one on, so the sender must keep them, and its memory is bounded. Calls are freed out of order |
 | A pause can reset a client's session | Clients are not bounded in number, and their accepted replies may not be dropped silently. So either the session ends, or paused clients can fill the limit. Evicting later is [open](bug-081-evictions-under-congestion.md) |
 | A source that forwards to a stuck peer is paused | Its next target is unknown, so it is either paused or refused. Refusing only sources with other targets is [open](bug-067-deferred-forward-pauses-source.md) |
-| A replica whose workers hang costs 10 s or more | For the first second, it cannot be told from a group commit. A bound of 1.5 s is [open](bug-065-paused-replica-fills-inbox.md) |
+| A replica whose workers hang costs 10 s or more | For the first second, it cannot be told from a group commit. The bound is [now 1.5 s](bug-065-paused-replica-fills-inbox.md) |
 | The guaranteed share is for small messages | A share for one maximum-size message of each of 200 peers would be 12.5 GiB on one channel |
 | A `send` waits behind the deferred messages of its channel | [The order of a channel requires it](bug-068-send-starves-behind-deferrals.md#why-the-remainder-stays) |
 | A lossy link evicts healthy clients while memory is short | A client that loses two retransmissions is silent for over 0.6 s, as is one that is cut off. The daemon has seen the same in both cases, and the second must free its memory within 1 s |

@@ -206,7 +206,7 @@ class DeliveryContext {
   // timeout, by cancel, and by the reset of the session that carried the received message (cancelled). Once
   // `target` is stuck, it no longer pauses the received message's channel. Memory also counts as short if
   // 1/32 of the limit is deferred on that channel of `target`. An accepted call ends early with
-  // outcome_unknown if `target` is paused, unreachable or stalled for 10 s, while senders wait for the inbox
+  // outcome_unknown if `target` is paused, unreachable or stalled for 1.5 s, while senders wait for the inbox
   // that holds the received message.
   [[nodiscard]] CallHandle call_or_defer(const Session& target, const Message& request, Duration timeout,
                                          CallCallback callback, Duration max_wait = kDefaultMaxWait) const;

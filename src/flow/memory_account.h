@@ -93,6 +93,10 @@ class MemoryAccount {
   [[nodiscard]] bool uses_pool() const { return loan_.pool_bytes > 0; }
   // Whether the capacity exceeds the standing bytes.
   [[nodiscard]] bool is_borrowing() const { return loan_.borrowed_bytes > 0; }
+  // Whether it holds more than an account that is not ready would get while memory is short.
+  [[nodiscard]] bool exceeds_small_window() const {
+    return used_bytes_ > std::max(get_standing_bytes(), budget_.get_small_window());
+  }
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }

@@ -18,12 +18,13 @@ struct InboxPressure {
 // Its one owner destroys it when the received message is released.
 struct MessageSource {
   std::shared_ptr<const InboxPressure> inbox;
+  std::size_t cost = 0;
 };
 
-// Whether the release of the source would free memory for which a sender waits.
-[[nodiscard]] inline bool is_blocking_inbox(const std::weak_ptr<const MessageSource>& weak_source) {
+// The memory that the release of the source would free, or 0 unless a sender waits for it.
+[[nodiscard]] inline std::size_t get_blocking_bytes(const std::weak_ptr<const MessageSource>& weak_source) {
   const auto source = weak_source.lock();
-  return source && source->inbox->blocked_count > 0;
+  return source && source->inbox->blocked_count > 0 ? source->cost : 0;
 }
 
 // The inboxes that may hold the sources of one session's calls.

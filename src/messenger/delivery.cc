@@ -34,6 +34,7 @@ PendingDelivery::PendingDelivery(std::shared_ptr<SessionHandle> session_handle,
                                                         : session::CallId{}),
       deadline(message.call_tag.deadline),
       channel(message.channel),
+      cost_(static_cast<std::uint32_t>(flow::get_message_cost(message))),
       arrival_time_(message.call_tag.start_time),
       dispatch_time_(call_id.value != 0 ? read_coarse_clock() : TimePoint()) {}
 
@@ -70,14 +71,22 @@ void PendingDelivery::confirm_message() {
   if (handle->fork_detector.is_in_child()) return;
   const FallbackScope fallback_scope;
   const ReleasedBy released_by = get_running_delivery() == this ? ReleasedBy::handler : ReleasedBy::worker;
+  bool is_finished = false;
   const auto submit_release = [&](SubmissionQueue& queue) {
     is_confirmed_ = true;
     if (try_mark_released()) queue.submit_release(channel, sequence, released_by);
+    is_finished = is_released_;
   };
-  if (released_by == ReleasedBy::worker && handle->link->try_submit(*handle, nullptr, submit_release)) return;
+  if (released_by == ReleasedBy::worker && handle->link->try_submit(*handle, nullptr, submit_release) &&
+      is_finished)
+    return;
   handle->link->update_peer([&](session::Peer& peer) {
     is_confirmed_ = true;
-    if (try_mark_released()) peer.release_message(*handle, channel, sequence, released_by);
+    if (try_mark_released()) {
+      peer.release_message(*handle, channel, sequence, released_by);
+    } else if (!is_released_) {
+      peer.record_confirmation(*handle, channel, sequence);
+    }
   });
 }
 
@@ -98,7 +107,7 @@ std::weak_ptr<const flow::MessageSource> PendingDelivery::get_source() {
   return link.run_locked([&] {
     if (!source_ && !is_released_) {
       const flow::MemoryBudget& inbox = *link.get_shard().get_peer_settings().inbox_budget;
-      source_ = std::make_shared<flow::MessageSource>(flow::MessageSource{inbox.get_pressure()});
+      source_ = std::make_shared<flow::MessageSource>(flow::MessageSource{inbox.get_pressure(), cost_});
     }
     return std::weak_ptr(source_);
   });

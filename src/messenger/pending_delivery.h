@@ -44,6 +44,7 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
   // Returns true if the caller must release the message.
   [[nodiscard]] bool try_mark_released();
 
+  const std::uint32_t cost_;
   const TimePoint arrival_time_;
   const TimePoint dispatch_time_;  // Only of a call's request.
 

@@ -8,7 +8,9 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bitset>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -16,6 +18,7 @@
 #include "common/ring_queue.h"
 #include "flow/message_source.h"
 #include "seqlink/messenger.h"
+#include "session/call_stall_timer.h"
 #include "session/call_tag.h"
 
 namespace seqlink::session {
@@ -51,26 +54,36 @@ class CallTable {
     call->source = std::move(source);
   }
 
-  // These two can also count the sources of calls that have ended.
+  // These three can also count the sources of calls that have ended.
+  [[nodiscard]] bool has_sources(Channel channel) const { return source_channels_[channel]; }
   [[nodiscard]] bool has_sources() const { return source_channels_.any(); }
   [[nodiscard]] bool is_source_under_pressure(Channel channel) const {
     return source_channels_[channel] && source_inboxes_.is_under_pressure();
   }
 
-  // Returns the calls on `channel` whose sources block an inbox. The caller ends them.
-  [[nodiscard]] std::vector<CallId> take_blocking_calls(Channel channel) {
+  // Returns null until a tick has found a call with a source.
+  [[nodiscard]] CallStallTimer* find_stall_timer(Channel channel) {
+    if (!stall_timers_ && has_sources()) stall_timers_ = std::make_unique<StallTimers>();
+    return stall_timers_ ? &(*stall_timers_)[channel] : nullptr;
+  }
+
+  // Returns the calls on `channel` whose sources block an inbox, if those hold over `min_bytes` together. The
+  // caller ends them.
+  [[nodiscard]] std::vector<CallId> take_blocking_calls(Channel channel, std::size_t min_bytes) {
     std::vector<CallId> ids;
     if (!source_channels_[channel] || !source_inboxes_.is_blocked()) return ids;
-    source_channels_.reset(channel);
+    std::size_t total_bytes = 0;
+    bool has_other_source = false;
     for (std::size_t index = 0; index < calls_.size(); ++index) {
       const Call& call = calls_[index];
       if (call.channel != channel || call.source.expired()) continue;
-      if (flow::is_blocking_inbox(call.source)) {
-        ids.push_back(call.id);
-      } else {
-        source_channels_.set(channel);
-      }
+      const std::size_t bytes = flow::get_blocking_bytes(call.source);
+      if (bytes > 0) ids.push_back(call.id);
+      has_other_source |= bytes == 0;
+      total_bytes += bytes;
     }
+    if (!ids.empty() && total_bytes <= min_bytes) return {};
+    source_channels_[channel] = has_other_source;
     return ids;
   }
 
@@ -108,6 +121,8 @@ class CallTable {
   }
 
  private:
+  using StallTimers = std::array<CallStallTimer, kChannelCount>;
+
   struct Call : CallRecord {
     CallId id;
     CallCallback callback;
@@ -164,6 +179,7 @@ class CallTable {
   RingQueue<Call> calls_;       // The first one has not ended.
   std::bitset<kChannelCount> source_channels_;
   flow::SourceInboxes source_inboxes_;
+  std::unique_ptr<StallTimers> stall_timers_;
   std::vector<std::pair<TimePoint, CallId>> deadlines_;  // A min-heap, of calls up to last_heap_id_.
   CallId last_heap_id_;
 };

@@ -5,9 +5,6 @@
 namespace seqlink::session {
 namespace {
 
-// A peer that runs and takes its messages may only be slow to answer them, as with a group commit.
-constexpr Duration kUnconfirmedCallTimeout = std::chrono::seconds(10);
-
 Completions& use_completions(SessionState& session) {
   if (!session.completions) session.completions = std::make_unique<Completions>();
   return *session.completions;
@@ -344,16 +341,37 @@ void CallTracker::update_stuck_calls(SessionState& session, Channel channel) {
   }
 }
 
-void CallTracker::end_blocking_calls(const ChannelState& channel, Duration unanswered_time) {
-  // An accepted request cannot be taken back. But the end of its call lets the application release the
-  // source.
-  const flow::SendQuota& quota = channel.sender.get_quota();
-  if (std::max(unanswered_time, quota.get_paused_time()) >= flow::kStuckTimeout ||
-      quota.get_stall_time() >= kUnconfirmedCallTimeout) {
-    for (const CallId id : context_.session->calls.take_blocking_calls(channel.index)) {
-      if (!withdraw_call(*context_.session, id, ErrorCode::unavailable))
-        end_call(*context_.session, id, ErrorCode::outcome_unknown);
-    }
+bool CallTracker::update_stall_timer(ChannelState& channel, Duration elapsed, TimePoint now) {
+  CallTable& calls = context_.session->calls;
+  CallStallTimer* timer = calls.find_stall_timer(channel.index);
+  if (timer == nullptr) return false;
+  const flow::MemoryAccount& account = channel.sender.get_account();
+  // A stall outlasts the end of its calls, so that their retries need no timeout of their own.
+  const bool is_waiting = calls.has_sources(channel.index) || timer->get_stall_time() != Duration::zero();
+  const bool is_transmitting = account.is_borrowing() && !account.is_stalling();
+  if (!is_waiting || account.get_used_bytes() == 0 ||
+      channel.sender.get_quota().get_release_time(now) == now) {
+    timer->end_stall(elapsed);
+  } else if (!is_transmitting) {
+    timer->add_stall_time(elapsed);
+  }
+  // A delayed ack would look like a stall.
+  if (timer->get_stall_time() >= flow::kStallTimeout) channel.sender.request_confirmation();
+  return timer->has_expired();
+}
+
+// An accepted request cannot be taken back. But the end of its call lets the application release the source.
+void CallTracker::end_blocking_calls(ChannelState& channel, Duration unanswered_time, Duration elapsed,
+                                     TimePoint now) {
+  const bool has_hung = update_stall_timer(channel, elapsed, now);
+  const bool has_stopped =
+      std::max(unanswered_time, channel.sender.get_quota().get_paused_time()) >= flow::kStuckTimeout;
+  if (!has_stopped && !has_hung) return;
+  // A peer that runs may still answer, so its calls continue if their end would free next to nothing.
+  const std::size_t min_bytes = has_stopped ? 0 : context_.settings.inbox_budget->get_standing_bytes(0);
+  for (const CallId id : context_.session->calls.take_blocking_calls(channel.index, min_bytes)) {
+    if (!withdraw_call(*context_.session, id, ErrorCode::unavailable))
+      end_call(*context_.session, id, ErrorCode::outcome_unknown);
   }
 }
 

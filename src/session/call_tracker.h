@@ -41,7 +41,7 @@ class CallTracker {
   // The deadlines of calls have their own timer. See Peer::expire_calls.
   [[nodiscard]] TimePoint get_next_deadline() const { return has_deferrals() ? kNextTick : TimePoint::max(); }
   // At each tick: if the peer is stuck, ends the calls whose sources keep other senders out of an inbox.
-  void end_blocking_calls(const ChannelState& channel, Duration unanswered_time);
+  void end_blocking_calls(ChannelState& channel, Duration unanswered_time, Duration elapsed, TimePoint now);
 
   // These two complete the reset notice of `session`.
   void return_deferred_messages(SessionState& session, Channel channel, SequenceNumber last_accepted,
@@ -57,6 +57,8 @@ class CallTracker {
   [[nodiscard]] bool try_accept_deferred_messages(SessionState& session, Channel channel);
   [[nodiscard]] SendResult send_behind_deferrals(SessionState& session, const Message& message);
   void update_stuck_calls(SessionState& session, Channel channel);
+  // Returns whether the channel's CallStallTimer has expired.
+  [[nodiscard]] bool update_stall_timer(ChannelState& channel, Duration elapsed, TimePoint now);
 
   PeerContext& context_;
   FlowController& flow_;

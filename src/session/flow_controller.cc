@@ -23,10 +23,23 @@ void add_sample(LatencyHistogram& histogram, Duration latency) {
   histogram.sum += latency;
 }
 
-// Whether the peer is stuck, and its deferred replies hold requests for whose memory another sender waits.
-bool is_blocking_inbox(const SessionState& session, const flow::MemoryBudget& inbox_budget) {
+bool has_other_blocked_sender(const SessionState& session, const flow::MemoryBudget& inbox_budget) {
   std::size_t blocked_count = inbox_budget.get_pressure()->blocked_count;
   if (blocked_count == 0) return false;
+  for (const ChannelState& channel : session.channels)
+    blocked_count -= channel.receiver.get_account().is_blocked() ? 1 : 0;
+  return blocked_count > 0;
+}
+
+// A paused channel gets no more than the small window again, so a replay does not repeat the revocation.
+bool has_revocable_paused_messages(const ChannelState& channel) {
+  return channel.receiver.is_paused() && channel.receiver.get_undispatched_count() > 0 &&
+         channel.receiver.get_account().exceeds_small_window();
+}
+
+// Whether the peer is stuck, and its deferred replies hold requests for whose memory another sender waits.
+bool is_blocking_inbox(const SessionState& session, const flow::MemoryBudget& inbox_budget) {
+  if (!has_other_blocked_sender(session, inbox_budget)) return false;
   bool is_stuck = false;
   bool holds_memory = false;
   for (const ChannelState& channel : session.channels) {
@@ -34,9 +47,8 @@ bool is_blocking_inbox(const SessionState& session, const flow::MemoryBudget& in
     const flow::MemoryAccount& inbox = channel.receiver.get_account();
     is_stuck |= queue.get_deferred_bytes() > 0 && queue.get_stall_time() >= flow::kStuckTimeout;
     holds_memory |= inbox.get_used_bytes() > inbox.get_standing_bytes();
-    blocked_count -= inbox.is_blocked() ? 1 : 0;
   }
-  return is_stuck && holds_memory && blocked_count > 0;
+  return is_stuck && holds_memory;
 }
 
 }  // namespace
@@ -361,7 +373,25 @@ bool FlowController::should_evict_client(TimePoint now) const {
          (blocks_worker || budget.has_other_waiter(context_.host));
 }
 
+bool FlowController::must_return_inbox() const {
+  const SessionState& session = *context_.session;
+  if (context_.is_peer_client || !has_other_blocked_sender(session, *context_.settings.inbox_budget))
+    return false;
+  return get_condition().unanswered_time >= flow::kStuckTimeout ||
+         session.channels.has_channel([&](const ChannelState& channel) {
+           return channel.sender.get_account().get_deferred_bytes() > 0 &&
+                  get_stall_time(session, channel.index) >= flow::kStuckTimeout;
+         });
+}
+
+void FlowController::free_confirmed_messages() {
+  if (!must_return_inbox()) return;
+  for (ChannelState& channel : context_.session->channels) channel.receiver.free_confirmed_messages();
+}
+
 FlowController::Revocation FlowController::get_revocation() const {
+  if (must_return_inbox() && context_.session->channels.has_channel(has_revocable_paused_messages))
+    return Revocation::paused_messages;
   const Duration unanswered_time = get_condition().unanswered_time;
   if (!context_.settings.inbox_budget->is_short() || unanswered_time < flow::kProbeTimeout)
     return Revocation::none;
@@ -372,9 +402,11 @@ FlowController::Revocation FlowController::get_revocation() const {
   return holds_credit ? Revocation::credit : Revocation::partial_messages;
 }
 
-void FlowController::discard_partial_messages() {
-  // A message that needs longer than a connection lasts arrives only if its part is kept.
+void FlowController::discard_revoked_messages(Revocation revocation) {
   for (ChannelState& channel : context_.session->channels) {
+    if (revocation == Revocation::paused_messages && has_revocable_paused_messages(channel))
+      channel.receiver.rewind_to_dispatched();
+    // A message that needs longer than a connection lasts arrives only if its part is kept.
     if (!channel.receiver.has_partial_message()) continue;
     if (context_.settings.inbox_budget->is_short(channel.receiver.get_account().get_capacity()) ||
         context_.settings.inbox_budget->has_other_waiter(context_.host))

@@ -19,7 +19,7 @@ using TenantStatuses = std::map<std::string, TenantStatus, std::less<>>;
 class FlowController {
  public:
   // The inbox memory that a stuck sender must return. Each value includes the one before it.
-  enum class Revocation { none, partial_messages, credit };
+  enum class Revocation { none, partial_messages, credit, paused_messages };
 
   FlowController(PeerContext& context, LivenessTracker& liveness) : context_(context), liveness_(liveness) {}
 
@@ -118,9 +118,11 @@ class FlowController {
   // The steps of a tick, in this order.
 
   void update_recent_message_time(Duration elapsed);
+  // The inbox stops counting the payloads that only a stuck daemon's deferred replies keep unreleased.
+  void free_confirmed_messages();
   [[nodiscard]] Revocation get_revocation() const;
   // Precondition: no connection is active.
-  void discard_partial_messages();
+  void discard_revoked_messages(Revocation revocation);
   void handle_channel_tick(ChannelState& channel, Duration elapsed, TimePoint now) const;
   void update_availability(ChannelState& channel);
   void handle_admission_tick(TimePoint now);
@@ -144,6 +146,8 @@ class FlowController {
   [[nodiscard]] bool try_acquire_client_turn(const SessionState& session, const ChannelState& channel) const;
   [[nodiscard]] std::uint64_t take_ticket(const SessionState& session, const ChannelState& channel);
   void release_ticket(Channel channel, std::uint64_t ticket, ReleasedBy released_by);
+  // Whether the peer is a stuck daemon, and another sender waits for the inbox. A client is evicted instead.
+  [[nodiscard]] bool must_return_inbox() const;
   [[nodiscard]] bool needs_tick() const;
   void probe_for_waiter(const SendChannel& sender);
   void record_answer(SessionState& session, CallTag tag);

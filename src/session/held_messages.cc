@@ -10,8 +10,9 @@ namespace seqlink::session {
 
 SequenceNumber HeldMessages::add_message(std::uint32_t cost, CallTag tag, std::uint64_t ticket) {
   if (newest_.cost > 0) older_.push_back(newest_);
-  newest_ = {newest_.sequence.get_next(), cost,  is_plain_tag(tag), /*is_exempt=*/false,
-             take_work_number(),          ticket};
+  newest_ = {
+      newest_.sequence.get_next(), cost,  is_plain_tag(tag), /*is_exempt=*/false, /*is_confirmed=*/false,
+      take_work_number(),          ticket};
   ++count_;
   ++request_count_;
   return newest_.sequence;
@@ -51,6 +52,18 @@ std::uint32_t HeldMessages::release_message(SequenceNumber sequence, ReleasedBy 
   }
   remove_released_entries();
   return cost;
+}
+
+std::size_t HeldMessages::free_confirmed_messages() {
+  std::size_t total_bytes = 0;
+  for (std::size_t index = 0; index <= older_.size(); ++index) {
+    Entry& entry = get_entry(index);
+    if (!entry.is_confirmed || entry.cost <= kMessageOverheadBytes) continue;
+    const std::size_t bytes = std::exchange(entry.cost, kMessageOverheadBytes) - kMessageOverheadBytes;
+    if (entry.sequence < last_released_) overtaken_bytes_ -= bytes;
+    total_bytes += bytes;
+  }
+  return total_bytes;
 }
 
 std::uint32_t HeldMessages::exempt_request(SequenceNumber sequence) {

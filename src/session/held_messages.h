@@ -34,6 +34,10 @@ class HeldMessages {
   }
   // Returns the message's cost.
   std::uint32_t release_message(SequenceNumber sequence, ReleasedBy released_by);
+  // The application is done with the message, but its release waits. Precondition: it is held.
+  void record_confirmation(SequenceNumber sequence) { get_entry(find_entry(sequence)).is_confirmed = true; }
+  // Lowers the cost of each such message to that of an empty one, and returns the difference.
+  [[nodiscard]] std::size_t free_confirmed_messages();
 
   [[nodiscard]] SequenceNumber get_dispatched() const { return newest_.sequence; }
   // Every message up to this one is released.
@@ -89,6 +93,7 @@ class HeldMessages {
     std::uint32_t cost = 0;  // 0 after the release.
     bool is_plain = false;
     bool is_exempt = false;
+    bool is_confirmed = false;
     std::uint64_t work_number = 0;
     std::uint64_t ticket = 0;
   };

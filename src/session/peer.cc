@@ -205,14 +205,16 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
 void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
   using Revocation = FlowController::Revocation;
   flow_.update_recent_message_time(elapsed);
+  flow_.free_confirmed_messages();
   const Revocation revocation = flow_.get_revocation();
-  // Credit belongs to a connection, so closing that is the only way to take it back. The session continues.
-  if (revocation == Revocation::credit) {
+  // Credit belongs to a connection, so closing that is the only way to take it back. Likewise, only the next
+  // Resume can ask for a replay. The session continues.
+  if (revocation >= Revocation::credit && liveness_.get_condition().is_connected) {
     connections_.handle_connection_error(
         get_active_connection(), {ErrorCode::timed_out, "a stuck peer holds credit that others need"}, now);
   }
   if (revocation != Revocation::none && !connections_.has_active_connection())
-    flow_.discard_partial_messages();
+    flow_.discard_revoked_messages(revocation);
   flow_.sample_delays(now);
   // A dead client's messages would use its tenant's limits until session_timeout. One that returns replays
   // them.
@@ -223,7 +225,7 @@ void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
         (!can_dispatch(channel) || flow_.is_client_suspended()))
       channel.receiver.rewind_to_dispatched();
     flow_.handle_channel_tick(channel, elapsed, now);
-    calls_.end_blocking_calls(channel, liveness_.get_condition().unanswered_time);
+    calls_.end_blocking_calls(channel, liveness_.get_condition().unanswered_time, elapsed, now);
     flow_.update_availability(channel);
   }
   flow_.handle_admission_tick(now);

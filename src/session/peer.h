@@ -148,6 +148,10 @@ class Peer {
   void exempt_request(SessionState& session, Channel channel, SequenceNumber sequence, Duration stall_time) {
     flow_.exempt_request(session, channel, sequence, stall_time);
   }
+  // The application has confirmed a message whose release waits for deferred messages.
+  void record_confirmation(SessionState& session, Channel channel, SequenceNumber sequence) {
+    context_.use_channel(session, channel).receiver.record_confirmation(sequence);
+  }
   // The application has replied to a plain message of `channel`.
   void record_reply(SessionState& session, Channel channel) {
     context_.use_channel(session, channel).receiver.record_reply();

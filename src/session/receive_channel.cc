@@ -303,6 +303,14 @@ void ReceiveChannel::release_message(SequenceNumber sequence, ReleasedBy release
   if (!account_.try_keep_capacity()) return_borrowed_surplus();
 }
 
+void ReceiveChannel::free_confirmed_messages() {
+  const std::size_t bytes = held_.free_confirmed_messages();
+  if (bytes == 0) return;
+  account_.remove_used_bytes(bytes);
+  account_.set_overtaken_bytes(held_.get_overtaken_bytes());
+  return_borrowed_surplus();
+}
+
 void ReceiveChannel::set_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) == is_paused) return;
   has_blocked_message_ = false;

@@ -142,6 +142,9 @@ class ReceiveChannel {
   // Frees the message's memory and credit, whatever is held before it.
   void release_message(SequenceNumber sequence, ReleasedBy released_by = ReleasedBy::handler);
   std::size_t exempt_request(SequenceNumber sequence) { return held_.exempt_request(sequence); }
+  void record_confirmation(SequenceNumber sequence) { held_.record_confirmation(sequence); }
+  // Returns the memory of the payloads that the application has confirmed. The messages stay unreleased.
+  void free_confirmed_messages();
   void record_reply() { held_.record_reply(); }
   // The messages were never acked, so the sender's notice lists them. Precondition: the channel is closed.
   void discard_undispatched();

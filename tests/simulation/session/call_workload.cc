@@ -123,8 +123,8 @@ void CallWorkload::handle_event(SessionRecord& session, Event& event) {
               process_.world.checker.record_delivery(session, event.sequence, event.message, is_above_limit),
               get_call_id(event.message.call_tag), event.message.payload.size()});
   ++held_request_count_;
-  request->source =
-      std::make_shared<flow::MessageSource>(flow::MessageSource{process_.inbox_budget.get_pressure()});
+  request->source = std::make_shared<flow::MessageSource>(
+      flow::MessageSource{process_.inbox_budget.get_pressure(), flow::get_message_cost(event.message)});
   if (is_above_limit) return reject_request(request);
   if (is_request_tag(event.message.call_tag)) return handle_request(request, event.message);
   handle_reply(session, event);
@@ -351,6 +351,11 @@ void CallWorkload::end_hold(const std::shared_ptr<void>& hold) {
 
 void CallWorkload::confirm_request(Request& request, ReleasedBy released_by) {
   request.is_confirmed = true;
+  if (request.deferral_count > 0) {
+    get_link(*request.session).update_peer([&](Peer& peer) {
+      peer.record_confirmation(*request.session, request.channel, {request.tag.index + std::uint64_t{1}});
+    });
+  }
   release_if_finished(request, released_by);
 }
 

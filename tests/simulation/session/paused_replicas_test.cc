@@ -47,12 +47,12 @@ class PausedReplicasTest : public testing::Test {
       simulation_->run_for(700ms);
     }
   }
-  // Returns the time until the reply, or a time above kMaxWait.
-  Duration measure_healthy_write() {
+  // Returns the time until the reply, or a time above `timeout`.
+  Duration measure_healthy_write(Duration timeout = kMaxWait) {
     const std::size_t reply_count = get_calls(0).get_reply_count();
     send_write(0);
     Duration wait{};
-    for (; wait <= kMaxWait && get_calls(0).get_reply_count() == reply_count; wait += 10ms)
+    for (; wait <= timeout && get_calls(0).get_reply_count() == reply_count; wait += 10ms)
       simulation_->run_for(10ms);
     return wait;
   }
@@ -139,53 +139,152 @@ TEST_F(PausedReplicasTest, IdleReplicasThatPauseTogetherCostOneTimeout) {
   simulation_->finish_run();
 }
 
-using PausedReplicasKnownIssueTest = PausedReplicasTest;
+// The third daemon answers probes and takes its messages. Every client but the first writes to it.
+class HungReplicaTest : public PausedReplicasTest {
+ protected:
+  void SetUp() override {
+    start_cluster(/*paused_count=*/20, /*send_limit_factor=*/1);
+    CallWorkload& primary_calls = get_primary().application.get_calls();
+    primary_calls.forward_bytes = 0;
+    primary_calls.choose_replica = [this](const SessionRecord& session) -> Link& {
+      const auto& client = static_cast<const Process&>(*session.message_counterpart->link->process);
+      const bool is_healthy = client.get_node_index() == options_.daemon_count;
+      return get_primary().get_link(get_primary().world.daemon_names[is_healthy ? 1 : 2]);
+    };
+    ASSERT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  }
+  CallWorkload& get_replica_calls() { return simulation_->get_process(2).application.get_calls(); }
+  // Each of those clients keeps one write open.
+  void send_replica_writes() {
+    for (std::size_t index = 1; index < options_.client_count; ++index) {
+      if (get_calls(index).get_open_call_count() == 0) send_write(index);
+    }
+  }
+  // Returns the longest wait of consecutive healthy writes, while the other clients retry.
+  Duration measure_healthy_writes(Duration duration) {
+    Duration max_wait{};
+    for (Duration time{}; time < duration;) {
+      send_replica_writes();
+      const Duration wait = measure_healthy_write(duration);
+      max_wait = std::max(max_wait, wait);
+      time += wait;
+    }
+    return max_wait;
+  }
+};
 
-// The replica answers probes and takes its messages, but replies to none.
-TEST_F(PausedReplicasKnownIssueTest, ReplicaWhoseWorkersHangDoesNotStopAHealthyWrite) {
-  start_cluster(/*paused_count=*/20, /*send_limit_factor=*/1);
-  CallWorkload& primary_calls = get_primary().application.get_calls();
-  primary_calls.forward_bytes = 0;
-  primary_calls.choose_replica = [this](const SessionRecord& session) -> Link& {
-    const auto& client = static_cast<const Process&>(*session.message_counterpart->link->process);
-    const bool is_healthy = client.get_node_index() == options_.daemon_count;
-    return get_primary().get_link(get_primary().world.daemon_names[is_healthy ? 1 : 2]);
-  };
-  ASSERT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
-  CallWorkload& replica_calls = simulation_->get_process(2).application.get_calls();
-  replica_calls.hold_requests(options_.client_count - 1);
-  for (std::size_t index = 1; index < options_.client_count; ++index) send_write(index);
+TEST_F(HungReplicaTest, ReplicaWhoseWorkersHangDoesNotStopAHealthyWrite) {
+  get_replica_calls().hold_requests(options_.client_count - 1);
+  send_replica_writes();
   simulation_->run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms)
-                              << "a write waits for the hung replica",
-                          "a write waits for the hung replica");
-  replica_calls.hold_requests(0);
+  EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  get_replica_calls().hold_requests(0);
   simulation_->finish_run();
 }
 
-// Each daemon pauses while the primary's worker has its request. Another message fills its window, so the
-// reply is deferred, and holds the request in the inbox.
-TEST_F(PausedReplicasKnownIssueTest, DeferredRepliesToPausedDaemonsDoNotStopAHealthyWrite) {
-  start_cluster(/*paused_count=*/24, /*send_limit_factor=*/8);
-  CallWorkload& primary_calls = get_primary().application.get_calls();
-  primary_calls.worker_time = 100ms;
-  primary_calls.choose_reply_bytes = [](std::size_t) { return kPayloadBytes; };
-  ASSERT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+TEST_F(HungReplicaTest, HealthyWritesWaitOneCallTimeoutFromTheStartOfTheHang) {
+  get_replica_calls().hold_requests(SIZE_MAX);
+  EXPECT_LE(measure_healthy_writes(15s) / 1ms, (CallStallTimer::kMinTimeout + 100ms) / 1ms);
+  get_replica_calls().hold_requests(0);
+  simulation_->finish_run();
+}
+
+TEST_F(HungReplicaTest, CallsOutlastAHangWhileNoSenderWaitsForTheInbox) {
+  get_replica_calls().hold_requests(4);
+  for (std::size_t index = 1; index <= 4; ++index) send_write(index);
+  simulation_->run_for(20s);
+  EXPECT_EQ(simulation_->get_statistics().rejected_calls, 0U);
+  simulation_->finish_run();
+}
+
+TEST_F(HungReplicaTest, CallsToAReplicaThatIsKnownToBeSlowGetTheirReplies) {
+  get_replica_calls().worker_time = 3s;
+  send_write(1);
+  simulation_->run_for(3100ms);
+  send_replica_writes();
+  simulation_->run_for(70s);
+  EXPECT_EQ(simulation_->get_statistics().rejected_calls, 0U);
+  simulation_->finish_run();
+}
+
+using HungReplicaKnownIssueTest = HungReplicaTest;
+
+// For its first second, this run equals CallsToAReplicaThatAnswersOnceASecondGetTheirReplies.
+TEST_F(HungReplicaKnownIssueTest, HealthyWritesWaitOneSecondFromTheStartOfTheHang) {
+  get_replica_calls().hold_requests(SIZE_MAX);
+  const Duration max_wait = measure_healthy_writes(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_wait / 1ms, kMaxWait / 1ms) << "a write waits for the hung replica",
+                          "a write waits for the hung replica");
+  get_replica_calls().hold_requests(0);
+  simulation_->finish_run();
+}
+
+// Each daemon stops while the primary's worker has its request. Another message fills its window, so the
+// reply is deferred. That keeps the request unconfirmed, and pauses its channel.
+class DeferredReplyTest : public PausedReplicasTest, public testing::WithParamInterface<StopKind> {
+ protected:
+  static constexpr Channel kReplyChannel = 3;
+
+  void start_primary_with_worker(std::size_t paused_count) {
+    start_cluster(paused_count, /*send_limit_factor=*/8);
+    CallWorkload& primary_calls = get_primary().application.get_calls();
+    primary_calls.worker_time = 100ms;
+    primary_calls.choose_reply_bytes = [](std::size_t) { return kPayloadBytes; };
+    ASSERT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  }
+  void send_request(Process& daemon, std::size_t payload_bytes) {
+    daemon.application.get_calls().send_request(daemon.get_link(get_primary().name), payload_bytes);
+  }
+  void expect_prompt_healthy_write() {
+    ASSERT_GT(get_primary().send_budget.get_deferred_bytes(), 0U);
+    ASSERT_LT(get_primary().send_budget.get_used_bytes(), options_.get_send_limit_bytes() / 4 * 3);
+    EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms);
+  }
+};
+
+TEST_P(DeferredReplyTest, RequestsOfStoppedDaemonsDoNotStopAHealthyWriteAndStayUnconfirmed) {
+  start_primary_with_worker(/*paused_count=*/24);
   for (std::size_t index = 2; index < options_.daemon_count; ++index) {
     Process& daemon = simulation_->get_process(index);
-    daemon.application.get_calls().send_request(daemon.get_link(get_primary().name), kPayloadBytes);
+    send_request(daemon, kPayloadBytes);
     simulation_->run_for(80ms);
-    simulation_->stop_process(index, StopKind::pause);
-    get_primary().application.send_message(get_primary().get_link(daemon.name), /*channel=*/3, kPayloadBytes);
+    simulation_->stop_process(index, GetParam());
+    get_primary().application.send_message(get_primary().get_link(daemon.name), kReplyChannel, kPayloadBytes);
     simulation_->run_for(1s);
   }
-  ASSERT_GT(get_primary().send_budget.get_deferred_bytes(), 0U);
-  ASSERT_LT(get_primary().send_budget.get_used_bytes(), options_.get_send_limit_bytes() / 4 * 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(measure_healthy_write() / 1ms, kMaxWait / 1ms)
-                              << "a write waits for the paused daemons",
-                          "a write waits for the paused daemons");
-  simulation_->finish_run();
+  expect_prompt_healthy_write();
+  for (const Link* link : get_primary().list_links()) {
+    const SessionRecord& session = *link->current_session;
+    if (session.streams[kReplyChannel].deferred.empty()) continue;
+    EXPECT_EQ(session.channels.find_channel(0)->receiver.get_held_count(), 1U) << link->peer_name;
+  }
+  EXPECT_TRUE(simulation_->finish_run().notices.empty());
 }
+
+// The limit on requests in progress, and then the pause, keep the large request from its dispatch.
+TEST_P(DeferredReplyTest, UndispatchedRequestsOfStoppedDaemonsDoNotStopAHealthyWrite) {
+  options_.max_requests_in_progress = 1;
+  options_.limit_bytes = 2 * kLimitBytes;  // The standing bytes then cover an empty request.
+  start_primary_with_worker(/*paused_count=*/32);
+  for (std::size_t index = 2; index < options_.daemon_count; ++index) {
+    Process& daemon = simulation_->get_process(index);
+    Link& link = get_primary().get_link(daemon.name);
+    daemon.application.pause_delivery(daemon.get_link(get_primary().name), kReplyChannel, 1h);
+    for (int count = 0; count < 50; ++count)
+      get_primary().application.send_message(link, kReplyChannel, kPayloadBytes);
+    send_request(daemon, 0);
+    simulation_->run_for(80ms);
+    send_request(daemon, kPayloadBytes);
+    simulation_->run_for(50ms);
+    simulation_->stop_process(index, GetParam());
+    simulation_->run_for(1s);
+  }
+  expect_prompt_healthy_write();
+  EXPECT_TRUE(simulation_->finish_run().notices.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(StopKinds, DeferredReplyTest,
+                         testing::Values(StopKind::pause, StopKind::partition, StopKind::pause_delivery));
 
 }  // namespace
 }  // namespace seqlink::session::simulation

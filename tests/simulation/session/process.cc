@@ -610,13 +610,13 @@ void Process::record_stall(Link& link) {
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     const ChannelState* state = session != nullptr ? session->channels.find_channel(channel) : nullptr;
     if (state != nullptr && inbox_budget.get_pressure()->blocked_count > 0) {
-      // A peer that answers and takes messages is stuck only after 10 s, less the rounding of its ticks.
+      // A peer that answers and takes messages is stuck only after 1.5 s, less the rounding of its ticks.
       const bool has_stopped = session->connection.state == ConnectionState::disconnected ||
                                link.is_resuming() ||
                                link.peer.get_status(*session, now).silence >= kMinStuckDuration ||
                                (link.ready_channels >> channel & 1U) == 0;
       if (now - std::max(link.first_session_at, session->streams[channel].confirmed_at) >=
-          (has_stopped ? kMinStuckDuration : 9s))
+          (has_stopped ? kMinStuckDuration : 1250ms))
         link.blocked_inbox_at[channel] = now;
     }
     if (state != nullptr &&
