@@ -31,7 +31,7 @@ QueueMeter::Counts ReceiveQueues::Counters::load_counts() const {
   const std::uint64_t arrived = arrived_count;
   return {.released_count = released,
           .queued_count = subtract_saturating(arrived, finished),
-          .unpassed_count = subtract_saturating(arrived, passed),
+          .unpassed_count = subtract_saturating(arrived, passed) + backlog_count,
           .source_count = source_count};
 }
 
@@ -53,6 +53,7 @@ void ReceiveQueues::update_entry(Channel channel, QueueEntry& entry, TenantQueue
   Counters& counters = counters_[channel];
   const std::uint64_t previous_count = std::exchange(entry.count, count);
   if (count < previous_count) [[unlikely]] {
+    update_backlog(channel, entry, std::min(entry.backlog_count, count));
     counters.discarded_count += previous_count - count;
     return remove_messages(channel, entry, tenant, previous_count - count);
   }

@@ -25,6 +25,7 @@ namespace seqlink::flow {
 // One session's part of a channel's queue. Guarded like its Peer.
 struct QueueEntry {
   std::uint64_t count = 0;
+  std::uint64_t backlog_count = 0;  // See ReceiveQueues::update_backlog.
   std::uint64_t ticket = 0;  // The arrival number of the oldest message, if it has arrived at an empty entry.
   TimePoint head_since;      // When that message became the oldest.
   Duration service_time{};   // Of the last such message, if later arrivals have passed it.
@@ -46,6 +47,12 @@ class ReceiveQueues {
   // The entry has `count` messages, because some have arrived, or have been discarded. `tenant` may be null.
   void update_entry(Channel channel, QueueEntry& entry, TenantQueues* tenant, std::uint64_t count,
                     TimePoint now);
+  // `count` of the entry's messages wait only for their tenant's turn. Tenants without a backlog overtake
+  // them, but they are a queue nonetheless.
+  void update_backlog(Channel channel, QueueEntry& entry, std::uint64_t count) {
+    if (count != entry.backlog_count)
+      counters_[channel].backlog_count += count - std::exchange(entry.backlog_count, count);
+  }
   // `get_time` returns the current time. Precondition: entry.count > 0.
   template <typename GetTime>
   void record_release(Channel channel, QueueEntry& entry, TenantQueues* tenant, Timing timing,
@@ -102,6 +109,7 @@ class ReceiveQueues {
     std::atomic<std::uint64_t> passed_ticket = 0;  // The highest that is released.
     std::atomic<std::uint64_t> next_timed_count = 0;
     std::atomic<std::uint64_t> discarded_count = 0;
+    std::atomic<std::uint64_t> backlog_count = 0;
     std::atomic<TimePoint> released_at{};
     std::atomic<TimePoint> started_at{};          // When the queue last stopped being empty.
     std::atomic<std::uint32_t> source_count = 0;  // Of those with a queued message.

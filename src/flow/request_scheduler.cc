@@ -52,23 +52,30 @@ void RequestScheduler::return_ticket(Channel channel) {
   serve_waiters(channel);
 }
 
+void RequestScheduler::serve_first_waiter(Channel channel, const Client* caller) {
+  ChannelQueue& queue = queues_[channel];
+  auto node = queue.tenants.extract(queue.tenants.begin());
+  TenantQueues::Queue& tenant_queue = node.mapped()->queues[channel];
+  Client& client = *tenant_queue.clients.front();
+  tenant_queue.clients.pop_front();
+  queue.virtual_time = std::max(queue.virtual_time, node.key());
+  tenant_queue.virtual_time = node.key() += client.turn_durations_[channel];
+  if (!tenant_queue.clients.empty()) tenant_queue.position = queue.tenants.insert(std::move(node));
+  client.granted_tickets_[channel] = counters_[channel].issue_ticket(tenant_queue);
+  client.queued_channels_ &= ~(1U << channel);
+  if (&client != caller) client.handler_.schedule_wakeup();
+}
+
 void RequestScheduler::serve_waiters(Channel channel, const Client* caller) {
   ChannelQueue& queue = queues_[channel];
   Counters& counters = counters_[channel];
-  counters.limit = queue.limit.get_limit();
+  const std::uint64_t limit = queue.limit.get_limit();
+  counters.limit = limit;
   counters.has_sample = queue.limit.has_sample();
   while (!queue.tenants.empty()) {
-    TenantQueues::Queue& tenant_queue = queue.tenants.begin()->second->queues[channel];
-    if (counters.count_requests() >= queue.limit.get_limit() && !counters.is_idle(tenant_queue)) break;
-    auto node = queue.tenants.extract(queue.tenants.begin());
-    Client& client = *tenant_queue.clients.front();
-    tenant_queue.clients.pop_front();
-    queue.virtual_time = std::max(queue.virtual_time, node.key());
-    tenant_queue.virtual_time = node.key() += client.turn_durations_[channel];
-    if (!tenant_queue.clients.empty()) tenant_queue.position = queue.tenants.insert(std::move(node));
-    client.granted_tickets_[channel] = counters.issue_ticket(tenant_queue);
-    client.queued_channels_ &= ~(1U << channel);
-    if (&client != caller) client.handler_.schedule_wakeup();
+    const bool has_missed_turn = queue.tenants.begin()->first < queue.virtual_time;
+    if (counters.count_requests() >= (has_missed_turn ? 2 * limit : limit)) break;
+    serve_first_waiter(channel, caller);
   }
   if (queue.tenants.empty() && has_waiter(channel)) waiting_channels_ &= ~(1U << channel);
 }
@@ -106,28 +113,36 @@ bool RequestScheduler::Client::try_acquire_turn(Channel channel, std::size_t req
   const MutexLock lock(scheduler_.mutex_);
   ChannelQueue& queue = scheduler_.queues_[channel];
   TenantQueues::Queue& tenant_queue = tenant_->second.queues[channel];
+  const std::uint64_t duration = tenant_->first->get_turn_duration(request_bytes);
   if (tenant_queue.clients.empty()) {
     if (scheduler_.counters_[channel].is_idle(tenant_queue)) {
-      // It goes first, but has saved nothing up.
-      const std::uint64_t first_time =
-          queue.tenants.empty() ? queue.virtual_time : queue.tenants.begin()->first;
-      tenant_queue.position = queue.tenants.emplace_hint(
-          queue.tenants.begin(), std::min(first_time, queue.virtual_time), &tenant_->second);
-    } else {
-      // A session is not queued between a grant and its dispatch. A tenant with few keeps the turns that it
-      // has missed then.
-      constexpr std::uint64_t kMaxLag = 64 * kVirtualTimePerTurn;
-      const std::uint64_t min_time = queue.virtual_time - std::min(queue.virtual_time, kMaxLag);
-      tenant_queue.position =
-          queue.tenants.emplace(std::max(tenant_queue.virtual_time, min_time), &tenant_->second);
+      take_idle_turn(channel, duration);
+      return true;
     }
+    // A session is not queued between a grant and its dispatch. A tenant with few keeps the turns that it has
+    // missed then.
+    constexpr std::uint64_t kMaxLag = 64 * kVirtualTimePerTurn;
+    const std::uint64_t min_time = queue.virtual_time - std::min(queue.virtual_time, kMaxLag);
+    tenant_queue.position =
+        queue.tenants.emplace(std::max(tenant_queue.virtual_time, min_time), &tenant_->second);
   }
-  turn_durations_[channel] = static_cast<std::uint32_t>(tenant_->first->get_turn_duration(request_bytes));
+  turn_durations_[channel] = static_cast<std::uint32_t>(duration);
   positions_[channel] = tenant_queue.clients.insert(tenant_queue.clients.end(), this);
   queued_channels_ |= 1U << channel;
   scheduler_.waiting_channels_ |= 1U << channel;
   scheduler_.serve_waiters(channel, this);
   return granted_tickets_[channel] != 0;
+}
+
+// Many such tenants can keep the count above the limit, so each lets one waiter pass that is not ahead of it.
+void RequestScheduler::Client::take_idle_turn(Channel channel, std::uint64_t duration) {
+  ChannelQueue& queue = scheduler_.queues_[channel];
+  TenantQueues::Queue& tenant_queue = tenant_->second.queues[channel];
+  granted_tickets_[channel] = scheduler_.counters_[channel].issue_ticket(tenant_queue);
+  if (!queue.tenants.empty() && queue.tenants.begin()->first <= tenant_queue.virtual_time)
+    scheduler_.serve_first_waiter(channel, this);
+  tenant_queue.virtual_time = queue.virtual_time + duration;  // It has saved nothing up, and owes nothing.
+  scheduler_.serve_waiters(channel, this);
 }
 
 std::uint64_t RequestScheduler::Client::take_ticket(Channel channel) {

@@ -4,7 +4,8 @@
 //
 // Each request gets a ticket. It stops counting once it, or a later one, is released by a worker. So a
 // request that waits for something else, such as a lock or a stalled replica, uses up nothing. A tenant none
-// of whose requests count never waits.
+// of whose requests count never waits. Such requests pass the limit, so a tenant that is behind them in the
+// fair order passes it too, as does one whose session has missed turns between a grant and its dispatch.
 //
 // Thread-safe. While few requests are in progress it takes no lock, and it does nothing on a channel whose
 // requests all end in their handlers. Its mutex is held during WakeupHandler::schedule_wakeup.
@@ -94,6 +95,8 @@ class RequestScheduler {
   // Returns whether update_limit must follow.
   [[nodiscard]] bool record_worker_release(Channel channel, std::uint64_t ticket);
   void update_limit(Channel channel, TimePoint now);
+  // Precondition: a client waits.
+  void serve_first_waiter(Channel channel, const Client* caller) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void serve_waiters(Channel channel, const Client* caller = nullptr) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::array<Counters, kChannelCount> counters_;
@@ -124,6 +127,10 @@ class RequestScheduler::Client {
 
  private:
   friend class RequestScheduler;
+
+  // For a tenant none of whose requests count.
+  void take_idle_turn(Channel channel, std::uint64_t duration)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex_);
 
   RequestScheduler& scheduler_;
   WakeupHandler& handler_;

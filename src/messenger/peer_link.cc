@@ -155,8 +155,10 @@ std::optional<session::Event> PeerLink::take_event(Turn turn, bool is_turn_over,
     } else {
       backlog_channels_ = 0;
     }
-    if (const std::uint8_t channels = is_turn_over ? get_dispatchable_channels() : 0; channels != 0)
+    if (const std::uint8_t channels = is_turn_over ? get_dispatchable_channels() : 0; channels != 0) {
       needs_backlog_turn = std::exchange(backlog_channels_, channels) == 0;
+      update_tenant_share();
+    }
     queue_transmit(shard_);  // A DispatchReport is due even if no handler has confirmed or sent anything.
     queue_events();
     return std::nullopt;
@@ -176,6 +178,15 @@ std::uint8_t PeerLink::get_dispatchable_channels() const {
   return static_cast<std::uint8_t>(channels);
 }
 
+// The events of a session that has ended still count for its tenant.
+void PeerLink::update_tenant_share() {
+  const session::SessionState* session = peer_.get_current_session();
+  const flow::Tenant* tenant = session != nullptr ? session->channels.get_tenant() : nullptr;
+  if (tenant == nullptr) return;
+  tenant_.store(tenant, std::memory_order_relaxed);
+  tenant_weight_.store(tenant->weight.load(std::memory_order_relaxed), std::memory_order_relaxed);
+}
+
 void PeerLink::set_deadline(TimePoint deadline) {
   if (std::exchange(deadline_, deadline) == deadline) return;
   shard_.get_link_table().set_deadline(this, table_index_hint_, deadline);
@@ -192,6 +203,7 @@ void PeerLink::queue_events(bool wakes_waiters) {
   if (peer_.has_ended_holds()) [[unlikely]]
     shard_.queue_ended_holds(peer_.take_ended_holds());
   if (!is_dispatch_queued_ && needs_regular_turn()) {
+    update_tenant_share();
     shard_.queue_dispatch(shared_from_this());
     is_dispatch_queued_ = true;
   }

@@ -167,6 +167,10 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // set, and the link queues any regular one.
   [[nodiscard]] std::optional<session::Event> take_event(Turn turn, bool is_turn_over,
                                                          bool& needs_backlog_turn);
+  // As of the last turn that was queued. The tenant is null unless the peer is a client.
+  [[nodiscard]] flow::TenantShare get_tenant_share() const {
+    return {tenant_.load(std::memory_order_relaxed), tenant_weight_.load(std::memory_order_relaxed)};
+  }
   [[nodiscard]] Outcome transmit_queued(bool is_io_thread) override;
   void handle_wakeup(TimePoint now);
 
@@ -227,6 +231,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   [[nodiscard]] bool wait_for_change(const std::function<bool()>& condition, TimePoint deadline)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] std::uint8_t get_dispatchable_channels() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void update_tenant_share() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] bool needs_regular_turn() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return (backlog_channels_ == 0 || (get_dispatchable_channels() & ~backlog_channels_) != 0) && has_event();
   }
@@ -260,6 +265,9 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   std::atomic<const session::SessionState*> latest_session_ = nullptr;  // It may have been destroyed.
   std::atomic<const LinkConnection*> latest_connection_ = nullptr;      // Likewise.
   std::atomic<TimePoint> idle_input_time_ = kNotIdle;  // Changes only under mutex_. See get_idle_silence.
+  // These two change only under mutex_, when a turn is queued. See get_tenant_share.
+  std::atomic<const flow::Tenant*> tenant_ = nullptr;
+  std::atomic<std::uint32_t> tenant_weight_ = 1;
   std::atomic<bool> is_status_sampled_ = false;
   std::atomic<bool> is_blocklisted_ = false;  // Permanent: a client has one link for each session.
 

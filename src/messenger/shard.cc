@@ -61,6 +61,7 @@ void Shard::release_resources() {
   link_table_.clear_links();
   own_ready_.clear();
   while (!backlogged_.empty()) std::ignore = backlogged_.pop_front();
+  tenant_turns_ = {};
   // Links and tasks may own the runtime, so they go now, and outside the lock.
   mutex_.lock();
   const auto released =
@@ -78,7 +79,7 @@ bool Shard::cancel_wait() {
 
 // Returns when the dispatch thread has work, at the latest `deadline`. New work before then wakes it.
 TimePoint Shard::begin_sleep(TimePoint deadline) {
-  if (!own_ready_.empty() || !backlogged_.empty()) return TimePoint::min();
+  if (!own_ready_.empty() || has_remaining_turns()) return TimePoint::min();
   const MutexLock lock(mutex_);
   deadline = std::min({deadline, assist_at_, tasks_.get_next_time()});
   // A hold can have begun since coalesce_output.

@@ -24,6 +24,7 @@
 #include "common/mutex.h"
 #include "common/release_queue.h"
 #include "common/ring_queue.h"
+#include "flow/tenant_turn_queue.h"
 #include "messenger/flush_limiter.h"
 #include "messenger/link_table.h"
 #include "messenger/run_clock.h"
@@ -206,8 +207,13 @@ class Shard {
   // shard_dispatch.cc
   void collect_work(TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] bool has_collected_work() const {
-    return !dispatching_.empty() || !backlogged_.empty() || !due_tasks_.empty() || !releases_.empty();
+    return !dispatching_.empty() || has_remaining_turns() || !due_tasks_.empty() || !releases_.empty();
   }
+  [[nodiscard]] bool has_remaining_turns() const { return !backlogged_.empty() || !tenant_turns_.is_empty(); }
+  // Moves `link` to tenant_turns_ and returns true, if it is a client's and the shard has several tenants.
+  [[nodiscard]] bool try_queue_tenant_turn(std::shared_ptr<PeerLink>& link, Turn turn);
+  // Returns the current time.
+  [[nodiscard]] TimePoint dispatch_tenant_turns(TimePoint now, bool follows_remaining_turns);
   [[nodiscard]] TimePoint get_run_time(TimePoint now);
   // Returns the current time.
   [[nodiscard]] TimePoint dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePoint now);
@@ -260,6 +266,10 @@ class Shard {
   Links dispatching_;
   RingQueue<std::shared_ptr<PeerLink>> backlogged_;  // In the order of their next turns.
   Links own_ready_;                                  // Like ready_, for the links that this thread queues.
+  // The turns of clients, once two tenants have had one. Until then, they are ordered like those of daemons.
+  flow::TenantTurnQueue<std::shared_ptr<PeerLink>> tenant_turns_;
+  const flow::Tenant* first_tenant_ = nullptr;
+  bool has_several_tenants_ = false;
   std::vector<TaskKey> due_tasks_;
   ReleaseBatch releases_;
   // Those that may have unsent output of this thread, and when it checks that no handler delays them.

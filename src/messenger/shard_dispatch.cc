@@ -58,11 +58,14 @@ void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer, const RunQue
   if (stall_timer != nullptr) stall_timer->begin_phase(now);
   if (!releases_.empty()) run_handler([&] { releases_.run_callbacks(); });
   bool has_old_backlog = !backlogged_.empty();
+  const bool has_old_tenant_turns = !tenant_turns_.is_empty();
   for (std::shared_ptr<PeerLink>& link : dispatching_) {
+    if (try_queue_tenant_turn(link, Turn::regular)) continue;
     turn_allocator_.record_regular_turn();
     now = dispatch_turn(std::move(link), Turn::regular, now);
   }
   dispatching_.clear();
+  if (!tenant_turns_.is_empty()) now = dispatch_tenant_turns(now, has_old_tenant_turns);
   const TimePoint tasks_started_at = get_run_time(now);
   for (const TaskKey key : due_tasks_) {
     // An earlier handler or task of this phase may have cancelled it.
@@ -82,11 +85,34 @@ void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer, const RunQue
   if (stall_timer != nullptr) stall_timer->end_phase();
 }
 
+bool Shard::try_queue_tenant_turn(std::shared_ptr<PeerLink>& link, Turn turn) {
+  const flow::TenantShare share = link->get_tenant_share();
+  if (share.tenant == nullptr) return false;
+  if (first_tenant_ == nullptr) first_tenant_ = share.tenant;
+  has_several_tenants_ |= share.tenant != first_tenant_;
+  if (!has_several_tenants_) return false;
+  tenant_turns_.push_turn(share, {std::move(link), turn == Turn::backlog});
+  return true;
+}
+
+TimePoint Shard::dispatch_tenant_turns(TimePoint now, bool follows_remaining_turns) {
+  const TimePoint deadline = turn_allocator_.get_tenant_deadline(get_run_time(now), follows_remaining_turns);
+  do {
+    tenant_turns_.run_next_turn([&](auto turn) {
+      const TimePoint started_at = get_run_time(now);
+      turn_allocator_.record_regular_turn();
+      now = dispatch_turn(std::move(turn.session), turn.is_backlog ? Turn::backlog : Turn::regular, now);
+      return get_run_time(now) - started_at;
+    });
+  } while (!tenant_turns_.is_empty() && get_run_time(now) < deadline && !is_stopping_);
+  return now;
+}
+
 // A link gets one time slice for each multiple of the lowest weight in its channel's weight. What the
 // handlers of a full slice have sent leaves at its end.
 TimePoint Shard::dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePoint now) {
   const TimePoint started_at = get_run_time(now);
-  const bool is_short = turn == Turn::regular && !backlogged_.empty();
+  const bool is_short = turn == Turn::regular && (!backlogged_.empty() || tenant_turns_.has_backlog());
   const Duration slice = is_short ? TurnAllocator::kShortTimeSlice : TurnAllocator::kTimeSlice;
   TimePoint slice_end = started_at + slice;
   std::uint32_t event_count = 0;
@@ -107,9 +133,10 @@ TimePoint Shard::dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePo
         config_.channel_weights[channel] / std::ranges::min(config_.channel_weights);
     is_turn_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices);
   }
-  if (needs_backlog_turn) backlogged_.push_back(std::move(link));
-  if (needs_backlog_turn && turn == Turn::regular)
-    turn_allocator_.record_new_backlog(get_run_time(now) - started_at);
+  if (needs_backlog_turn && !try_queue_tenant_turn(link, Turn::backlog)) {
+    backlogged_.push_back(std::move(link));
+    if (turn == Turn::regular) turn_allocator_.record_new_backlog(get_run_time(now) - started_at);
+  }
   return flush_output_if_due(now);
 }
 

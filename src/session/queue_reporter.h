@@ -25,6 +25,7 @@ class QueueReporter {
   // Call soon after messages have arrived or have been discarded.
   void update_entry(ChannelState& channel, TimePoint now) {
     const std::uint64_t count = channel.receiver.get_held_count() + channel.receiver.get_undispatched_count();
+    if (tenant_ != nullptr) update_backlog(channel);
     if (count == channel.queue_entry.count || queues_ == nullptr) return;
     queues_->update_entry(channel.index, channel.queue_entry, tenant_, count, now);
     if (queues_->is_limiting(channel.index) || limited_channels_ != 0) [[unlikely]]
@@ -44,6 +45,7 @@ class QueueReporter {
     if (owes_report_) timing = is_report_complete(channel) ? Timing::always : Timing::unless_frequent;
     queues_->record_release(channel.index, channel.queue_entry, tenant_, timing,
                             [this] { return context_.host.get_time(); });
+    if (tenant_ != nullptr) update_backlog(channel);
     if (owes_report_) update_flags(queues_->get_release_time(channel.index));
   }
   // A reply, a forward or a message of a handler is sent on `channel`. It may answer any message that is
@@ -86,6 +88,14 @@ class QueueReporter {
     [[nodiscard]] bool owes_report() const { return sent_position < peer_request; }
   };
 
+  // A backlog is what remains after a release.
+  void update_backlog(ChannelState& channel) {
+    const bool has_backlog = channel.queue_entry.count > 0 && channel.queue_entry.ticket == 0 &&
+                             channel.receiver.can_dispatch() &&
+                             context_.session->connection.state != ConnectionState::disconnected;
+    queues_->update_backlog(channel.index, channel.queue_entry,
+                            has_backlog ? channel.receiver.get_undispatched_count() : 0);
+  }
   [[nodiscard]] ChannelReport& use_report(Channel channel);
   // The last message that has left the queue.
   [[nodiscard]] SequenceNumber get_position(Channel channel) const;

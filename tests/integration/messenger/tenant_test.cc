@@ -163,5 +163,49 @@ TEST_F(TenantLimitTest, CallerGetsTheStartOfAnApplicationsReason) {
               testing::ElementsAre("not_found: " + std::string(kMaxRejectionReasonBytes, 'x')));
 }
 
+class TenantShareTest : public MessengerTest {};
+
+// Bug 701. All messages arrive while the first handler blocks, and each outlasts a time slice.
+TEST_F(TenantShareTest, TenantWithOneSessionGetsEverySecondTurnOfTheHandler) {
+  constexpr std::size_t kNoisySessionCount = 20;
+  constexpr std::size_t kMessageCount = 10;
+  constexpr std::size_t kTotalCount = (kNoisySessionCount + 1) * kMessageCount;
+  constexpr std::size_t kCheckedCount = 4 * kMessageCount;  // A session's first turn has two messages.
+  std::atomic<bool> has_started = false;
+  std::atomic<bool> is_blocked = true;
+  SharedList<bool> is_quiet_list;
+  const auto handle_message = [&](Delivery& delivery) {
+    has_started = true;
+    is_blocked.wait(true);
+    // Above the longest time that is charged, so that all turns cost the same.
+    if (is_quiet_list.get_count() < kCheckedCount) std::this_thread::sleep_for(11ms);
+    is_quiet_list.append_value(delivery.session.get_peer_name().starts_with("client.quiet"));
+  };
+  MessengerConfig config = make_config(0);
+  config.dispatch_threads = 1;
+  config.separate_handler_thread = true;
+  const auto server = Messenger::create(config, {.on_message = handle_message}).value();
+  std::vector<std::unique_ptr<Messenger>> clients;
+  for (std::size_t index = 0; index <= kNoisySessionCount; ++index) {
+    const std::string name = index == 0 ? "client.quiet" : "client.noisy";
+    Messenger& client =
+        *clients.emplace_back(Messenger::create(environment.make_client_config(name), {}).value());
+    client.update_peer("daemon.0", {.address = server->get_listen_address()});
+    const Session session = client.open_session("daemon.0").value();
+    for (std::size_t count = 0; count < kMessageCount; ++count) EXPECT_TRUE(session.send({}));
+    EXPECT_TRUE(wait_until([&] { return has_started.load(); }));
+  }
+  EXPECT_TRUE(wait_until([&] {
+    std::uint64_t received_count = 0;
+    for (const TenantStatus& tenant : server->list_tenants()) received_count += tenant.messages_received;
+    return received_count == kTotalCount;
+  }));
+  is_blocked = false;
+  is_blocked.notify_all();
+  const std::vector<bool> is_quiet = is_quiet_list.take_values(kTotalCount);
+  ASSERT_EQ(is_quiet.size(), kTotalCount);
+  EXPECT_EQ(std::count(is_quiet.begin(), is_quiet.begin() + kCheckedCount, true), kMessageCount);
+}
+
 }  // namespace
 }  // namespace seqlink::test

@@ -3,10 +3,13 @@
 #include <cmath>
 #include <list>
 
+#include "flow/tenant_turn_queue.h"
+
 namespace seqlink::session::simulation {
 namespace {
 
 constexpr Duration kTimeSlice = 10ms;
+constexpr Duration kTenantTimeSlice = 500us;
 
 thread_local bool is_in_message_handler = false;
 
@@ -237,16 +240,33 @@ class LoadProcess final : public SocketOwner {
     return get_time() >= blocked_until && link.peer.has_event();
   }
 
-  void dispatch_turn(LoadLink& link) {
-    while (used_cpu_time_ < kTimeSlice && can_dispatch_event(link))
+  void dispatch_turn(LoadLink& link, Duration end_time = kTimeSlice) {
+    while (used_cpu_time_ < end_time && can_dispatch_event(link))
       dispatch_event(link, link.peer.take_event());
+  }
+
+  void queue_turn(LoadLink& link, bool is_backlog) {
+    const SessionState* session = link.peer.get_current_session();
+    const flow::Tenant* tenant = session != nullptr ? session->channels.get_tenant() : nullptr;
+    if (tenant == nullptr || !cluster.options_.has_tenant_turns) return ready_links_.push_back(&link);
+    tenant_turns_.push_turn({tenant, tenant->weight}, {&link, is_backlog});
+  }
+
+  void dispatch_tenant_turn() {
+    tenant_turns_.run_next_turn([this](auto turn) {
+      const Duration start_time = used_cpu_time_;
+      dispatch_turn(*turn.session, start_time + kTenantTimeSlice);
+      turn.session->is_ready = can_dispatch_event(*turn.session);
+      if (turn.session->is_ready) queue_turn(*turn.session, true);
+      return used_cpu_time_ - start_time;
+    });
   }
 
   void dispatch_links(std::map<std::string, LoadLink>::iterator position) {
     for (; position != links_.end(); ++position) {
       LoadLink& link = position->second;
-      if (cluster.options_.has_standby_thread) {
-        if (can_dispatch_event(link) && !std::exchange(link.is_ready, true)) ready_links_.push_back(&link);
+      if (cluster.options_.has_standby_thread || cluster.options_.has_tenant_turns) {
+        if (can_dispatch_event(link) && !std::exchange(link.is_ready, true)) queue_turn(link, false);
         continue;
       }
       dispatch_turn(link);
@@ -259,6 +279,7 @@ class LoadProcess final : public SocketOwner {
       link.is_ready = false;
       dispatch_turn(link);
     }
+    if (!tenant_turns_.is_empty()) dispatch_tenant_turn();
     for (std::size_t source_index = 0; source_index < sources.size(); ++source_index)
       start_due_operations(source_index);
     for (auto& [name, link] : links_) {
@@ -530,6 +551,7 @@ class LoadProcess final : public SocketOwner {
   std::map<std::string, LoadLink> links_;
   std::map<ConnectionId, LoadLink*> socket_links_;
   std::deque<LoadLink*> ready_links_;
+  flow::TenantTurnQueue<LoadLink*> tenant_turns_;
   std::vector<std::pair<ConnectionId, std::vector<std::byte>>> unread_records_;
   std::map<std::size_t, std::pair<HeldRequest, int>> writes_;  // By ID, with the count of replicas' replies.
   std::size_t last_write_id_ = 0;

@@ -36,6 +36,8 @@ struct LoadOptions {
   // Reads and writes continue between the turns of slow handlers, and links get turns in the order of their
   // events.
   bool has_standby_thread = false;
+  // The same, but a flow::TenantTurnQueue orders the turns of clients, as on a shard with several tenants.
+  bool has_tenant_turns = false;
   std::size_t first_unlimited_index = SIZE_MAX;  // From this process on, target_queueing_delay is 0.
 };
 

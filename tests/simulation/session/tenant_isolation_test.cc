@@ -339,7 +339,9 @@ TEST(TenantIsolationTest, KilledClientsOfSuspendedTenantsLeaveMemoryForAnother) 
 
 // Each session keeps 16 calls outstanding, and the handler answers one in 1 ms.
 std::size_t measure_share_of_handler_percent(std::size_t noisy_count) {
-  LoadCluster cluster(1, make_options(noisy_count));
+  LoadOptions options = make_options(noisy_count);
+  options.has_tenant_turns = true;
+  LoadCluster cluster(1, options);
   cluster.set_handler_cost(0, 1ms);
   const LoadSource source{.pattern = LoadPattern::handler_call, .concurrency = 16, .payload_bytes = 100};
   add_quiet_source(cluster, source);
@@ -353,13 +355,35 @@ TEST(TenantIsolationTest, TenantsWithOneSessionShareAHandlerEqually) {
 }
 
 // Bug 701.
-TEST(TenantIsolationKnownIssueTest, TenantsShareAHandlerEquallyWhateverTheirSessionCounts) {
-  const std::size_t share_percent = measure_share_of_handler_percent(30);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share_percent, 40), "share_percent");
+TEST(TenantIsolationTest, TenantsShareAHandlerEquallyWhateverTheirSessionCounts) {
+  EXPECT_GE(measure_share_of_handler_percent(30), 40);
+}
+
+// Bug 801. The tenants offer twice the capacity, and those without a backlog overtake the others.
+TEST(TenantIsolationTest, OvertakenBacklogsCountAsAnOverload) {
+  for (const LoadPattern pattern : {LoadPattern::handler_call, LoadPattern::worker_call}) {
+    for (const std::size_t tenant_count : {30, 50}) {
+      LoadOptions options = make_options_with_tenants(tenant_count);
+      options.has_tenant_turns = true;
+      options.worker_time = 5ms;
+      LoadCluster cluster(1, options);
+      add_noisy_sources(cluster, tenant_count,
+                        {.pattern = pattern,
+                         .operations_per_second = 400.0 / static_cast<double>(tenant_count),
+                         .payload_bytes = 100,
+                         .added_handler_cost = pattern == LoadPattern::handler_call ? 5ms : 0ms});
+      run_warmup(cluster, 2s);
+      const TimePoint start_time = cluster.get_time();
+      cluster.run_for(10s);
+      const LoadResults results = cluster.take_results(kNoisyStream);
+      EXPECT_GE(results.waits.size(), 0.9 * (10s / 5ms)) << tenant_count << " tenants";
+      EXPECT_LE(results.get_wait_percentile(99, start_time) / 1ms, 1000) << tenant_count << " tenants";
+    }
+  }
 }
 
 // A tenant of weight 20 keeps 64 calls outstanding, beside 20 tenants of weight 1. Its share is half.
-std::size_t measure_share_of_weight_percent(std::size_t session_count) {
+std::size_t measure_share_of_weight_percent(std::size_t session_count, std::size_t noisy_concurrency = 8) {
   constexpr std::size_t kTenantCount = 20;
   LoadOptions options = make_options_with_tenants(kTenantCount);
   options.client_names.insert(options.client_names.end(), session_count, "client.gold");
@@ -367,8 +391,9 @@ std::size_t measure_share_of_weight_percent(std::size_t session_count) {
   options.worker_count = 8;
   LoadCluster cluster(1, options);
   cluster.set_tenant_limits(0, {{"client.gold", {.weight = kTenantCount}}});
-  add_noisy_sources(cluster, kTenantCount,
-                    {.pattern = LoadPattern::worker_call, .concurrency = 8, .payload_bytes = 100});
+  add_noisy_sources(
+      cluster, kTenantCount,
+      {.pattern = LoadPattern::worker_call, .concurrency = noisy_concurrency, .payload_bytes = 100});
   for (std::size_t index = 0; index < session_count; ++index) {
     cluster.add_source({.process_index = 2 + kTenantCount + index,
                         .stream_index = kQuietStream,
@@ -384,10 +409,13 @@ TEST(TenantIsolationTest, TenantWithManySessionsGetsItsWeight) {
   EXPECT_GE(measure_share_of_weight_percent(32), 40);
 }
 
-// Bug 701.
-TEST(TenantIsolationKnownIssueTest, TenantWithOneSessionGetsItsWeight) {
-  const std::size_t share_percent = measure_share_of_weight_percent(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share_percent, 40), "share_percent");
+// Bug 701. With one call outstanding, the other tenants never wait for a turn.
+TEST(TenantIsolationTest, TenantWithOneSessionGetsItsWeight) {
+  for (const std::size_t noisy_concurrency : {1, 2, 8}) {
+    const std::size_t share_percent = measure_share_of_weight_percent(1, noisy_concurrency);
+    EXPECT_GE(share_percent, 40) << "noisy_concurrency " << noisy_concurrency;
+    EXPECT_LE(share_percent, 60) << "noisy_concurrency " << noisy_concurrency;
+  }
 }
 
 }  // namespace
