@@ -13,7 +13,9 @@ The script now gets 962 messages, with a longest gap of 5 ms.
 | Skip a waiter that has not retried for some time | A slow loop limits the others to one message for each of its rounds, or its own sessions starve |
 | Reserve only the last room | Chosen |
 
-**Open.** If one message reaches the limit, as with `max_requests` 1, the reservation is the whole limit. The other shards then wait for the blocked one, as they do if it has an admitted message.
-`TenantQuotaKnownIssueTest.BlockedWaiterLeavesASingleRequestToOthers` is the expected failure.
+**A limit of one message.** With `max_requests` 1, the reservation was still the whole limit. It now ends once the waiters' ticks have seen it unused for 100 ms, and returns with that waiter's next attempt.
+The timeout doubles with each missed turn, up to 6.4 s, so the sessions of a slow loop do not starve. All other waiters are then woken, so a blocked loop costs two timeouts whatever its session count.
 
-**Tests.** `TenantQuotaTest.BlockedWaitersReserveOnlyOneRequest`, and `LastRequestIsReservedForTheOldestWaiter` for the turns.
+A message that is already admitted keeps counting while its loop is blocked. That is the limit's meaning.
+
+**Tests.** `TenantQuotaTest.BlockedWaitersReserveOnlyOneRequest`, and `LastRequestIsReservedForTheOldestWaiter` for the turns. `TenantQuotaReservationTest` has the limit of one message. It replaces an expected failure that asked for the room at the first attempt, which no rule with turns can give.

@@ -1,6 +1,6 @@
 # Tests of the open bugs of admission and tenants
 
-Testers of 0.5.0, all models, found these on real processes. Each now has a scenario in the session simulator's load cluster, which runs as an expected failure and, without its trigger, as an ordinary test. Bugs 690 to 695 have since been [fixed](queue-report.md), and their tests are ordinary ones.
+Testers of 0.5.0, all models, found these on real processes. Each now has a scenario in the session simulator's load cluster, which runs as an expected failure and, without its trigger, as an ordinary test. Bugs 690 to 695 have since been [fixed](queue-report.md), as have [700](bug-700-waiting-messages-escape-limits.md) and [701](bug-701-share-follows-sessions.md), and their tests are ordinary ones.
 
 | Bug | Expected failure | With the trigger | Control |
 | --- | --- | --- | --- |

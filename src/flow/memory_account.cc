@@ -153,6 +153,12 @@ std::size_t MemoryAccount::get_credit_window() const {
   return std::max(budget_.get_large_window(), budget_.get_small_window() / 8);
 }
 
+std::size_t MemoryAccount::get_tenant_credit_room() const {
+  if (tenant_ == nullptr || budget_.kind_ != BudgetKind::inbox) return SIZE_MAX;
+  return subtract_saturating(tenant_->quota.get_max_request_bytes(),
+                             budget_.get_memory(*tenant_).channel_borrowed_bytes[channel_]);
+}
+
 bool MemoryAccount::try_grow_by(std::size_t bytes, bool is_ready) {
   const std::size_t capacity = used_bytes_ + bytes;
   if (capacity <= get_capacity()) return true;
@@ -178,7 +184,8 @@ void MemoryAccount::grow_partially(std::size_t capacity) {
   std::size_t bytes = 0;
   if (!budget_.is_contended(channel_) && budget_.is_within_tenant_share(tenant_, channel_)) {
     bytes = std::min({subtract_saturating(capacity, get_capacity()), budget_.get_active_room(channel_),
-                      subtract_saturating(get_credit_window(), get_unexempt_bytes()) / 2});
+                      subtract_saturating(get_credit_window(), get_unexempt_bytes()) / 2,
+                      get_tenant_credit_room()});
   }
   bytes = std::max(bytes, subtract_saturating(standing_bytes, get_capacity()));
   set_pool_bytes(loan_.pool_bytes + std::min(bytes, budget_.get_free_bytes(0, true)));
@@ -203,7 +210,7 @@ bool MemoryAccount::try_keep_capacity() {
   budget_.serve_waiters();
   // The factor is hysteresis: a window's own bytes lower the large window.
   return !budget_.is_contended(channel_) && get_unexempt_bytes() <= 2 * get_credit_window() &&
-         budget_.get_active_room(channel_) > 0;
+         budget_.get_active_room(channel_) > 0 && get_tenant_credit_room() > 0;
 }
 
 bool MemoryAccount::should_queue(std::size_t bytes) const {

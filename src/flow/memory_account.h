@@ -137,6 +137,9 @@ class MemoryAccount {
   }
   // The window for credit that no message needs yet.
   [[nodiscard]] std::size_t get_credit_window() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  // The same for all accounts of the tenant on this channel. Credit admits messages of any kind, so they can
+  // pass its limits.
+  [[nodiscard]] std::size_t get_tenant_credit_room() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   void set_activity(Activity activity);
   void set_backlog(std::size_t bytes, Backlog::State state, bool adds_call_reply = false);
   void update_backlog_state(const PeerCondition& peer, Duration elapsed);

@@ -44,6 +44,7 @@ void TenantRegistry::apply_limits(Tenant& tenant) const {
   const TenantLimits limits = find_limits(tenant.name);
   tenant.weight = limits.weight;
   tenant.quota.set_limits(limits);
+  tenant.credit_quota.set_limits(limits);
 }
 
 }  // namespace seqlink::flow

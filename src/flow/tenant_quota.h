@@ -6,6 +6,7 @@
 // Thread-safe. Its mutex is held during WakeupHandler::schedule_wakeup.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <optional>
@@ -30,6 +31,9 @@ class TenantQuota {
   [[nodiscard]] TenantLimits get_limits() const;
   // A request that arrives while this is false is never counted.
   [[nodiscard]] bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::uint64_t get_max_request_bytes() const {
+    return max_request_bytes_.load(std::memory_order_relaxed);
+  }
 
   // Sets `charge`, or returns the limit that is reached. A `waiter` then gets a wakeup when it should retry.
   // The last room is reserved for the oldest waiter, so waiters take turns. A waiter whose loop is blocked
@@ -37,6 +41,9 @@ class TenantQuota {
   // the wakeup for further room can go to such a one.
   [[nodiscard]] Limit try_charge_request(Channel channel, std::size_t bytes, WakeupHandler* waiter,
                                          Charge& charge);
+  // Called at the ticks of each waiter. If the reserved room has stayed unused, the waiters that do not retry
+  // lose their reservations until they do.
+  void handle_tick(Channel channel, TimePoint now);
   void cancel_wait(Channel channel, WakeupHandler& waiter);
   // Such as "max_requests (16)". Precondition: `limit` names a field of TenantLimits.
   [[nodiscard]] std::string describe_limit(Limit limit) const;
@@ -44,14 +51,22 @@ class TenantQuota {
  private:
   struct Waiter {
     WakeupHandler* handler = nullptr;
-    std::size_t bytes = 0;  // Of its request.
-    bool is_woken = false;  // Since its last attempt.
+    std::size_t bytes = 0;        // Of its request.
+    bool is_woken = false;        // Since its last attempt.
+    bool is_passed_over = false;  // Likewise.
+    std::uint8_t missed_turn_count = 0;
   };
 
   struct Usage {
     std::uint64_t request_count = 0;
     std::uint64_t request_bytes = 0;
-    std::vector<Waiter> waiters;  // The oldest is first.
+    std::vector<Waiter> waiters;                // The oldest is first.
+    TimePoint unused_since = TimePoint::max();  // A tick has then found room, and no charge has followed.
+
+    // The one for which the last room is reserved.
+    [[nodiscard]] auto find_first_waiter() {
+      return std::ranges::find(waiters, false, &Waiter::is_passed_over);
+    }
   };
 
   [[nodiscard]] Limit find_reached_limit(const Usage& usage) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -63,6 +78,7 @@ class TenantQuota {
   void release_request(Channel channel, std::size_t bytes);
 
   std::atomic<bool> is_limited_ = false;
+  std::atomic<std::uint64_t> max_request_bytes_ = TenantLimits::kUnlimited;
   mutable Mutex mutex_;
   TenantLimits limits_ ABSL_GUARDED_BY(mutex_);
   std::array<Usage, kChannelCount> usages_ ABSL_GUARDED_BY(mutex_);
@@ -83,6 +99,7 @@ class TenantQuota::Charge {
   }
   ~Charge() { release_request(); }
 
+  [[nodiscard]] bool is_counted() const { return quota_ != nullptr; }
   // Several threads may call this at once. Only the first call has an effect.
   void release_request() {
     const std::atomic_ref quota(quota_);

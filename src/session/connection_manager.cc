@@ -392,6 +392,7 @@ void ConnectionManager::open_connection(ConnectionId connection, const wire::Acc
   handshake_.open_connection(accept);
   liveness_.set_peer_parameters(peer_parameters_.connection_timeout, peer_parameters_.allows_idle_client);
   liveness_.set_peer_frame_types(peer_parameters_.frame_types);
+  stream_.set_peer_frame_types(peer_parameters_.frame_types);
   flow_.set_peer_limits(peer_parameters_.limits);
   flow_.get_admission().set_peer_frame_types(peer_parameters_.frame_types);
   activate_connection(connection, ActiveConnection::State::opening, origin);

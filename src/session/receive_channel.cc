@@ -65,6 +65,7 @@ wire::ChannelPosition ReceiveChannel::take_position() {
 void ReceiveChannel::revoke_credit() {
   granted_bytes_ = needed_bytes_ = 0;
   announced_cost_ = 0;
+  credit_charge_.reset();
   prompt_ack_end_ = {};
   account_.cancel_wait();
   return_surplus();
@@ -134,6 +135,8 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadl
 
 inline void ReceiveChannel::add_entry(Entry&& entry) {
   const std::size_t payload_bytes = entry.message.payload.size();
+  if (credit_charge_) [[unlikely]]
+    entry.verdict.charge = std::exchange(credit_charge_, nullptr)->take_charge();
   entries_.push_back(std::move(entry));
   flow::Tenant* tenant = account_.get_tenant();
   if (tenant == nullptr) return;
@@ -148,17 +151,20 @@ void ReceiveChannel::admit_messages() {
     auto& [message, cost, arrival_time, verdict] = entries_[entries_.size() - unadmitted_count_];
     if (is_reply_tag(message.call_tag)) continue;
     const bool is_call = is_request_tag(message.call_tag);
+    flow::TenantQuota::Charge charge;
     const flow::TenantQuota::Limit limit = account_.get_tenant()->quota.try_charge_request(
         message.channel, message.payload.size() + message.metadata.size(),
-        is_call ? nullptr : wakeup_handler_, verdict.charge);
+        is_call ? nullptr : wakeup_handler_, charge);
+    if (limit != flow::TenantQuota::Limit::none && !is_call) return;
+    verdict.charge = std::move(charge);
     if (limit == flow::TenantQuota::Limit::none) continue;
-    if (!is_call) return;
     verdict.reached_limit = limit;
     message.payload = message.metadata = {};
   }
 }
 
 void ReceiveChannel::cancel_tenant_wait() {
+  credit_charge_.reset();
   if (is_waiting_for_tenant() && !account_.is_closed())
     account_.get_tenant()->quota.cancel_wait(account_.get_channel(), *wakeup_handler_);
 }
@@ -190,6 +196,12 @@ Result<void> ReceiveChannel::handle_continuation(wire::Bytes fragment) {
   return {};
 }
 
+void ReceiveChannel::announce_plain_message() {
+  flow::Tenant* tenant = account_.get_tenant();
+  if (tenant != nullptr && tenant->quota.is_limited() && !credit_charge_)
+    credit_charge_ = std::make_unique<CreditCharge>(*tenant, account_.get_channel(), *wakeup_handler_);
+}
+
 void ReceiveChannel::handle_credit_request(const wire::CreditRequest& request,
                                            const flow::PeerCondition& peer) {
   // Frames are ordered, so granted_bytes_ is the sender's credit plus the grants still on their way to it.
@@ -197,7 +209,7 @@ void ReceiveChannel::handle_credit_request(const wire::CreditRequest& request,
   needed_bytes_ = announced_cost_ > granted_bytes_ ? announced_cost_ : 0;
   if (account_.get_used_bytes() == 0) account_.record_progress();
   serve_credit_request(peer);
-  if (is_waiting_for_tenant()) return;
+  if (is_waiting_for_tenant() || (needed_bytes_ > 0 && is_credit_withheld())) return;
   // Credit that is too small for the message would only keep memory from other senders.
   if (account_.get_capacity() < account_.get_used_bytes() + get_max_padded_cost(needed_bytes_)) return;
   // Twice the backlog lets the next burst of this size start without a round trip.
@@ -223,6 +235,8 @@ void ReceiveChannel::serve_credit_request(const flow::PeerCondition& peer) {
   if (needed_bytes_ == 0 || is_waiting_for_tenant()) return account_.cancel_wait();
   has_blocked_message_ |= is_paused_;
   const bool is_ready = !is_paused_ && peer.is_responsive();
+  if (credit_charge_ && !credit_charge_->try_charge_message(needed_bytes_, is_ready))
+    return account_.cancel_wait();
   const std::size_t bytes = get_max_padded_cost(needed_bytes_);
   if (account_.try_grow_by(bytes, is_ready)) return account_.cancel_wait();
   if (!account_.should_queue(bytes)) return;
@@ -243,6 +257,7 @@ std::size_t ReceiveChannel::take_grant() {
   if (needed_bytes_ > 0 && granted_bytes_ >= needed_bytes_) {
     needed_bytes_ = 0;
     account_.cancel_wait();
+    if (credit_charge_) credit_charge_->cancel_wait();
   }
   return grant_bytes;
 }
@@ -284,7 +299,10 @@ void ReceiveChannel::handle_tick(const flow::PeerCondition& peer, Duration elaps
   // A sender that waits in the budget's queue has nothing to do but to answer probes.
   if (needed_bytes_ > 0 && account_.get_used_bytes() == 0 && peer.is_responsive()) account_.record_progress();
   account_.handle_tick(peer, needed_bytes_ > 0, entries_.empty() && !partial_ && !is_paused_, elapsed, now);
-  const bool is_ready = !is_paused_ && !is_waiting_for_tenant() && peer.is_responsive();
+  if (is_waiting_for_tenant()) account_.get_tenant()->quota.handle_tick(account_.get_channel(), now);
+  if (credit_charge_)
+    credit_charge_->handle_tick(needed_bytes_ == 0, account_.get_stall_time(), elapsed, now);
+  const bool is_ready = !is_paused_ && !is_credit_withheld() && peer.is_responsive();
   account_.update_blocked(is_ready ? get_max_padded_cost(needed_bytes_) : 0);
 }
 

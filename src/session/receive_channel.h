@@ -13,6 +13,7 @@
 #include "common/ring_queue.h"
 #include "flow/memory_account.h"
 #include "seqlink/config.h"
+#include "session/credit_charge.h"
 #include "session/held_messages.h"
 #include "session/map_epoch_wait.h"
 
@@ -20,7 +21,7 @@ namespace seqlink::session {
 
 // What the limits of a client's tenant have decided for one message.
 struct TenantVerdict {
-  flow::TenantQuota::Charge charge;
+  flow::TenantQuota::Charge charge;  // Until the verdict, that of a CreditCharge.
   // Unless this is none, the message is a call that must be rejected, and has lost its payload and metadata.
   flow::TenantQuota::Limit reached_limit = flow::TenantQuota::Limit::none;
 };
@@ -64,6 +65,8 @@ class ReceiveChannel {
     if (!partial_) entries_[entries_.size() - 1].message.call_tag.start_time = now;
   }
   void handle_ack_request(SequenceNumber sequence) { prompt_ack_end_ = sequence; }
+  // Precedes handle_credit_request for a PlainCreditRequest.
+  void announce_plain_message();
   void handle_credit_request(const wire::CreditRequest& request, const flow::PeerCondition& peer);
   [[nodiscard]] Result<void> handle_credit_return(std::size_t returned_bytes);
   // Looks for the memory for which the sender waits, if any.
@@ -203,6 +206,9 @@ class ReceiveChannel {
 
   void add_entry(Entry&& entry);
   void cancel_tenant_wait();
+  [[nodiscard]] bool is_credit_withheld() const {
+    return is_waiting_for_tenant() || (credit_charge_ && !credit_charge_->is_counted());
+  }
   // The whole messages that use memory.
   [[nodiscard]] std::size_t get_message_count() const { return held_.get_count() + entries_.size(); }
   [[nodiscard]] std::uint64_t count_unacked_messages() const {
@@ -246,6 +252,7 @@ class ReceiveChannel {
   std::uint64_t dispatch_work_number_ =
       0;  // Taken by a pause, or by a tick that finds an undispatched message.
   std::unique_ptr<PartialMessage> partial_;
+  std::unique_ptr<CreditCharge> credit_charge_;  // Until the announced message is whole.
   flow::WakeupHandler* wakeup_handler_ = nullptr;
   flow::MemoryAccount account_;
 };

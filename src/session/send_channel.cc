@@ -178,7 +178,7 @@ void SendChannel::trim_confirmed_messages(SequenceNumber delivered) {
   quota_.release_messages(cost);
 }
 
-void SendChannel::write_requests(wire::FrameWriter& writer) {
+void SendChannel::write_requests(wire::FrameWriter& writer, bool may_announce_plain) {
   if (needs_ack_request()) {
     cursor_.sent_ack_request = ack_requested_;
     writer.write_frame(wire::AckRequest{get_channel(), ack_requested_});
@@ -188,8 +188,14 @@ void SendChannel::write_requests(wire::FrameWriter& writer) {
   }
   if (needs_credit_request()) {
     cursor_.has_requested_credit = true;
-    writer.write_frame(wire::CreditRequest{get_channel(), flow::get_message_cost(get_next_message()),
-                                           get_account().get_used_bytes()});
+    const Message& message = get_next_message();
+    const wire::CreditRequest request{get_channel(), flow::get_message_cost(message),
+                                      get_account().get_used_bytes()};
+    if (may_announce_plain && is_plain_tag(message.call_tag)) {
+      writer.write_frame(wire::PlainCreditRequest{request});
+    } else {
+      writer.write_frame(request);
+    }
   }
 }
 

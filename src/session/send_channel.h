@@ -64,7 +64,7 @@ class SendChannel {
   }
   // Whether write_requests has a frame that deserves a packet of its own.
   [[nodiscard]] bool has_request() const { return needs_ack_request() || needs_credit_request(); }
-  void write_requests(wire::FrameWriter& writer);
+  void write_requests(wire::FrameWriter& writer, bool may_announce_plain = false);
   // Precondition: has_credited_message(), and kMinWriteBytes of space. `calls` gets the time of a request.
   WrittenFragment write_fragment(wire::FrameWriter& writer, TimePoint now,
                                  std::size_t max_fragment_bytes = wire::kMaxRecordFrameBytes,

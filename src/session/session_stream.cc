@@ -153,6 +153,15 @@ Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early
   return handle_control_frame(frame, now);
 }
 
+Result<void> SessionStream::handle_credit_request(const wire::CreditRequest& request, bool is_plain,
+                                                  TimePoint now) {
+  if (request.needed_bytes > flow::get_max_message_cost(context_.settings.limits, request.channel))
+    return make_size_error(request.channel);
+  if (is_plain) context_.use_channel(*context_.session, request.channel).receiver.announce_plain_message();
+  flow_.handle_credit_request(request, now);
+  return {};
+}
+
 Result<void> SessionStream::handle_control_frame(const wire::Frame& frame, TimePoint now) {
   if (const auto* keepalive = std::get_if<wire::Keepalive>(&frame)) {
     liveness_.handle_keepalive(*keepalive);
@@ -170,9 +179,9 @@ Result<void> SessionStream::handle_control_frame(const wire::Frame& frame, TimeP
     context_.use_channel(*context_.session, ack_request->channel)
         .receiver.handle_ack_request(ack_request->sequence);
   } else if (const auto* request = std::get_if<wire::CreditRequest>(&frame)) {
-    if (request->needed_bytes > flow::get_max_message_cost(context_.settings.limits, request->channel))
-      return make_size_error(request->channel);
-    flow_.handle_credit_request(*request, now);
+    return handle_credit_request(*request, /*is_plain=*/false, now);
+  } else if (const auto* plain_request = std::get_if<wire::PlainCreditRequest>(&frame)) {
+    return handle_credit_request(*plain_request, /*is_plain=*/true, now);
   } else if (const auto* credit_return = std::get_if<wire::CreditReturn>(&frame)) {
     return context_.use_channel(*context_.session, credit_return->channel)
         .receiver.handle_credit_return(credit_return->returned_bytes);
@@ -224,7 +233,7 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
   }
   channels.visit_changed_channels(Scan::acks, [&](ChannelState& channel) {
     channel.receiver.write_ack(writer);
-    channel.sender.write_requests(writer);
+    channel.sender.write_requests(writer, may_announce_plain_);
     return channel.receiver.has_selective_ack();
   });
   liveness_.write_frames(writer, now);
@@ -257,7 +266,7 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
   // The frames that these messages have caused share their record if they fit.
   if (writer.get_free_size() >= SendChannel::kMinWriteBytes) {
     channels.visit_changed_channels(Scan::output, [&](ChannelState& channel) {
-      if (channel.sender.has_request()) channel.sender.write_requests(writer);
+      if (channel.sender.has_request()) channel.sender.write_requests(writer, may_announce_plain_);
       return true;
     });
   }

@@ -14,6 +14,10 @@ class SessionStream {
 
   // The start and the end of a connection.
 
+  void set_peer_frame_types(std::uint64_t frame_types) {
+    may_announce_plain_ =
+        context_.settings.is_client && wire::has_frame_type<wire::PlainCreditRequest>(frame_types);
+  }
   // Counts the credit in the result as granted.
   [[nodiscard]] wire::Resume make_resume(bool is_early, std::uint64_t record_token, TimePoint now);
   // Writes unconfirmed messages before the peer's Resume says which of them it needs.
@@ -51,6 +55,8 @@ class SessionStream {
  private:
   [[nodiscard]] Result<void> handle_ack(const wire::Ack& ack, TimePoint now);
   [[nodiscard]] Result<void> handle_short_ack(const wire::ShortAck& ack, TimePoint now);
+  [[nodiscard]] Result<void> handle_credit_request(const wire::CreditRequest& request, bool is_plain,
+                                                   TimePoint now);
   [[nodiscard]] Result<void> handle_control_frame(const wire::Frame& frame, TimePoint now);
   void record_arrivals(std::uint64_t fragment_count, TimePoint now);
   void start_limit_if_needed(TimePoint now);
@@ -64,7 +70,8 @@ class SessionStream {
   FlowController& flow_;
   std::unique_ptr<ReplayLimiter> replay_limiter_;
   Duration base_round_trip_time_ = Duration::max();  // TCP's minimum, over the peer's connections.
-  bool is_skipping_early_message_ = false;           // It has found no credit, so the peer replays it.
+  bool may_announce_plain_ = false;
+  bool is_skipping_early_message_ = false;  // It has found no credit, so the peer replays it.
 };
 
 }  // namespace seqlink::session

@@ -182,6 +182,10 @@ struct CreditRequest {
   void visit_fields(auto&& visit) { visit(channel, needed_bytes, backlog_bytes); }
 };
 
+// In place of a CreditRequest, if a client's next message is neither a call nor a reply. Only for a peer that
+// lists this frame's type.
+struct PlainCreditRequest : CreditRequest {};
+
 struct CreditReturn {
   Channel channel = 0;
   std::uint64_t returned_bytes = 0;
@@ -299,7 +303,7 @@ struct ShortAck {
 using Frame = std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
                            Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping,
                            Pong, Close, CallData, SelectiveAck, Observe, DispatchRequest, DispatchReport,
-                           EpochData, QueueReport, ShortAck>;
+                           EpochData, QueueReport, ShortAck, PlainCreditRequest>;
 
 template <typename FrameType>
 inline constexpr auto kFrameType = static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index());

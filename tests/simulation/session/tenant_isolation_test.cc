@@ -293,9 +293,51 @@ TEST(TenantIsolationTest, MaxRequestBytesBoundsTwoSessions) {
 }
 
 // Bug 700.
-TEST(TenantIsolationKnownIssueTest, MaxRequestBytesBoundsManySessions) {
-  const std::size_t inbox_bytes = measure_inbox_bytes_of_limited_tenant(100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(inbox_bytes, 4 * kMaxRequestBytes), "inbox_bytes");
+TEST(TenantIsolationTest, MaxRequestBytesBoundsManySessions) {
+  EXPECT_LE(measure_inbox_bytes_of_limited_tenant(100), 4 * kMaxRequestBytes);
+}
+
+// A call gets its credit although the plain messages of its tenant wait for theirs.
+TEST(TenantIsolationTest, LargeCallOfASuspendedTenantIsRejected) {
+  LoadOptions options = make_options(1);
+  options.client_names[0] = "client.noisy";
+  LoadCluster cluster(1, options);
+  cluster.set_tenant_limits(0, {{"client.noisy", {.max_requests = 0}}});
+  LoadSource source{.pattern = LoadPattern::worker_message,
+                    .concurrency = 1,
+                    .payload_bytes = 1 << 20,
+                    .operation_count = 1};
+  add_noisy_sources(cluster, 1, source);
+  cluster.run_for(1s);
+  source.pattern = LoadPattern::worker_call;
+  add_quiet_source(cluster, source);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.take_results(kQuietStream).rejected_count, 1);
+  EXPECT_EQ(cluster.get_tenant_status(0, "client.noisy").inbox_bytes, 0);
+
+  cluster.set_tenant_limits(0, {{"client.noisy", {.max_requests = 1}}});
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.take_results(kNoisyStream).waits.size(), 1);
+}
+
+// The first client stops once its request for credit is on its way.
+TEST(TenantIsolationTest, PausedClientKeepsNoCreditFromItsTenant) {
+  LoadOptions options = make_options(1);
+  options.client_names[0] = "client.noisy";
+  LoadCluster cluster(1, options);
+  cluster.set_round_trip_time(20ms);
+  cluster.set_tenant_limits(0, {{"client.noisy", {.max_requests = 1}}});
+  const LoadSource source{.pattern = LoadPattern::worker_message,
+                          .concurrency = 1,
+                          .payload_bytes = 1 << 20,
+                          .operation_count = 1};
+  add_noisy_sources(cluster, 1, source);
+  cluster.run_for(5ms);
+  cluster.pause_loop(2, 5s);
+  cluster.run_for(100ms);
+  add_quiet_source(cluster, source);
+  EXPECT_LE(measure_quiet_p99_ms(cluster, 2s), 1000);
+  EXPECT_EQ(cluster.take_results(kNoisyStream).waits.size(), 0);
 }
 
 // 60 tenants with that limit each send one large plain message, and a tenant without a limit then makes a
@@ -327,9 +369,8 @@ TEST(TenantIsolationTest, LimitedTenantsLeaveMemoryForAnother) {
 }
 
 // Bug 700.
-TEST(TenantIsolationKnownIssueTest, SuspendedTenantsLeaveMemoryForAnother) {
-  const bool is_served = is_call_served_beside_limited_tenants(0, /*kills_clients=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+TEST(TenantIsolationTest, SuspendedTenantsLeaveMemoryForAnother) {
+  EXPECT_TRUE(is_call_served_beside_limited_tenants(0, /*kills_clients=*/false));
 }
 
 // Bug 700.

@@ -1,6 +1,5 @@
 #include "flow/tenant_quota.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -8,6 +7,7 @@
 namespace seqlink::flow {
 namespace {
 
+using namespace std::chrono_literals;
 using Limit = TenantQuota::Limit;
 
 // A session with an endless stream of plain messages.
@@ -76,17 +76,48 @@ INSTANTIATE_TEST_SUITE_P(Limits, TenantQuotaTest,
                                                                            TenantQuotaTest::kRequestBytes}),
                          [](const auto& parameter) { return parameter.index == 0 ? "count" : "bytes"; });
 
-// The first waiter's reservation is then the whole limit.
-TEST(TenantQuotaKnownIssueTest, BlockedWaiterLeavesASingleRequestToOthers) {
+// With max_requests 1, the first waiter's reservation is the whole limit. The sessions of another loop wait
+// first, and retry only at intervals of `round_time`. Each request takes 10 ms, and a tick 250 ms.
+struct TurnCounts {
+  int other_loop_count = 0;
+  int running_count = 0;
+};
+
+TurnCounts count_single_request_turns(std::size_t other_session_count, Duration round_time,
+                                      Duration duration) {
   TenantQuota quota;
-  FakeSession blocked_session;
+  std::vector<FakeSession> other_sessions(other_session_count);
   FakeSession running_session;
   TenantQuota::Charge charge;
+  const auto try_charge = [&](FakeSession& session) {
+    return quota.try_charge_request(0, 0, &session, charge) == Limit::none;
+  };
   quota.set_limits({.max_requests = 0});
-  ASSERT_EQ(quota.try_charge_request(0, 0, &blocked_session, charge), Limit::max_requests);
+  for (FakeSession& session : other_sessions) EXPECT_FALSE(try_charge(session));
   quota.set_limits({.max_requests = 1});
-  const Limit limit = quota.try_charge_request(0, 0, &running_session, charge);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(limit, Limit::none), "limit");
+  TurnCounts counts;
+  for (Duration time = 10ms; time <= duration; time += 10ms) {
+    charge = {};
+    if (time % 250ms == 0ms) quota.handle_tick(0, TimePoint(time));
+    while (try_charge(running_session)) ++counts.running_count;
+    if (time % round_time != 0ms) continue;
+    for (FakeSession& session : other_sessions) {
+      while (try_charge(session)) ++counts.other_loop_count;
+    }
+  }
+  return counts;
+}
+
+// Bug 757.
+TEST(TenantQuotaReservationTest, BlockedWaitersLeaveASingleRequestToOthers) {
+  for (const std::size_t session_count : {1, 16})
+    EXPECT_GE(count_single_request_turns(session_count, 1h, 5s).running_count, 400) << session_count;
+}
+
+TEST(TenantQuotaReservationTest, WaiterOfASlowLoopGetsTurns) {
+  const TurnCounts counts = count_single_request_turns(1, 2s, 60s);
+  EXPECT_GE(counts.other_loop_count, 3);
+  EXPECT_GE(counts.running_count, 1000);
 }
 
 }  // namespace
