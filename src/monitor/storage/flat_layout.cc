@@ -95,9 +95,10 @@ Result<void> check_flat_disk_is_usable(const fs::path& data_directory, const std
                             .and_then([&](const proto::Superblock& superblock) -> Result<void> {
                               if (mode != OpenMode::read_only && superblock.is_first_volume())
                                 SEQLINK_RETURN_IF_ERROR(check_no_other_database(*disk, superblock));
-                              // The log of release 0.1.0 has no write IDs that would show a mix.
+                              // Neither a log of release 0.1.0 nor an unused one of 0.2.0 has write IDs that
+                              // would show a mix.
                               if (superblock.version() < kFirstVersionWithDirectoryId &&
-                                  has_tables_of_several_databases(
+                                  has_files_of_several_databases(
                                       data_directory / fmt::format("db-{}", superblock.store_database())))
                                 return make_mix_error("move this one away");
                               return check_log_matches_superblock(*disk, superblock);

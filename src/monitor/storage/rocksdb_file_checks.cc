@@ -7,9 +7,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <charconv>
 #include <set>
 
 #include "common/crc32c.h"
+#include "common/file.h"
 #include "common/result.h"
 #include "monitor/storage/list_directory.h"
 #include "monitor/storage/uncached_file.h"
@@ -116,6 +118,35 @@ class UncachedFileSystem final : public rocksdb::FileSystemWrapper {
   Result<void> read_result_;
 };
 
+// 0 unless `name` starts with `prefix` and a number.
+std::uint64_t parse_file_number(std::string_view name, std::string_view prefix) {
+  std::uint64_t number = 0;
+  if (name.starts_with(prefix))
+    std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
+  return number;
+}
+
+// An open writes a MANIFEST, names it in CURRENT, and then writes an OPTIONS file with a higher number. So a
+// crash can leave a later MANIFEST than the current one, but none that an OPTIONS file follows.
+bool has_later_open_than_current(const fs::path& directory) {
+  const std::uint64_t current_number =
+      parse_file_number(read_file(directory / "CURRENT").value_or(""), "MANIFEST-");
+  bool has_current_manifest = false;
+  std::uint64_t next_manifest_number = UINT64_MAX;
+  std::uint64_t last_options_number = 0;
+  std::error_code error;
+  for (const auto& entry : list_directory(directory, error)) {
+    const std::string name = entry.path().filename();
+    const std::uint64_t manifest_number = parse_file_number(name, "MANIFEST-");
+    has_current_manifest |= manifest_number != 0 && manifest_number == current_number;
+    if (manifest_number > current_number)
+      next_manifest_number = std::min(next_manifest_number, manifest_number);
+    last_options_number = std::max(last_options_number, parse_file_number(name, "OPTIONS-"));
+  }
+  // Without that MANIFEST, the store is damaged.
+  return has_current_manifest && last_options_number > next_manifest_number;
+}
+
 }  // namespace
 
 Result<void> verify_table_file(const fs::path& path, rocksdb::Options options, const ReadPacer& pacer) {
@@ -198,7 +229,8 @@ Result<void> verify_current_file(const fs::path& path, const ReadPacer& pacer) {
   return UncachedFile::open(path.parent_path() / *name, pacer).map([](const UncachedFile&) {});
 }
 
-bool has_tables_of_several_databases(const fs::path& directory) {
+bool has_files_of_several_databases(const fs::path& directory) {
+  if (has_later_open_than_current(directory)) return true;
   // RocksDB's ID in a table that a sync or a restore has loaded.
   constexpr std::string_view kLoadedTableId = "SST Writer";
   std::set<std::string> ids;

@@ -23,7 +23,8 @@ namespace seqlink::monitor {
 // The file CURRENT must name a MANIFEST that exists.
 [[nodiscard]] Result<void> verify_current_file(const std::filesystem::path& path, const ReadPacer& pacer);
 
-// Whether the readable table files in `directory` come from more than one database. It need not be open.
-[[nodiscard]] bool has_tables_of_several_databases(const std::filesystem::path& directory);
+// Whether the files in `directory` come from more than one database, or from two states of one. It need not
+// be open. Precondition: its writer has changed no option of an open database.
+[[nodiscard]] bool has_files_of_several_databases(const std::filesystem::path& directory);
 
 }  // namespace seqlink::monitor

@@ -322,9 +322,20 @@ class SegmentLog final : public LogStorage {
     last_loaded_salt_ = record.salt;
     salt_ = record.salt != 0 ? record.salt : directory_id_;
     if (record.write_number != write_number_ + 1) SEQLINK_RETURN_IF_ERROR(record_lost_writes(metadata->term));
+    if (metadata->write_id == 0) has_unrelated_segment_ |= contradicts_earlier_entry(records.front());
     damage_.is_end_lost = false;
     add_write(records, *metadata);
     return {};
+  }
+
+  // Format 2 has no write IDs. But in one log, a term and an index name one entry.
+  [[nodiscard]] bool contradicts_earlier_entry(const LogRecord& record) {
+    std::string_view encoded = record.entries;
+    const std::optional<LogEntryView> entry = consume_log_entry(encoded);
+    if (!entry || record.first_index <= metadata_.base.index || record.first_index > metadata_.last_index)
+      return false;
+    const auto earlier = read_entries({record.first_index, record.first_index}, 1);
+    return earlier && earlier->front().term == entry->term && earlier->front().data.get_text() != entry->data;
   }
 
   // A lost write may have replaced the entries that were not settled, but only for the leader of a later term

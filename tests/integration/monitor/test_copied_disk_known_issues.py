@@ -88,3 +88,39 @@ def test_disk_of_release_0_1_copied_over_another_is_refused(cluster, tmp_path):
     result = cluster.run_offline("dump")
     assert result.returncode == 1
     assert "copied over another" in result.stderr
+
+
+def test_disk_of_release_0_1_that_has_replaced_every_table_is_refused(cluster, tmp_path):
+    fixtures = extract_released_disks(tmp_path / "fixtures", "0.1.0")
+    shutil.rmtree(cluster.data_directory)
+    shutil.copytree(fixtures / "killed/monitor.0", cluster.data_directory)
+    for path in cluster.data_directory.glob("db-2/*.sst"):
+        path.unlink()
+    shutil.copytree(fixtures / "clean/monitor.1", cluster.data_directory, dirs_exist_ok=True)
+    result = cluster.run_offline("dump")
+    assert result.returncode == 1
+    assert "copied over another" in result.stderr
+
+
+# The fixture "0.2.0-unused" is a data directory from that release's `seqlink cluster init`.
+@pytest.mark.parametrize("name", ["clean", "killed"])
+def test_unused_disk_of_release_0_2_copied_over_another_is_refused(cluster, tmp_path, name):
+    unused_directory = extract_released_disks(tmp_path / "unused", "0.2.0-unused") / "data"
+    shutil.rmtree(cluster.data_directory)
+    shutil.copytree(unused_directory, cluster.data_directory)
+    assert cluster.run_offline("dump").returncode == 0
+    fixtures = extract_released_disks(tmp_path / "fixtures", "0.2.0")
+    for directory in (fixtures / name / "monitor.0", unused_directory):
+        shutil.copytree(directory, cluster.data_directory, dirs_exist_ok=True)
+    result = cluster.run_offline("dump")
+    assert result.returncode == 1
+    assert "copied over another" in result.stderr
+
+
+# A crash during an open leaves such a file.
+def test_released_disk_with_an_unfinished_manifest_opens(cluster, tmp_path):
+    fixtures = extract_released_disks(tmp_path / "fixtures", "0.2.0")
+    shutil.rmtree(cluster.data_directory)
+    shutil.copytree(fixtures / "clean/monitor.0", cluster.data_directory)
+    (cluster.data_directory / "db-2/MANIFEST-000018").touch()
+    assert cluster.run_offline("dump").returncode == 0

@@ -311,6 +311,21 @@ class EarlierSegmentsTest : public TemporaryDirectoryTest {
   }
 };
 
+TEST_F(EarlierSegmentsTest, SegmentWithoutWriteIdsIsUnrelatedIfItChangesAnEntryWithinItsTerm) {
+  const auto has_mix = [&](std::uint64_t number, consensus::Term term, std::string data) {
+    std::string contents;
+    encode_log_write(
+        {.entries = {{term, {1}, Payload::adopt_string(std::move(data))}}, .metadata = {.last_index = {1}}},
+        number, {number, 0}, contents);
+    std::ofstream(get_path(number)) << contents;
+    return require_value(open_segment_log(directory, OpenMode::read_only))->has_unrelated_writes();
+  };
+  EXPECT_FALSE(has_mix(1, {1}, "first"));
+  EXPECT_FALSE(has_mix(2, {1}, "first"));
+  EXPECT_FALSE(has_mix(2, {2}, "second"));
+  EXPECT_TRUE(has_mix(2, {1}, "second"));
+}
+
 TEST_F(EarlierSegmentsTest, SegmentOfAnotherDiskIsUnrelated) {
   EXPECT_TRUE(is_unrelated({.segment_number = 3, .write_number = 6, .previous_write_id = 777}));
   EXPECT_TRUE(is_unrelated({.segment_number = 3, .write_number = 9, .previous_write_id = 777}));
