@@ -118,6 +118,28 @@ TEST_F(RevokedMonitorKnownIssueTest, IsolatedMonitorAdmitsTheLeaderThatARevokedM
       "get_revoked_keys");
 }
 
+// The follower has missed the revocation of its leader's key. It then receives exactly the messages of a
+// valid leader whose administrator revokes valid_key.
+TEST_F(RevokedMonitorKnownIssueTest, RevokedLeaderRevokesNobodyThroughTheLogOfAnIsolatedMonitor) {
+  const std::size_t informed_id = (leader + 2) % 3;
+  cluster.run_for(1s);
+  cluster.save_revoked_key(informed_id, NodeCluster::get_key(leader));
+  cluster.filter_packet = [&](const NodeCluster::Packet& packet) {
+    return packet.sender != informed_id && packet.recipient != informed_id;
+  };
+  cluster.start_monitor(informed_id);
+  client::proto::Request revocation = make_write(++request_count, "key", "value");
+  revocation.mutable_change_access()->mutable_revoke_certificate()->set_key_fingerprint(valid_key);
+  cluster.execute_request(leader, revocation);
+  cluster.run_for(1s);
+  cluster.stop_monitor(leader);
+  cluster.filter_packet = nullptr;
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.get_node(follower).get_revoked_keys().contains(NodeCluster::get_key(leader)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.get_node(informed_id).get_revoked_keys().contains(valid_key)),
+                          "get_revoked_keys");
+}
+
 TEST_F(LostRevocationTest, RevokedAdministratorRevokesNobodyThroughAnIsolatedMonitor) {
   cluster.filter_packet = [this](const NodeCluster::Packet& packet) { return packet.recipient != follower; };
   report_key(leader, leaked_key, valid_key);
