@@ -10,6 +10,8 @@ Voiding the entry afterward would cost nothing beforehand, but it rewrites a com
 **Cost.** On four shared cores, with values of 100 bytes from Python, in three alternating runs: one writer fell from 910, 1,044 and 1,103 writes a second to 930, 912 and 879. 64 writers fell from 28,030, 27,822 and 28,073 to 20,054, 15,850 and 17,526.
 Clusters with several members pay nothing.
 
-**Still open.** Changes of the map or of access, and the expiry of a lease, have no such trial. Neither have several members, whose stores must all be damaged for this outage.
+**Since [bug 771](bug-771-first-trim-precedes-verification.md),** the only monitor rebuilds its store from a checkpoint, whichever change meets the damage. The trial and its cost remain only for a disk without a checkpoint.
+
+**Still open.** Every copy is damaged: the stores of all members, or the only member's store and checkpoint. Without a checkpoint, changes of the map or of access, and the expiry of a lease, have no trial.
 
 **Test.** `OnlyMonitorDamageTest.WriteThatFirstMeetsTheDamageLeavesTheOtherKeysAvailable`. `DamagedRecordTest` has an expected failure for the rest.

@@ -11,8 +11,10 @@ A damaged monitor without a leader, and without an intact peer that can apply it
 The first version of that still accepted the source in three cases: before its first verification had ended, between that result and the start of the scan, and beside an intact peer whose store was behind its log.
 The command now waits for the verification and the scan, for up to `--timeout`. So a recovery that needs a copy of the store starts later, by the time of one verification of that disk.
 
-**What remains.** Damage that follows the source's last verification is found only by the copy, and `status` then advises the next step. A scan of every store that becomes the only source was rejected on paper: it would delay each start after a `restore` by one read of the store.
+The source's last verification could be an hour old. So a monitor without a leader now verifies its disk again once it hears a member whose store is behind its log. That happens once for each loss of the leader.
+
+**What remains.** Damage that follows this verification is found only by the copy, and `status` then advises the next step. No check can exclude damage that comes after it.
 
 **Test.** `test_dump_prints_the_records_after_a_damaged_one`, `test_dump_skips_only_the_damaged_block_of_a_table` and `DamagedRecordTest.LastStoreReportsAnUnreadableRecordBeforeARecoveryNeedsIt`.
 For the three cases: `ClusterStatusTest.AdvisesNoRecoveryBeforeTheOnlyStoreIsVerified`, `DamagedRecordTest.LastStoreIsUnverifiedUntilItReportsAnUnreadableRecord` and `test_advice_ends_if_the_source_cannot_provide_its_damaged_store`.
-`DamagedRecordTest.KnownIssueLastStoreReportsDamageThatFollowsItsVerification` is an expected failure.
+`DamagedRecordTest.LastStoreReportsDamageThatFollowsItsPeriodicVerification` was the expected failure. `KnownIssueLastStoreReportsDamageThatFollowsItsVerification` now damages the record later.

@@ -304,6 +304,11 @@ class RaftReplica final : public Replica {
     return log.read_entries({previous.index.get_next(), last.index}, SIZE_MAX);
   }
 
+  [[nodiscard]] std::optional<std::uint64_t> get_log_bytes_after(Position position) const override {
+    if (!state_.log.contains_position(position)) return std::nullopt;
+    return state_.log.get_bytes_after(position.index);
+  }
+
   [[nodiscard]] bool can_provide_copy() const override {
     return state_.get_metadata().is_initialized && !excluding_fork_ && !state_.is_syncing() &&
            !get_copy_provider();

@@ -200,6 +200,9 @@ class Replica {
   [[nodiscard]] virtual Result<std::vector<Entry>> read_unwritten_entries(Position previous,
                                                                           Position last) const = 0;
 
+  // The charged bytes of the later entries. Returns nothing unless `position` is the log's base or in the
+  // log.
+  [[nodiscard]] virtual std::optional<std::uint64_t> get_log_bytes_after(Position position) const = 0;
   // Whether the disk is initialized and this monitor is neither copying a log nor syncing.
   [[nodiscard]] virtual bool can_provide_copy() const = 0;
   [[nodiscard]] virtual ReplicaStatus get_status() const = 0;

@@ -32,10 +32,12 @@ seqlink_add_library(monitor_core
     offline/overlay_database.cc offline/salvage_scan.cc
     service/backup_service.cc
     repair/archive.cc
+    repair/checkpoint_writer.cc
     repair/disk_repair.cc
     repair/disk_verifier.cc
     repair/live_databases.cc
     repair/log_repair.cc
+    repair/store_copier.cc
     service/change_reader.cc
     service/client_service.cc
     service/client_service_staging.cc

@@ -167,6 +167,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   void handle_apply_error(const Error& error);
   void handle_client_read_error(const Error& error) override;
   [[nodiscard]] bool is_disk_damaged() const override { return disk_repair_.is_store_damaged(); }
+  [[nodiscard]] bool can_rebuild_store() const override { return disk_repair_.can_rebuild_store(); }
   bool send_map_message(const std::string& peer_name, const Message& message) override;
   bool send_map_update(const std::string& peer_name, const Message& update, MapEpoch known_epoch) override {
     return environment_.send_map_update(peer_name, update, known_epoch);
@@ -280,9 +281,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   LogRetention log_retention_;
   bool is_catching_up_ = false;  // From the start of a sync until the log has reached the leader's store.
   CrossCheck cross_check_;
-  DiskRepair disk_repair_{config_.disk_verification_interval,
-                          config_.consensus.retained_log_bytes + config_.consensus.get_trim_step_bytes(),
-                          *volume_, environment_, *this};
+  DiskRepair disk_repair_{config_.disk_verification_interval, config_.consensus, *volume_, environment_,
+                          *this};
 
   std::optional<Error> failure_;
   std::string divergence_;  // Empty unless this disk's history conflicts with another.

@@ -155,9 +155,10 @@ void Node::adopt_synced_store(const StoreState& state) {
 }
 
 void Node::update_log_retention() {
-  replica_->retain_log(disk_repair_.needs_log() ? consensus::LogIndex{}
-                                                : log_retention_.get_needed_index(environment_.get_time()),
-                       config_.sync.extends_log_limit ? store_state_.digest.byte_count : 0);
+  std::optional<consensus::LogIndex> index = log_retention_.get_needed_index(environment_.get_time());
+  if (const auto repair_index = disk_repair_.get_needed_index(*replica_))
+    index = std::min(*repair_index, index.value_or(*repair_index));
+  replica_->retain_log(index, config_.sync.extends_log_limit ? store_state_.digest.byte_count : 0);
 }
 
 void Node::send_announcements() {

@@ -21,13 +21,15 @@ constexpr Duration kFirstResignationDelay = std::chrono::seconds(3);
 constexpr int kMaxResignationDoublings = 10;
 constexpr Duration kArchiveCheckInterval = std::chrono::seconds(10);
 
-Result<SyncedStore> build_store_from_log(Volume& volume, LogIndex last_index) {
+Result<SyncedStore> build_store_from_log(Volume& volume, LogIndex last_index, bool needs_checkpoint) {
   const Result<NumberedDatabase> staging = volume.create_staging_store();
   SEQLINK_RETURN_IF_ERROR(staging);
   Database& store = *staging->database;
-  const Result<StoreState> state = replay_entries(volume.get_log(), store, last_index)
-                                       .and_then([&] { return store.sync_writes(); })
-                                       .and_then([&] { return read_store_state(*store.create_snapshot()); });
+  const Result<StoreState> state =
+      (needs_checkpoint ? load_checkpoint(volume, store) : Result<void>{})
+          .and_then([&] { return replay_entries(volume.get_log(), store, last_index); })
+          .and_then([&] { return store.sync_writes(); })
+          .and_then([&] { return read_store_state(*store.create_snapshot()); });
   if (state) return SyncedStore{*staging, *state};
   SEQLINK_RETURN_IF_ERROR(volume.remove_staging_store(staging->id));
   return tl::make_unexpected(state.error());
@@ -40,16 +42,20 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
   std::erase_if(offers_,
                 [now = environment_.get_time()](const auto& item) { return now >= item.second.expiry_time; });
   const VolumeDamage& damage = verifier_.get_damage();
-  const bool is_damaged = damage.superblock || damage.log || is_store_damaged();
+  const bool is_damaged = damage.superblock || damage.log || damage.checkpoint || is_store_damaged();
   has_found_damage_ |= is_damaged;
   if (damage.superblock) repair_superblock();
+  if (damage.checkpoint) checkpoints_.handle_damage();
+  can_rebuild_store_ =
+      !damage.log && (replica.get_status().base.index == LogIndex{} || checkpoints_.is_usable(replica));
   repair_store(replica, progress);
   repair_log(replica, progress);
   const consensus::ReplicaStatus status = replica.get_status();
   // A peer that offers an intact store may not have verified it yet.
   may_be_only_source_ = !status.leader && replica.get_membership().members.size() > 1;
+  is_verified_as_source_ &= may_be_only_source_;
+  log_base_index_ = status.base.index;
   if (is_scan_due()) scan_damaged_store();
-  verify_before_first_trim(replica, status);
   if (status.role == consensus::Role::recovering) return;
   has_dropped_blocking_entry_ = false;
   if (!std::exchange(loss_, "").empty()) {
@@ -59,7 +65,10 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
           if (!result) host_.handle_storage_error(result.error());
         });
   }
-  if (!is_damaged && !is_unverified()) delete_superseded_archives(status, progress.state);
+  if (!status.leader || progress.state.applied.term != status.term || is_store_damaged() || is_unverified())
+    return;
+  checkpoints_.advance_checkpoint(replica, progress.state);
+  if (!is_damaged) delete_superseded_archives(progress.state);
 }
 
 void DiskRepair::handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement) {
@@ -69,6 +78,10 @@ void DiskRepair::handle_announcement(consensus::MonitorId sender, const proto::A
   } else if (damaged_peers_.insert(sender).second) {
     verifier_.start_verification(VerificationPriority::urgent);
   }
+  // A forced recovery would need a copy of this store, whose last verification can be an hour old.
+  if (may_be_only_source_ && announcement.state().applied_index() < log_base_index_.value &&
+      !std::exchange(is_verified_as_source_, true) && !verifier_.is_unverified())
+    verifier_.repeat_verification();
   offers_.erase(sender);
   if (!announcement.can_provide()) return;
   offers_[sender] = {decode_store_state(announcement.state()).applied, announcement.damage_id() != 0,
@@ -125,17 +138,8 @@ void DiskRepair::scan_damaged_store() {
       });
 }
 
-// Only a whole log can rebuild a store, and the last periodic verification can be an hour old.
-void DiskRepair::verify_before_first_trim(const consensus::Replica& replica,
-                                          const consensus::ReplicaStatus& status) {
-  is_log_only_repair_source_ =
-      replica.get_membership().members.size() == 1 && status.base.index == LogIndex{};
-  if (trim_check_step_ == ScanStep::running && !verifier_.is_running()) trim_check_step_ = ScanStep::complete;
-  if (trim_check_step_ != ScanStep::idle || !is_log_only_repair_source_ ||
-      status.log_bytes <= trim_threshold_bytes_)
-    return;
-  trim_check_step_ = ScanStep::running;
-  verifier_.start_verification(VerificationPriority::urgent);
+void DiskRepair::handle_replaced_checkpoint() {
+  if (verifier_.get_damage().checkpoint) verifier_.handle_replaced_component(&VolumeDamage::checkpoint);
 }
 
 void DiskRepair::repair_superblock() {
@@ -161,8 +165,9 @@ void DiskRepair::repair_store(const consensus::Replica& replica, const StoreProg
   if (store_step_ != StoreStep::choosing_source) return;
   if (now >= pause_time_ + kOfferLifetime) return finish_store_replacement(false);
   if (progress.is_busy) return;
-  if (get_rebuild_limit() >= progress.submitted_index) return rebuild_store(progress.submitted_index);
   const consensus::ReplicaStatus status = replica.get_status();
+  if (get_rebuild_limit() >= progress.submitted_index)
+    return rebuild_store(progress.submitted_index, /*needs_checkpoint=*/status.base.index != LogIndex{});
   const std::optional<consensus::MonitorId> provider = choose_provider(status, progress.submitted_index);
   if (!provider) return;
   store_step_ = StoreStep::copying;
@@ -201,11 +206,10 @@ bool DiskRepair::should_replace_store(const consensus::Replica& replica, LogInde
   return (has_applying_peer && !is_apply_blocked()) || choose_provider(status, minimum_index);
 }
 
-// The last index to which this monitor's own log can rebuild a store, if it is whole.
+// The last index to which this monitor's own log can rebuild a store.
 std::optional<LogIndex> DiskRepair::get_rebuild_limit() const {
-  const Result<consensus::LogMetadata> metadata = volume_.get_log().read_metadata();
-  if (!metadata || metadata->base.index != LogIndex{} || verifier_.get_damage().log) return std::nullopt;
-  return metadata->settled_index;
+  if (!can_rebuild_store_) return std::nullopt;
+  return volume_.get_log().read_metadata().value_or(consensus::LogMetadata{}).settled_index;
 }
 
 std::optional<consensus::MonitorId> DiskRepair::choose_provider(const consensus::ReplicaStatus& status,
@@ -223,15 +227,20 @@ std::optional<consensus::MonitorId> DiskRepair::choose_provider(const consensus:
   });
 }
 
-void DiskRepair::rebuild_store(LogIndex last_index) {
+void DiskRepair::rebuild_store(LogIndex last_index, bool needs_checkpoint) {
   store_step_ = StoreStep::copying;
-  environment_.write_log(
-      LogLevel::warning,
-      fmt::format("repair: rebuilding the store from the log through index {}", last_index.value));
+  environment_.write_log(LogLevel::warning,
+                         fmt::format("repair: rebuilding the store from {}the log through index {}",
+                                     needs_checkpoint ? "the checkpoint and " : "", last_index.value));
   environment_.run_task(
-      Lane::stage, [&volume = volume_, last_index] { return build_store_from_log(volume, last_index); },
-      [this](Result<SyncedStore> store) {
+      Lane::stage,
+      [&volume = volume_, last_index, needs_checkpoint] {
+        return build_store_from_log(volume, last_index, needs_checkpoint);
+      },
+      [this, needs_checkpoint](Result<SyncedStore> store) {
         if (store) return host_.complete_sync(std::move(*store));
+        // Each attempt pauses the store, which still serves its readable keys.
+        if (needs_checkpoint && store.error().code == ErrorCode::corrupt_data) checkpoints_.handle_damage();
         environment_.write_log(LogLevel::warning,
                                "repair: rebuilding the store failed: " + store.error().message);
         finish_store_replacement(false);
@@ -288,11 +297,8 @@ void DiskRepair::repair_log(consensus::Replica& replica, const StoreProgress& pr
       });
 }
 
-void DiskRepair::delete_superseded_archives(const consensus::ReplicaStatus& status, const StoreState& state) {
-  if (!status.leader || state.applied.term != status.term || environment_.get_time() < next_archive_time_ ||
-      volume_.list_archive_names().empty()) {
-    return;
-  }
+void DiskRepair::delete_superseded_archives(const StoreState& state) {
+  if (environment_.get_time() < next_archive_time_ || volume_.list_archive_names().empty()) return;
   next_archive_time_ = TimePoint::max();
   environment_.run_task(
       Lane::maintenance, [&volume = volume_, state] { return volume.delete_superseded_archives(state); },

@@ -2,7 +2,8 @@
 // thread.
 //
 // - A superblock is written again from memory.
-// - A store is rebuilt from the log if that is whole, and otherwise copied from a peer. Applying pauses, so
+// - A store is rebuilt from the log if that is whole or continues a checkpoint, and otherwise copied from a
+// peer. Applying pauses, so
 //   that the new store is at or above every entry that the old one received. The old one stays live until the
 //   new one is durable, so any number of monitors may do this at once. The switch is that of a sync.
 // - A log is trimmed past its damaged files, once an intact store holds their entries.
@@ -12,6 +13,7 @@
 #include <map>
 #include <set>
 
+#include "monitor/repair/checkpoint_writer.h"
 #include "monitor/repair/disk_verifier.h"
 #include "monitor/sync/sync_requester.h"
 
@@ -39,16 +41,15 @@ struct StoreProgress {
   bool is_busy = false;  // The replica has requested a sync, or a submitted batch waits for the log.
 };
 
-class DiskRepair {
+class DiskRepair final : CheckpointHost {
  public:
-  // The replica trims a log that exceeds `trim_threshold_bytes`.
-  DiskRepair(Duration verification_interval, std::uint64_t trim_threshold_bytes, Volume& volume,
+  DiskRepair(Duration verification_interval, const consensus::Config& config, Volume& volume,
              Environment& environment, DiskRepairHost& host)
-      : trim_threshold_bytes_(trim_threshold_bytes),
-        volume_(volume),
+      : volume_(volume),
         environment_(environment),
         host_(host),
-        verifier_(verification_interval, volume, environment) {}
+        verifier_(verification_interval, volume, environment),
+        checkpoints_(config, volume, environment, *this) {}
 
   void handle_tick(consensus::Replica& replica, const StoreProgress& progress);
   void handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement);
@@ -84,10 +85,12 @@ class DiskRepair {
   [[nodiscard]] bool is_unverified() const {
     return verifier_.is_unverified() || is_scan_due() || scan_step_ == ScanStep::running;
   }
-  // Whether the log may hold the last readable copy of a record, so that it must not be trimmed.
-  [[nodiscard]] bool needs_log() const {
-    return is_store_damaged() || is_unverified() ||
-           (is_log_only_repair_source_ && trim_check_step_ != ScanStep::complete);
+  // Whether the log, alone or with the checkpoint, held every record at the last tick.
+  [[nodiscard]] bool can_rebuild_store() const { return can_rebuild_store_; }
+  // The log after it may be needed for the last readable copy of a record.
+  [[nodiscard]] std::optional<consensus::LogIndex> get_needed_index(const consensus::Replica& replica) const {
+    return is_store_damaged() || is_unverified() ? consensus::LogIndex{}
+                                                 : checkpoints_.get_needed_index(replica);
   }
   // Since the start, whether or not it was repaired.
   [[nodiscard]] bool has_found_damage() const { return has_found_damage_; }
@@ -112,22 +115,24 @@ class DiskRepair {
   void repair_superblock();
   [[nodiscard]] bool is_scan_due() const;
   void scan_damaged_store();
-  void verify_before_first_trim(const consensus::Replica& replica, const consensus::ReplicaStatus& status);
+  void handle_replaced_checkpoint() override;
+  void handle_failed_checkpoint() override { verifier_.repeat_verification(); }
+  void handle_checkpoint_storage_error(const Error& error) override { host_.handle_storage_error(error); }
   void repair_store(const consensus::Replica& replica, const StoreProgress& progress);
   [[nodiscard]] bool should_replace_store(const consensus::Replica& replica,
                                           consensus::LogIndex minimum_index);
   [[nodiscard]] std::optional<consensus::LogIndex> get_rebuild_limit() const;
   [[nodiscard]] std::optional<consensus::MonitorId> choose_provider(const consensus::ReplicaStatus& status,
                                                                     consensus::LogIndex minimum_index) const;
-  void rebuild_store(consensus::LogIndex last_index);
+  void rebuild_store(consensus::LogIndex last_index, bool needs_checkpoint);
   void repair_log(consensus::Replica& replica, const StoreProgress& progress);
-  void delete_superseded_archives(const consensus::ReplicaStatus& status, const StoreState& state);
+  void delete_superseded_archives(const StoreState& state);
 
-  const std::uint64_t trim_threshold_bytes_;
   Volume& volume_;
   Environment& environment_;
   DiskRepairHost& host_;
   DiskVerifier verifier_;
+  CheckpointWriter checkpoints_;
   std::map<consensus::MonitorId, Offer> offers_;  // Of the peers that can provide their stores.
   std::set<consensus::MonitorId> damaged_peers_;
   std::string loss_ = volume_.get_superblock().loss();
@@ -137,8 +142,11 @@ class DiskRepair {
   StoreCondition store_condition_ = StoreCondition::applying;
   StoreStep store_step_ = StoreStep::idle;
   std::string apply_error_;
+  bool can_rebuild_store_ = false;
   bool has_failed_transfer_ = false;
-  bool may_be_only_source_ = false;  // Of a forced recovery, at the last tick.
+  bool may_be_only_source_ = false;     // Of a forced recovery, at the last tick.
+  bool is_verified_as_source_ = false;  // A verification has been running since this monitor lost its leader.
+  consensus::LogIndex log_base_index_;  // At the last tick.
   ScanStep scan_step_ = ScanStep::idle;
   TimePoint pause_time_;
   TimePoint next_attempt_time_;
@@ -146,8 +154,6 @@ class DiskRepair {
   std::optional<TimePoint> resignation_time_;
   int resignation_count_ = 0;
 
-  bool is_log_only_repair_source_ = false;  // It is whole, and there is no other member.
-  ScanStep trim_check_step_ = ScanStep::idle;
   LogStep log_step_ = LogStep::idle;
   consensus::LogIndex trim_index_;
   bool is_writing_superblock_ = false;

@@ -40,6 +40,11 @@ void DiskVerifier::start_verification(VerificationPriority priority) {
       });
 }
 
+void DiskVerifier::repeat_verification() {
+  is_unverified_ = true;
+  start_verification(VerificationPriority::urgent);
+}
+
 void DiskVerifier::record_result(VolumeDamage damage, Duration elapsed) {
   is_checking_log_error_ = false;
   if (has_failed_read_) damage.store = damage_.store;
@@ -74,7 +79,8 @@ void DiskVerifier::handle_replaced_component(Component component) {
 
 std::string DiskVerifier::describe_damage() const {
   std::vector<std::string_view> messages;
-  for (const std::optional<Error>* error : {&damage_.superblock, &damage_.log, &damage_.store}) {
+  for (const std::optional<Error>* error :
+       {&damage_.superblock, &damage_.log, &damage_.store, &damage_.checkpoint}) {
     if (*error) messages.emplace_back((*error)->message);
   }
   return fmt::format("{}", fmt::join(messages, "; "));

@@ -1,6 +1,6 @@
 // Schedules the verifications of this monitor's files, and keeps what they and failed reads have found. A
-// verification runs after the start, periodically, and after a failed read, a repair or a peer's damage,
-// and before the only monitor's first trim. Owned by the node's thread.
+// verification runs after the start, periodically, and after a failed read, a repair, a peer's damage or a
+// failed checkpoint, and before a forced recovery needs the store. Owned by the node's thread.
 #pragma once
 
 #include "monitor/environment.h"
@@ -23,11 +23,12 @@ class DiskVerifier {
   void handle_replaced_component(Component component);
   // Replaces a running verification.
   void start_verification(VerificationPriority priority);
+  // The disk is unverified until a verification that starts now has ended.
+  void repeat_verification();
 
-  // Whether no verification has had a result since the start or a repair, or the last one could not read the
-  // files.
+  // Whether no verification has had a result since the start, a repair or that call, or the last one could
+  // not read the files.
   [[nodiscard]] bool is_unverified() const { return is_unverified_; }
-  [[nodiscard]] bool is_running() const { return is_running_; }
   [[nodiscard]] const VolumeDamage& get_damage() const { return damage_; }
   // Empty if there is none.
   [[nodiscard]] std::string describe_damage() const;

@@ -8,6 +8,7 @@
 #include "monitor/offline/overlay_database.h"
 #include "monitor/repair/archive.h"
 #include "monitor/repair/log_repair.h"
+#include "monitor/repair/store_copier.h"
 #include "monitor/state/log_replay.h"
 
 namespace seqlink::monitor {
@@ -64,20 +65,6 @@ Result<void> copy_log(LogStorage& source, LogStorage& target) {
   };
   return visit_log(source, {metadata->base.index.get_next(), metadata->last_index}, write_batch)
       .and_then([&] { return target.sync_end_record(); });
-}
-
-Result<void> copy_store(const Snapshot& source, Database& target) {
-  const std::unique_ptr<BulkLoader> loader = target.create_bulk_loader();
-  Result<void> added;
-  SEQLINK_RETURN_IF_ERROR(source.scan_records("", [&](std::string_view key, std::string_view value) {
-    added = loader->add_record(key, value);
-    return added.has_value();
-  }));
-  SEQLINK_RETURN_IF_ERROR(added);
-  SEQLINK_RETURN_IF_ERROR(loader->finish_loading());
-  return source.read_metadata().and_then([&](const std::string& metadata) {
-    return target.write_batch({.metadata = metadata}, Durability::synced);
-  });
 }
 
 class DatabaseOpener {
@@ -253,7 +240,9 @@ proto::RecordedLists encode_recorded_lists(const consensus::RecordedLists& lists
 
 Result<DatabaseId> choose_database_id(Disk& disk, const proto::Superblock& superblock) {
   return disk.list_databases().map([&](std::vector<DatabaseId> ids) {
-    ids.insert(ids.end(), {{superblock.log_database()}, {superblock.store_database()}});
+    ids.insert(
+        ids.end(),
+        {{superblock.log_database()}, {superblock.store_database()}, {superblock.checkpoint().database()}});
     for (const proto::Archive& archive : superblock.archives())
       std::ranges::copy(list_archived_databases(archive), std::back_inserter(ids));
     return std::ranges::max(ids).get_next();

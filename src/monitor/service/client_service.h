@@ -42,6 +42,8 @@ class ClientServiceHost {
   // After corrupt_data, the service keeps running.
   virtual void handle_client_read_error(const Error& error) = 0;
   [[nodiscard]] virtual bool is_disk_damaged() const = 0;
+  // Whether this monitor's own disk has a second copy of each record.
+  [[nodiscard]] virtual bool can_rebuild_store() const = 0;
   // Called in any role, and must send the response.
   virtual void handle_backup_request(const std::string& client_name, const ClientKeys& client_keys,
                                      const client::proto::Request& request) = 0;

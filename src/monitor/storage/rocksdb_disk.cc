@@ -57,6 +57,13 @@ class RocksDisk final : public Disk {
     return write_file_atomically(directory_ / kSuperblockCopyName, contents);
   }
 
+  Result<std::uint64_t> get_available_bytes() override {
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(directory_, error);
+    if (error) return make_system_error("statvfs " + directory_.string(), error.value());
+    return space.available;
+  }
+
   Result<std::vector<DatabaseId>> list_databases() override {
     std::vector<DatabaseId> ids;
     std::error_code error;

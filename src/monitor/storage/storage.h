@@ -142,6 +142,9 @@ class Disk {
   [[nodiscard]] virtual Result<std::optional<std::string>> read_superblock_copy() { return std::nullopt; }
   [[nodiscard]] virtual Result<void> write_superblock_copy(std::string_view /*contents*/) { return {}; }
 
+  // The free space that this process may use.
+  [[nodiscard]] virtual Result<std::uint64_t> get_available_bytes() = 0;
+
   [[nodiscard]] virtual Result<std::vector<DatabaseId>> list_databases() = 0;
   [[nodiscard]] virtual Result<std::unique_ptr<LogStorage>> open_log(DatabaseId id, OpenMode mode) = 0;
   [[nodiscard]] virtual Result<std::shared_ptr<Database>> open_database(DatabaseId id, OpenMode mode) = 0;

@@ -60,11 +60,12 @@ Result<proto::Superblock> reconstruct_superblock(Disk& disk, const DiskOwner& ow
   });
 }
 
-// The databases that are neither live nor in an archive.
+// The databases that are neither live, nor the checkpoint, nor in an archive.
 Result<std::vector<DatabaseId>> list_unnamed_databases(Disk& disk, const proto::Superblock& superblock) {
   return disk.list_databases().map([&](std::vector<DatabaseId> ids) {
     std::erase(ids, DatabaseId{superblock.log_database()});
     std::erase(ids, DatabaseId{superblock.store_database()});
+    std::erase(ids, DatabaseId{superblock.checkpoint().database()});
     for (const proto::Archive& archive : superblock.archives()) {
       for (const DatabaseId id : list_archived_databases(archive)) std::erase(ids, id);
     }
@@ -270,12 +271,22 @@ Result<VolumeDamage> Volume::verify_files(const ReadPacer& pacer) const {
   SEQLINK_RETURN_IF_ERROR(record_damage(
       decode_superblock(disk_.read_uncached_superblock(pacer)).map([](const auto&) {}), damage.superblock));
   SEQLINK_RETURN_IF_ERROR(record_damage(log_->verify_files(pacer), damage.log));
+  SEQLINK_RETURN_IF_ERROR(record_damage(verify_checkpoint(pacer), damage.checkpoint));
   while (true) {
     const std::shared_ptr<Database> store = get_store();
     const Result<void> result = store->verify_files(pacer);
     // Otherwise a sync has replaced it.
     if (store == get_store()) return record_damage(result, damage.store).map([&] { return damage; });
   }
+}
+
+Result<void> Volume::verify_checkpoint(const ReadPacer& pacer) const {
+  const std::uint64_t id = get_superblock().checkpoint().database();
+  if (id == 0) return {};
+  const Result<void> result =
+      open_checkpoint().and_then([&](const auto& checkpoint) { return checkpoint->verify_files(pacer); });
+  // Its successor was read back when it was written.
+  return id == get_superblock().checkpoint().database() ? result : Result<void>{};
 }
 
 Result<void> Volume::restore_latest_archive(Disk& disk) {
@@ -413,6 +424,25 @@ Result<void> Volume::switch_store(const NumberedDatabase& staging,
   const std::shared_ptr<Database> old_store = std::exchange(store_, staging.database);
   lock.unlock();
   return archive ? Result<void>{} : disk_.remove_database(old_id);
+}
+
+Result<std::shared_ptr<Database>> Volume::open_checkpoint() const {
+  return disk_.open_database({get_superblock().checkpoint().database()}, OpenMode::read_only);
+}
+
+Result<void> Volume::switch_checkpoint(const std::optional<proto::Checkpoint>& checkpoint,
+                                       bool needs_archive) {
+  const DatabaseId old_id{get_superblock().checkpoint().database()};
+  const Result<proto::Archive> archive =
+      needs_archive ? make_archive(disk_, {old_id}, "it is a checkpoint of an earlier history")
+                    : proto::Archive{};
+  SEQLINK_RETURN_IF_ERROR(archive);
+  SEQLINK_RETURN_IF_ERROR(update_superblock([&](proto::Superblock& superblock) {
+    superblock.clear_checkpoint();
+    if (checkpoint) *superblock.mutable_checkpoint() = *checkpoint;
+    if (needs_archive) *superblock.add_archives() = *archive;
+  }));
+  return needs_archive || old_id == DatabaseId{} ? Result<void>{} : disk_.remove_database(old_id);
 }
 
 Result<std::vector<DatabaseId>> Volume::delete_superseded_archives(const StoreState& state) {

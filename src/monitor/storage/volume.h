@@ -1,4 +1,5 @@
-// The layout of a monitor's Disk: a superblock that names the live log, the live store and the archives.
+// The layout of a monitor's Disk: a superblock that names the live log, the live store, any checkpoint and
+// the archives.
 //
 // Invariant: the superblock names only complete, durable databases. Replacing it is the atomic switch of a
 // sync or a repair, so a crash leaves the old databases or the new ones. Safe from any thread; the functions
@@ -32,6 +33,7 @@ struct VolumeDamage {
   std::optional<Error> superblock;
   std::optional<Error> log;
   std::optional<Error> store;
+  std::optional<Error> checkpoint;
 };
 
 class Volume {
@@ -68,7 +70,7 @@ class Volume {
   // A disk of an earlier release can lack a write ID. Each copy of it gets the same one, so that the write
   // marker shows whether another copy has run.
   [[nodiscard]] Result<consensus::LogMetadata> read_log_metadata() const;
-  // Reads the superblock, the log and the store from the device.
+  // Reads the superblock, the log, the store and the checkpoint from the device.
   [[nodiscard]] Result<VolumeDamage> verify_files(const ReadPacer& pacer) const;
 
   // The damage that `open` met, or "".
@@ -86,6 +88,12 @@ class Volume {
   // it is closed.
   [[nodiscard]] Result<void> switch_store(const NumberedDatabase& staging,
                                           const std::optional<proto::Archive>& archive = std::nullopt);
+  [[nodiscard]] Result<std::uint64_t> get_available_bytes() const { return disk_.get_available_bytes(); }
+  // Opens it read-only. Errors: corrupt_data, also if there is none.
+  [[nodiscard]] Result<std::shared_ptr<Database>> open_checkpoint() const;
+  // `checkpoint` must name a durable staging store. The old one is deleted unless `needs_archive`.
+  [[nodiscard]] Result<void> switch_checkpoint(const std::optional<proto::Checkpoint>& checkpoint,
+                                               bool needs_archive);
   // See is_archive_superseded. Returns their names.
   [[nodiscard]] Result<std::vector<DatabaseId>> delete_superseded_archives(const StoreState& state);
 
@@ -110,6 +118,7 @@ class Volume {
                                                                         DatabaseId log_id);
   [[nodiscard]] static Result<void> resolve_unnamed_databases(Disk& disk, proto::Superblock& superblock,
                                                               bool is_superblock_lost);
+  [[nodiscard]] Result<void> verify_checkpoint(const ReadPacer& pacer) const;
   [[nodiscard]] Result<void> update_superblock(const std::function<void(proto::Superblock&)>& update);
 
   Disk& disk_;

@@ -187,6 +187,23 @@ def test_one_intact_store_repairs_the_others_without_a_restart(process_group, tm
     assert cluster.get_value("key") == VALUE
 
 
+@pytest.mark.parametrize("damage", ["value", "directory"])
+def test_only_monitor_repairs_its_store_after_its_log_was_trimmed(process_group, tmp_path, damage):
+    cluster = Cluster(process_group, tmp_path / "cluster", 1, "retained_log_mib = 1")
+    cluster.put_value("key", VALUE)
+    cluster.trim_logs()
+    cluster.put_value("late-key", "late-value")
+    if damage == "value":
+        cluster.corrupt_value(0)
+    else:
+        shutil.rmtree(find_volume(cluster.stop_monitor(0)) / "db-2")
+    cluster.run_command("status")
+    wait_until(lambda: "installed the store" in cluster.monitors[0].read_errors())
+    cluster.wait_until_healthy()
+    assert cluster.get_value("key") == VALUE
+    assert cluster.get_value("late-key") == "late-value"
+
+
 def test_wiped_one_of_two_monitors_is_recovered(process_group, tmp_path):
     cluster = Cluster(process_group, tmp_path / "cluster", 2)
     cluster.put_value("key", VALUE)

@@ -70,9 +70,9 @@ class DamageRun {
   bool has_archive() {
     return std::ranges::any_of(ids_, [this](MonitorId id) {
       if (archive_keepers_[id]) return false;
-      std::size_t expected_count = 2;
       const auto superblock = monitor::Volume::read_owned_superblock(get_disk(id), std::nullopt);
       if (!superblock) return true;
+      std::size_t expected_count = ids_.size() == 1 && superblock->has_checkpoint() ? 3 : 2;
       // A monitor cannot tell an entry that a leader has discarded from one that a rollback has lost.
       for (const monitor::proto::Archive& archive : superblock->archives()) {
         if (has_discarded_entry(id, {archive.log_database()}))
@@ -153,6 +153,9 @@ class DamageRun {
   [[nodiscard]] bool can_repair_itself() const {
     if (2 * std::ranges::count(conditions_, true, &DiskCondition::may_abstain) >= std::ssize(ids_))
       return false;
+    // The only member has a second copy of each record, in its log or its checkpoint.
+    if (ids_.size() == 1 && !conditions_[0].has_log_damage && !conditions_[0].has_checkpoint_damage)
+      return true;
     const LogIndex commit_index = cluster_.checker.get_commit_index();
     return std::ranges::any_of(conditions_, [&](const DiskCondition& condition) {
       const bool has_latent_damage = condition.damaged_value.has_value();

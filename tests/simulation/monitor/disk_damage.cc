@@ -28,6 +28,7 @@ DiskCondition assess_image(const MemoryDiskImage& image, DatabaseId log_id, Data
     condition.store_index = monitor::decode_applied_position(store.metadata).index;
   if (!store.damaged_keys.empty()) condition.damaged_value = store.records.at(*store.damaged_keys.begin());
   if (!log.damaged_keys.empty()) {
+    condition.has_log_damage = true;
     std::string_view key = *log.damaged_keys.rbegin();
     // The next entry can be needed for its term.
     condition.log_start_index = LogIndex{monitor::consume_integer<std::uint64_t>(key).value() + 1};
@@ -46,6 +47,7 @@ DiskCondition damage_disk(monitor::MemoryDisk& disk, Scheduler& random, bool is_
   MemoryDiskImage image = disk.get_durable_image();
   const DatabaseId log_id{decode_superblock(image).log_database()};
   const DatabaseId store_id{decode_superblock(image).store_database()};
+  const DatabaseId checkpoint_id{decode_superblock(image).checkpoint().database()};
   MemoryDiskImage::Contents& log = image.databases.at(log_id);
   MemoryDiskImage::Contents& store = image.databases.at(store_id);
   const auto damage_record = [&](DatabaseId id, const std::string& key) {
@@ -75,8 +77,13 @@ DiskCondition damage_disk(monitor::MemoryDisk& disk, Scheduler& random, bool is_
     if (fault == Fault::superblock || fault == Fault::both_superblocks) image.superblock = "damaged";
     if (fault == Fault::both_superblocks) image.superblock_copy.reset();
   }
+  const bool has_checkpoint_damage = checkpoint_id != DatabaseId{} && random.draw_chance(200);
+  if (has_checkpoint_damage)
+    damage_record(checkpoint_id, image.databases.at(checkpoint_id).records.rbegin()->first);
   if (earlier_image) disk = monitor::MemoryDisk(image);
-  return assess_image(image, log_id, store_id);
+  DiskCondition condition = assess_image(image, log_id, store_id);
+  condition.has_checkpoint_damage = has_checkpoint_damage;
+  return condition;
 }
 
 std::vector<consensus::Position> list_log_positions(const MemoryDiskImage::Contents& log) {

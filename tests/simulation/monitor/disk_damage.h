@@ -8,8 +8,10 @@
 namespace seqlink::monitor_simulation {
 
 struct DiskCondition {
-  bool may_abstain = false;                        // It may have forgotten a vote or an uncommitted entry.
-  bool may_keep_archive = false;                   // Nothing shows the history of an unreadable database.
+  bool may_abstain = false;       // It may have forgotten a vote or an uncommitted entry.
+  bool may_keep_archive = false;  // Nothing shows the history of an unreadable database.
+  bool has_log_damage = false;
+  bool has_checkpoint_damage = false;
   std::optional<consensus::LogIndex> store_index;  // Absent if the store is damaged.
   // A store at this index or above can apply the rest of the log. Absent if the log is unusable.
   std::optional<consensus::LogIndex> log_start_index;

@@ -45,6 +45,8 @@ class MemoryDisk final : public Disk {
   void crash();
   // While the disk is full, every write fails with io_error.
   void set_full(bool is_full) { faults_->is_full = is_full; }
+  // Changes only the result of get_available_bytes.
+  void set_available_bytes(std::uint64_t byte_count) { available_bytes_ = byte_count; }
   // Until the next crash, only this many writes and deletions succeed, as if the process ended at the next.
   void limit_write_count(std::optional<std::size_t> count) { faults_->remaining_write_count = count; }
   // While this is set, each verification fails with io_error.
@@ -62,6 +64,7 @@ class MemoryDisk final : public Disk {
   Result<void> write_superblock(std::string_view contents) override;
   Result<std::optional<std::string>> read_superblock_copy() override { return superblock_copy_; }
   Result<void> write_superblock_copy(std::string_view contents) override;
+  Result<std::uint64_t> get_available_bytes() override { return faults_->is_full ? 0 : available_bytes_; }
   Result<std::vector<DatabaseId>> list_databases() override;
   Result<std::unique_ptr<LogStorage>> open_log(DatabaseId id, OpenMode mode) override;
   Result<std::shared_ptr<Database>> open_database(DatabaseId id, OpenMode mode) override;
@@ -74,6 +77,7 @@ class MemoryDisk final : public Disk {
   std::optional<std::string> superblock_;
   std::optional<std::string> superblock_copy_;
   std::map<DatabaseId, std::shared_ptr<DatabaseState>> databases_;
+  std::uint64_t available_bytes_ = UINT64_MAX;
   std::shared_ptr<Faults> faults_ = std::make_shared<Faults>();
 };
 

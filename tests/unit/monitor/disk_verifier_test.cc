@@ -31,9 +31,12 @@ void write_past_retained_log(NodeCluster& cluster) {
 // Until the monitor has found its damage, repaired it without a stop, and deleted the damaged database.
 void wait_for_repair(NodeCluster& cluster, std::size_t id) {
   const DiskRepair& repair = cluster.get_node(id).get_disk_repair();
+  const auto has_checkpoint = [&] {
+    return require_value(Volume::read_owned_superblock(cluster.get_disk(id), std::nullopt)).has_checkpoint();
+  };
   cluster.run_until([&] {
     return repair.has_found_damage() && !repair.is_unverified() && !reports_damage(cluster, id) &&
-           require_value(cluster.get_disk(id).list_databases()).size() == 2;
+           require_value(cluster.get_disk(id).list_databases()).size() == (has_checkpoint() ? 3 : 2);
   });
   EXPECT_FALSE(cluster.get_node(id).is_stopped());
 }
@@ -99,6 +102,7 @@ TEST(StoreRepairTest, OnlyMonitorRebuildsItsStoreFromAWholeLog) {
 
 TEST(StoreRepairTest, OnlyMonitorKeepsServingAndReportsTheDamageWhileItLasts) {
   NodeCluster cluster(1);
+  cluster.get_disk(0).set_available_bytes(0);
   write_past_retained_log(cluster);
   restart_with_damage(cluster, 0);
   cluster.run_for(5s);
@@ -139,10 +143,11 @@ TEST(StoreRepairTest, LogsOfLostStoresCompleteTheStoreOfALaggingMonitor) {
   EXPECT_EQ(cluster.execute_request(cluster.wait_for_leader(), make_get(1, "key303")).entries_size(), 1);
 }
 
-// No cache or log holds key1, and no verification is due.
+// No cache, log or checkpoint holds key1, and no verification is due.
 class DamagedRecordTest : public testing::Test {
  protected:
   explicit DamagedRecordTest(std::size_t monitor_count = 3) : cluster(monitor_count) {
+    cluster.get_disk(0).set_available_bytes(0);
     write_past_retained_log(cluster);
     for (std::size_t id = 0; id < monitor_count; ++id) cluster.start_monitor(id);
     cluster.wait_for_convergence();
@@ -299,9 +304,17 @@ TEST_F(DamagedRecordTest, LastStoreIsUnverifiedUntilItReportsAnUnreadableRecord)
   EXPECT_TRUE(repair.has_unreadable_record());
 }
 
-TEST_F(DamagedRecordTest, KnownIssueLastStoreReportsDamageThatFollowsItsVerification) {
+TEST_F(DamagedRecordTest, LastStoreReportsDamageThatFollowsItsPeriodicVerification) {
   damage_key(follower);
   for (const std::size_t id : {leader, other_follower}) cluster.start_monitor(id, MemoryDiskImage{});
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.get_node(follower).get_status().has_unreadable_record());
+}
+
+TEST_F(DamagedRecordTest, KnownIssueLastStoreReportsDamageThatFollowsItsVerification) {
+  for (const std::size_t id : {leader, other_follower}) cluster.start_monitor(id, MemoryDiskImage{});
+  cluster.run_for(3s);
+  damage_key(follower);
   cluster.run_for(3s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_node(follower).get_status().has_unreadable_record()),
                           "has_unreadable_record");
@@ -448,27 +461,18 @@ TEST_F(DamagedRecordTest, KnownIssueWriteThatFirstMeetsTheDamageOfAllLeavesTheOt
 }
 
 TEST(StoreRepairTest, OnlyMonitorKeepsTheEntryOfADamagedRecordInItsLog) {
-  NodeCluster cluster(1);
-  cluster.write_keys(1);
-  require_value(cluster.get_node(0).finish_writes());
-  cluster.get_disk(0).damage_record(kStoreId, make_store_key(Family::key_value, "key1"));
-  write_past_retained_log(cluster);
-  cluster.execute_request(0, make_get(1, "key1"));
-  cluster.run_for(30s);
-  EXPECT_EQ(cluster.execute_request(0, make_get(2, "key1")).entries_size(), 1);
-  EXPECT_GT(cluster.get_node(0).get_status().log_base_index(), 0U);
-}
-
-TEST(StoreRepairKnownIssueTest, OnlyMonitorRepairsARecordFromATrimmedLog) {
-  NodeCluster cluster(1);
-  write_past_retained_log(cluster);
-  ASSERT_GT(cluster.get_node(0).get_status().log_base_index(), 0U);
-  require_value(cluster.get_node(0).finish_writes());
-  cluster.get_disk(0).damage_record(kStoreId, make_store_key(Family::key_value, "key300"));
-  cluster.execute_request(0, make_get(1, "key300"));
-  cluster.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.execute_request(0, make_get(2, "key300")).entries_size(), 1),
-                          "entries_size");
+  for (const std::uint64_t available_bytes : {std::uint64_t{0}, UINT64_MAX}) {
+    NodeCluster cluster(1);
+    cluster.get_disk(0).set_available_bytes(available_bytes);
+    cluster.write_keys(1);
+    require_value(cluster.get_node(0).finish_writes());
+    cluster.get_disk(0).damage_record(kStoreId, make_store_key(Family::key_value, "key1"));
+    write_past_retained_log(cluster);
+    cluster.execute_request(0, make_get(1, "key1"));
+    cluster.run_for(30s);
+    EXPECT_EQ(cluster.execute_request(0, make_get(2, "key1")).entries_size(), 1);
+    EXPECT_GT(cluster.get_node(0).get_status().log_base_index(), 0U);
+  }
 }
 
 TEST_F(DamagedRecordTest, KnownIssueMonitorWithAnUnconfirmedWriteRejoinsAfterARecovery) {
