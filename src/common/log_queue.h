@@ -85,19 +85,24 @@ class LogQueue {
     retry_allocation([&] { logger_.log(line.time, {}, line.level, line.text); });
   }
 
+  // It frees the line, so that this thread owns no memory when a leak checker runs at the exit.
+  void write_first_line() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    const Line line = std::move(lines_.front());
+    lines_.pop_front();
+    queued_bytes_ -= sizeof(Line) + line.text.size();
+    mutex_.unlock();
+    write_line(line);
+    if (const std::uint64_t count = line.following_drop_count; count > 0) {
+      write_line({spdlog::log_clock::now(), spdlog::level::err,
+                  fmt::format("{} log lines were dropped, because the log was blocked", count)});
+    }
+    mutex_.lock();
+  }
+
   void write_lines() {
     const MutexLock lock(mutex_);
     while (!lines_.empty()) {
-      const Line line = std::move(lines_.front());
-      lines_.pop_front();
-      queued_bytes_ -= sizeof(Line) + line.text.size();
-      mutex_.unlock();
-      write_line(line);
-      if (const std::uint64_t count = line.following_drop_count; count > 0) {
-        write_line({spdlog::log_clock::now(), spdlog::level::err,
-                    fmt::format("{} log lines were dropped, because the log was blocked", count)});
-      }
-      mutex_.lock();
+      write_first_line();
       ++written_count_;
       is_sink_blocked_ = false;
       condition_.notify_all();

@@ -186,6 +186,9 @@ def test_withdrawal_precedes_the_backlog_of_requests(gap: Gap) -> None:
     gap.client_session.send(b"backlog")
     wait_until(lambda: gap.primary.get_metrics().messages_delivered == 2)
     gap.withdraw_call()
+    # cancel_call returns before the result is queued. It is queued before that session's next delivery.
+    gap.replica.open_session("primary").send(b"after the result")
+    wait_until(lambda: gap.primary.get_metrics().messages_delivered == 3)
     assert receive_event(gap.primary, seqlink.CallResult).is_never_sent
 
 
