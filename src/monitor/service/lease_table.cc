@@ -45,6 +45,11 @@ void LeaseTable::restart_timers(TimePoint now) {
   }
 }
 
+void LeaseTable::set_isolated(bool is_isolated, TimePoint now) {
+  advance_clock(now);
+  is_isolated_ = is_isolated;
+}
+
 void LeaseTable::extend_lease(LeaseId id, std::string_view certificate_name, TimePoint now) {
   const auto position = leases_.find(id);
   if (position == leases_.end()) return;
@@ -85,14 +90,32 @@ void LeaseTable::list_leases(LeaseId after_id, std::string_view certificate_name
 std::vector<LeaseId> LeaseTable::take_expired_leases(TimePoint now, std::size_t max_count,
                                                      Duration grace_period) {
   advance_clock(now);
+  std::erase_if(expiring_large_leases_, [this](LeaseId id) {
+    const auto lease = leases_.find(id);
+    return lease == leases_.end() || !lease->second.has_expired || lease->second.deadline <= elapsed_time_;
+  });
+  std::size_t expiring_key_count = 0;
+  for (const LeaseId id : expiring_large_leases_) expiring_key_count += get_key_count(id);
   std::vector<LeaseId> ids;
-  while (ids.size() < max_count && !deadlines_.empty() &&
-         deadlines_.begin()->first + grace_period <= elapsed_time_) {
-    const LeaseId id = deadlines_.begin()->second;
+  std::size_t skipped_count = 0;
+  for (std::pair<Duration, LeaseId> timer{Duration::min(), {}};
+       ids.size() < max_count && skipped_count < kMaxScannedLeaseCount;) {
+    const auto next = deadlines_.upper_bound(timer);
+    if (next == deadlines_.end() || next->first + grace_period > elapsed_time_) break;
+    timer = *next;
+    const LeaseId id = timer.second;
     TimedLease& lease = leases_.at(id);
     if (const Duration expiry_time = get_expiry_time(lease); expiry_time > lease.deadline) {
       start_timer(id, lease, expiry_time - elapsed_time_);
       continue;
+    }
+    if (lease.record.key_count > kMaxSmallLeaseKeyCount) {
+      if (expiring_key_count >= kMaxExpiringKeyCount) {
+        ++skipped_count;
+        continue;
+      }
+      expiring_key_count += lease.record.key_count;
+      expiring_large_leases_.push_back(id);
     }
     ids.push_back(id);
     if (!std::exchange(lease.has_expired, true)) ++expiry_count_;
@@ -102,7 +125,8 @@ std::vector<LeaseId> LeaseTable::take_expired_leases(TimePoint now, std::size_t 
 }
 
 void LeaseTable::advance_clock(TimePoint now) {
-  elapsed_time_ += std::min(now - std::exchange(last_clock_time_, now), kMaxClockStep);
+  const Duration step = std::min(now - std::exchange(last_clock_time_, now), kMaxClockStep);
+  if (!is_isolated_) elapsed_time_ += step;
 }
 
 Duration LeaseTable::get_expiry_time(const TimedLease& lease) const {

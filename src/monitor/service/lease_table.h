@@ -26,13 +26,19 @@ class LeaseTable {
   // those delay the other holders' renewals too. So for this long, each overdue first renewal restarts every
   // timer.
   static constexpr Duration kMaxReconnectTime = std::chrono::seconds(60);
-  static constexpr std::size_t kMaxScannedLeaseCount = 4096;  // For one page of list_leases.
+  static constexpr std::size_t kMaxScannedLeaseCount = 4096;  // In one call.
+  // Every later write waits for a revocation's deletions. So a lease with more than kMaxSmallLeaseKeyCount
+  // keys stays due while the revocations of such leases have kMaxExpiringKeyCount keys to delete.
+  static constexpr std::size_t kMaxSmallLeaseKeyCount = 16;
+  static constexpr std::size_t kMaxExpiringKeyCount = 3000;
 
   // Call at the start, and after a sync has replaced the store.
   [[nodiscard]] Result<void> load_leases(const Snapshot& snapshot, TimePoint now);
   void apply_changes(const LeaseChanges& changes, TimePoint now);
   // Gives every lease its full TTL. Call when this monitor starts to lead.
   void restart_timers(TimePoint now);
+  // Call on each tick of a leader. The timers stop while no majority answers it, because its clients leave.
+  void set_isolated(bool is_isolated, TimePoint now);
 
   // Call when a renewal arrives.
   void extend_lease(LeaseId id, std::string_view certificate_name, TimePoint now);
@@ -71,6 +77,8 @@ class LeaseTable {
 
   std::map<LeaseId, TimedLease> leases_;
   std::set<std::pair<Duration, LeaseId>> deadlines_;  // One for each lease.
+  std::vector<LeaseId> expiring_large_leases_;
+  bool is_isolated_ = false;
   Duration elapsed_time_{};
   Duration restart_time_{};         // In elapsed_time_, of the last restart_timers.
   Duration last_reconnect_time_{};  // Likewise, of the last overdue first renewal.

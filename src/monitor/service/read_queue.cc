@@ -56,12 +56,17 @@ bool needs_only_memory(const PendingRead& read) {
   return read.request.has_renew_lease() || read.refusal_check;
 }
 
+// The node's thread answers it, from thousands of leases, grants or daemons.
+bool may_scan_memory(const Request& request) {
+  return request.has_list_leases() || request.has_get_access() || request.has_admin();
+}
+
 bool is_held_write(const PendingRead& read) { return read.refusal_check || !read.trial_command.empty(); }
 
 std::size_t get_read_cost(const PendingRead& read) {
   const Request& request = read.request;
   const bool is_scan = request.has_list() || request.has_list_events() || request.has_list_quotas() ||
-                       !read.trial_command.empty();
+                       may_scan_memory(request) || !read.trial_command.empty();
   return is_scan ? kScanCost : 1;
 }
 
@@ -348,6 +353,7 @@ void ReadQueue::start_read(PendingRead read, Batch& batch) {
   if (state == ChannelState::full && !has_small_response) return block_read(std::move(read));
   if (state == ChannelState::closed) return release_read(read);
   if (const Result<void> access = host_.check_access(read); !access) return fail_read(read, access.error());
+  if (may_scan_memory(read.request)) batch.step_count += kMaxBatchStepCount;
   if (host_.answer_from_memory(read)) return release_read(read);
   if (read.request.has_watch()) return start_watch(std::move(read), batch);
   if (read.request.has_list_quotas()) {

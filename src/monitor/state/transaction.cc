@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <list>
+#include <set>
 
 #include "client/protocol.h"
 #include "common/result.h"
@@ -221,22 +222,36 @@ class Execution {
     return {};
   }
 
-  // The limits bound the work of the scans, so a key counts once for each prefix that covers it.
+  // A key counts toward the limits once for each prefix that covers it. But no range is read twice, because
+  // the store also steps over its deleted keys, which no limit can count.
   Result<void> delete_prefix(const std::string& prefix) {
     for (auto change = changes_.lower_bound(prefix);
          change != changes_.end() && change->first.starts_with(prefix); ++change)
       change->second = nullptr;
-    const auto delete_record = [this](std::string_view key, std::string_view stored) {
+    const auto delete_key = [this](std::string_view key, std::size_t value_bytes) {
       changes_[scanned_keys_.emplace_back(key)] = nullptr;
       scanned_key_bytes_ += key.size();
-      scanned_value_bytes_ += decode_versioned_value(stored, {}).value.size();
+      scanned_value_bytes_ += value_bytes;
       const bool is_within_limits = scanned_keys_.size() <= kMaxPrefixDeleteKeyCount &&
                                     scanned_key_bytes_ <= kMaxPrefixDeleteKeyBytes &&
                                     scanned_value_bytes_ <= kMaxPrefixDeleteValueBytes;
       if (!is_within_limits) result_.set_exceeded_limit(TransactionResult::PREFIX_DELETES);
       return is_within_limits;
     };
-    return store_.scan_prefix(Family::key_value, prefix, "", delete_record);
+    for (auto record = scanned_value_sizes_.lower_bound(prefix);
+         record != scanned_value_sizes_.end() && record->first.starts_with(prefix); ++record) {
+      if (!delete_key(record->first, record->second)) return {};
+    }
+    const auto delete_record = [&](std::string_view key, std::string_view stored) {
+      const std::size_t value_bytes = decode_versioned_value(stored, {}).value.size();
+      const bool is_within_limits = delete_key(key, value_bytes);
+      scanned_value_sizes_.emplace(scanned_keys_.back(), value_bytes);
+      return is_within_limits;
+    };
+    SEQLINK_RETURN_IF_ERROR(
+        store_.scan_prefix_except(Family::key_value, prefix, scanned_prefixes_, delete_record));
+    scanned_prefixes_.insert(prefix);
+    return {};
   }
 
   StoreTransaction& store_;
@@ -248,6 +263,8 @@ class Execution {
   TransactionResult& result_;
   Changes changes_;  // Points into the transaction and into scanned_keys_.
   std::list<std::string> scanned_keys_;
+  std::set<std::string_view> scanned_prefixes_;
+  std::map<std::string_view, std::size_t> scanned_value_sizes_;  // Of all keys with those prefixes.
   std::size_t scanned_key_bytes_ = 0;
   std::size_t scanned_value_bytes_ = 0;
   std::size_t read_bytes_ = 0;

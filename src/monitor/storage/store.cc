@@ -12,15 +12,20 @@ namespace {
 // read_summary discards a larger value, because one transaction can ask for hundreds of summaries.
 constexpr std::size_t kMaxKeptValueBytes = std::size_t{64} << 10;
 
-// scan_range has the parameters of Snapshot::scan_range.
-Result<void> scan_prefix_with(const auto& scan_range, Family family, std::string_view prefix,
-                              std::string_view start_key, const RecordVisitor& visitor) {
+// The lowest store key above all that start with `prefix`.
+std::string make_prefix_end_key(Family family, std::string_view prefix) {
   std::string end_key = make_store_key(family, prefix);
   end_key.erase(end_key.find_last_not_of('\xff') + 1);
   end_key.back() = static_cast<char>(static_cast<unsigned char>(end_key.back()) + 1);
+  return end_key;
+}
+
+// scan_range has the parameters of Snapshot::scan_range.
+Result<void> scan_prefix_with(const auto& scan_range, Family family, std::string_view prefix,
+                              std::string_view start_key, const RecordVisitor& visitor) {
   if (start_key > prefix && !start_key.starts_with(prefix)) return {};
   return scan_range(
-      make_store_key(family, std::max(prefix, start_key)), end_key,
+      make_store_key(family, std::max(prefix, start_key)), make_prefix_end_key(family, prefix),
       [&](std::string_view key, std::string_view value) { return visitor(key.substr(1), value); });
 }
 
@@ -151,16 +156,38 @@ Result<RecordSummary> StoreTransaction::read_summary(Family family, std::string_
   });
 }
 
-Result<void> StoreTransaction::scan_prefix(Family family, std::string_view prefix, std::string_view start_key,
-                                           const RecordVisitor& visitor) const {
+Result<void> StoreTransaction::scan_range(std::string_view start_key, std::string_view end_key,
+                                          const RecordVisitor& visitor) const {
   const auto get_change = [](const CachedValue& cached) {
     return cached.is_modified ? &cached.value : nullptr;
   };
-  const auto scan_range = [&](std::string_view first_key, std::string_view end_key,
-                              const RecordVisitor& visit) {
-    return scan_overlay(*snapshot_, cache_, get_change, first_key, end_key, visit);
+  return scan_overlay(*snapshot_, cache_, get_change, start_key, end_key, visitor);
+}
+
+Result<void> StoreTransaction::scan_prefix(Family family, std::string_view prefix, std::string_view start_key,
+                                           const RecordVisitor& visitor) const {
+  return scan_prefix_with(std::bind_front(&StoreTransaction::scan_range, this), family, prefix, start_key,
+                          visitor);
+}
+
+Result<void> StoreTransaction::scan_prefix_except(Family family, std::string_view prefix,
+                                                  const std::set<std::string_view>& excluded_prefixes,
+                                                  const RecordVisitor& visitor) const {
+  const std::string end_key = make_prefix_end_key(family, prefix);
+  std::string start_key = make_store_key(family, prefix);
+  bool should_continue = true;
+  const auto scan_until = [&](const std::string& gap_end_key) -> Result<void> {
+    if (!should_continue || start_key >= gap_end_key) return {};
+    return scan_range(start_key, gap_end_key, [&](std::string_view key, std::string_view value) {
+      should_continue = visitor(key.substr(1), value);
+      return should_continue;
+    });
   };
-  return scan_prefix_with(scan_range, family, prefix, start_key, visitor);
+  for (const std::string_view excluded : excluded_prefixes) {
+    SEQLINK_RETURN_IF_ERROR(scan_until(std::min(end_key, make_store_key(family, excluded))));
+    start_key = std::max(start_key, make_prefix_end_key(family, excluded));
+  }
+  return scan_until(end_key);
 }
 
 Result<void> StoreTransaction::write_value(Family family, std::string_view key,

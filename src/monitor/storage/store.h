@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "consensus/replica.h"
 #include "monitor/monitor.pb.h"
@@ -81,6 +82,10 @@ class StoreTransaction {
   // Like the function for a Snapshot. `visitor` must not call this object.
   [[nodiscard]] Result<void> scan_prefix(Family family, std::string_view prefix, std::string_view start_key,
                                          const RecordVisitor& visitor) const;
+  // The same without the keys that start with one of `excluded_prefixes`, whose ranges it does not read.
+  [[nodiscard]] Result<void> scan_prefix_except(Family family, std::string_view prefix,
+                                                const std::set<std::string_view>& excluded_prefixes,
+                                                const RecordVisitor& visitor) const;
   // An empty `value` deletes the key.
   [[nodiscard]] Result<void> write_value(Family family, std::string_view key,
                                          std::optional<std::string> value);
@@ -117,6 +122,9 @@ class StoreTransaction {
   StoreTransaction(Database& database, std::shared_ptr<const Snapshot> snapshot, StoreState state)
       : database_(&database), snapshot_(std::move(snapshot)), state_(std::move(state)) {}
   [[nodiscard]] Result<Cache::iterator> load_record(Family family, std::string_view key);
+  // Like Snapshot::scan_range, with this transaction's changes.
+  [[nodiscard]] Result<void> scan_range(std::string_view start_key, std::string_view end_key,
+                                        const RecordVisitor& visitor) const;
 
   Database* database_;
   std::shared_ptr<const Snapshot> snapshot_;

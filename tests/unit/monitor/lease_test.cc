@@ -102,6 +102,25 @@ TEST(LeaseTableTest, PauseOfTheLeaderExpiresNoLease) {
   EXPECT_THAT(table.take_expired_leases(now, 1), ElementsAre(LeaseId{1}));
 }
 
+TEST(LeaseTableTest, LargeLeasesExpireInGroupsAndDelayNoSmallOne) {
+  constexpr std::uint32_t kKeyCount = LeaseTable::kMaxExpiringKeyCount / 2;
+  LeaseTable table;
+  TimePoint now{1h};
+  for (std::uint64_t id = 1; id <= 6; ++id)
+    table.apply_changes({{LeaseId{id}, LeaseRecord{"client.0", 100, id < 6 ? kKeyCount : 1}}}, now);
+  now += 100ms;
+  EXPECT_THAT(table.take_expired_leases(now, SIZE_MAX), ElementsAre(LeaseId{1}, LeaseId{2}, LeaseId{6}));
+  EXPECT_THAT(table.take_expired_leases(now, SIZE_MAX), ElementsAre());
+  table.apply_changes({{LeaseId{1}, std::nullopt}, {LeaseId{6}, std::nullopt}}, now);
+  EXPECT_THAT(table.take_expired_leases(now, SIZE_MAX), ElementsAre(LeaseId{3}));
+  // The revocations of leases 2 and 3 were refused.
+  for (int step = 1; step < 10; ++step)
+    EXPECT_THAT(table.take_expired_leases(now += 100ms, SIZE_MAX), ElementsAre());
+  EXPECT_THAT(table.take_expired_leases(now += 100ms, SIZE_MAX), ElementsAre(LeaseId{4}, LeaseId{5}));
+  table.apply_changes({{LeaseId{4}, std::nullopt}, {LeaseId{5}, std::nullopt}}, now);
+  EXPECT_THAT(table.take_expired_leases(now, SIZE_MAX), ElementsAre(LeaseId{2}, LeaseId{3}));
+}
+
 // After a restart of all monitors, the holders wait for their handshakes.
 TEST(LeaseTableTest, NoLeaseExpiresWhileTheHoldersReconnectForLongerThanTheTtl) {
   constexpr std::uint64_t kLeaseCount = 200;

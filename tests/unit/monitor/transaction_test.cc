@@ -4,6 +4,7 @@
 #include "map/map_store.h"
 #include "monitor/offline/backup.h"
 #include "monitor/offline/offline.h"
+#include "monitor/offline/overlay_database.h"
 #include "monitor/state/stored_bytes.h"
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/node_cluster.h"
@@ -114,6 +115,63 @@ TEST_F(TransactionStateTest, RetryRecordsOfEverNewClientsCountForTheirTenantUnti
         encode_command(CommandKind::expire, encode_integer(std::uint64_t{1}) + fmt::format("{:016}", 0))}});
   queue_write("client.a", max_count);
   EXPECT_TRUE(apply_queue().back().result->is_applied);
+}
+
+// Counts the scans whose range has `key`, whether or not it exists.
+class ScanCountingSnapshot final : public Snapshot {
+ public:
+  ScanCountingSnapshot(std::shared_ptr<const Snapshot> base, std::string_view key)
+      : base_(std::move(base)), store_key_(make_store_key(Family::key_value, key)) {}
+
+  Result<std::optional<std::string>> read_value(std::string_view key) const override {
+    return base_->read_value(key);
+  }
+  Result<std::string> read_metadata() const override { return base_->read_metadata(); }
+  Result<void> scan_range(std::string_view start_key, std::string_view end_key,
+                          const RecordVisitor& visitor) const override {
+    if (start_key <= store_key_ && store_key_ < end_key) ++scan_count_;
+    return base_->scan_range(start_key, end_key, visitor);
+  }
+  [[nodiscard]] int get_scan_count() const { return scan_count_; }
+
+ private:
+  std::shared_ptr<const Snapshot> base_;
+  std::string store_key_;
+  mutable int scan_count_ = 0;
+};
+
+// RocksDB steps over the deleted keys of a range in each scan.
+TEST_F(TransactionStateTest, PrefixDeletesScanEachRangeOnce) {
+  const std::vector<std::string> keys{"a",       "a/",          "a/a", "a/b", "a/b/c",
+                                      "a/b\xff", "a/b\xff\xff", "a/c", "a0"};
+  for (const std::string& key : keys) queue_request(make_write(++number, key, ""));
+  apply_queue();
+  std::vector<OperationSpec> operations;
+  for (const char* prefix : {"a/b\xff", "a/b/", "a/b/", "a/b", "a/b/c", "a/", "a/b"})
+    operations.push_back({Operation::DELETE_PREFIX, prefix});
+  const Payload command = encode_client_command(make_transaction(++number, operations));
+  for (const char* key : {"a/0", "a/b/c", "a/b0", "a/b\xff\xff\xff", "a/c"}) {
+    const auto snapshot = std::make_shared<ScanCountingSnapshot>(store->create_snapshot(), key);
+    EXPECT_THAT(require_value(apply_command_to_overlay(snapshot, command)).changed_keys,
+                testing::ElementsAreArray(keys.begin() + 1, keys.end() - 1));
+    EXPECT_EQ(snapshot->get_scan_count(), 1) << key;
+  }
+}
+
+// Monitors of every release must refuse the same transactions.
+TEST_F(TransactionStateTest, KeyCountsOnceForEachPrefixThatCoversIt) {
+  constexpr std::size_t kPrefixCount = 100;
+  put_keys("a/b/", kMaxPrefixDeleteKeyCount / kPrefixCount);
+  put_keys("a/c", 1);
+  for (const std::string middle_prefix : {"a/", "a/b"}) {
+    std::vector<OperationSpec> operations(kPrefixCount, {Operation::DELETE_PREFIX, "a/b/"});
+    operations[kPrefixCount / 2].key = middle_prefix;
+    const Request request = make_transaction(++number, operations);
+    queue_request(request);
+    apply_queue();
+    EXPECT_EQ(require_value(read_details(request)).exceeded_limit(),
+              middle_prefix == "a/" ? Details::PREFIX_DELETES : Details::NONE);
+  }
 }
 
 TEST_F(TransactionStateTest, MapEpochIsThatAtTheEntrysPositionInTheBatch) {

@@ -318,6 +318,17 @@ TEST_F(AdmissionTest, LeaseExpiresWhileThePolicyKeepsChanging) {
   EXPECT_EQ(cluster.get_node(leader).get_client_service().get_lease_table().get_lease_count(), 0);
 }
 
+// The node's thread answers these, and sends no heartbeat meanwhile.
+TEST_F(AdmissionTest, LeaseListsOfOneTenantDelayAnotherReadByFewOfThem) {
+  Request list;
+  list.mutable_list_leases();
+  for (int count = 0; count < 1000; ++count) cluster.submit_request(leader, list, kTenant);
+  cluster.submit_request(leader, make_get(++request_count, "client.b/key"), kOtherTenant);
+  int list_count = 0;
+  while (cluster.wait_for_response().request_number() != request_count) ++list_count;
+  EXPECT_LE(list_count, 16);
+}
+
 TEST_F(AdmissionTest, ListsOfOneTenantDelayNoRenewalAndAnotherReadByOneBatch) {
   ASSERT_TRUE(call_leader(make_transaction(Operation::GRANT_LEASE), kOtherTenant).is_applied());
   for (const Lane lane : kReadLanes) cluster.stalled_lanes.emplace(leader, lane);
