@@ -11,7 +11,12 @@ constexpr std::uint16_t kFirstPort = 7000;
 
 }  // namespace
 
-std::size_t parse_name_index(const std::string& name) { return std::stoul(name.substr(name.rfind('.') + 1)); }
+std::size_t parse_name_index(std::string_view name) {
+  std::size_t index = 0;
+  for (const char digit : name.substr(name.rfind('.') + 1))
+    index = 10 * index + static_cast<std::size_t>(digit - '0');
+  return index;
+}
 
 DaemonProcess::DaemonProcess(Environment& environment, MonitorGroup& monitors, std::deque<DaemonSlot>& slots,
                              std::size_t index)
@@ -23,7 +28,9 @@ DaemonProcess::DaemonProcess(Environment& environment, MonitorGroup& monitors, s
       incarnation_(take_incarnation({})),
       port_(kFirstPort),
       peers_(slots.size()),
+      has_traffic_(slots.size(), true),
       agent_(make_agent_config(), *this, get_local_time()) {
+  for (const std::size_t peer_index : slot_.idle_peer_indexes) has_traffic_.at(peer_index) = false;
   for (const std::size_t peer_index : slot_.peer_indexes) {
     peers_[peer_index].is_open = true;
     reset_session(peer_index);

@@ -95,8 +95,9 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] Duration get_message_wait(std::size_t peer_index) const;
   // Whether a connect succeeds. The listener may still not answer.
   [[nodiscard]] bool can_open_connection(std::size_t peer_index, bool is_client_address) const;
-  // The daemons for which a message has waited long for a dial, or whose address fails the leader's inquiry.
-  [[nodiscard]] std::vector<std::size_t> list_undialable_daemons() const;
+  // The daemons that leave a probe unanswered, for which a message has waited long for a dial, or whose address
+  // fails the leader's inquiry.
+  [[nodiscard]] std::vector<std::size_t> list_unanswering_daemons() const;
   // Whether `address` is on its host, which refuses a connect there.
   [[nodiscard]] bool is_port_refusing(const Address& address) const {
     return address.ip == get_address().ip && has_power(slot_.index) && !slot_.has_port_proxy &&
@@ -170,9 +171,7 @@ class DaemonProcess final : public AgentHost {
   void run_monitor_session(Machine monitor_index, MonitorSession& session);
 
   // daemon_sessions.cc
-  [[nodiscard]] bool has_traffic(std::size_t peer_index) const {
-    return !slot_.idle_peer_indexes.contains(peer_index);
-  }
+  [[nodiscard]] bool has_traffic(std::size_t peer_index) const { return has_traffic_[peer_index]; }
   [[nodiscard]] Duration get_keepalive_interval(std::size_t peer_index) const;
   [[nodiscard]] Duration get_unconfirmed_age(std::size_t peer_index) const;
   [[nodiscard]] Duration get_worker_wait() const {
@@ -244,6 +243,7 @@ class DaemonProcess final : public AgentHost {
   TimePoint last_pause_end_;
   std::optional<TimePoint> handler_start_time_;
   std::vector<Peer> peers_;
+  std::vector<bool> has_traffic_;  // By peer. A search of idle_peer_indexes takes a fifth of a run's time.
   std::multimap<Duration, std::pair<AddressProbe, ProbeResult>> probe_results_;  // By running time.
   std::map<Machine, std::shared_ptr<MonitorSession>> monitor_sessions_;
   std::multimap<TimePoint, std::pair<std::string, Message>> delayed_statuses_;
@@ -254,6 +254,6 @@ class DaemonProcess final : public AgentHost {
 };
 
 // The number after the last '.'.
-[[nodiscard]] std::size_t parse_name_index(const std::string& name);
+[[nodiscard]] std::size_t parse_name_index(std::string_view name);
 
 }  // namespace seqlink::cluster::simulation

@@ -180,13 +180,13 @@ std::set<std::string> DaemonProcess::list_unanswered_peers() const {
   return names;
 }
 
-std::vector<std::size_t> DaemonProcess::list_undialable_daemons() const {
+std::vector<std::size_t> DaemonProcess::list_unanswering_daemons() const {
   constexpr Duration kMinDialWait = 500ms;
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     const Peer& peer = peers_[index];
-    if (peer.is_open && peer.remote == nullptr && has_traffic(index) && peer.connection_count > 0 &&
-        get_local_time() - peer.disconnect_time >= kMinDialWait)
+    if (peer.is_unanswered || (peer.is_open && peer.remote == nullptr && has_traffic(index) && peer.connection_count > 0 &&
+        get_local_time() - peer.disconnect_time >= kMinDialWait))
       indexes.push_back(index);
   }
   for (const auto& [time, item] : probe_results_) {

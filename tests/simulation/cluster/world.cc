@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/observer_selection.h"
+#include "common/assert.h"
 #include "map/timing.h"
 #include "seqlink/log.h"
 
@@ -28,6 +29,7 @@ World::World(std::uint64_t seed, const Topology& topology)
     : environment_(seed),
       topology_(topology),
       records_(topology.host_count * topology.daemons_per_host),
+      entries_(records_.size()),
       monitors_(environment_, topology.monitor_count) {
   if (std::getenv("SEQLINK_LOG") == nullptr) set_log_level(LogLevel::off);
   monitors_.is_port_refusing = [this](Machine monitor, const Address& address) {
@@ -67,6 +69,9 @@ void World::run_step() {
   monitors_.run_step();
   if (!monitors_.can_commit()) no_quorum_time_ = environment_.get_time();
   const auto& history = monitors_.get_history();
+  if (checked_epoch_ + 1 < history.size()) {
+    for (const DaemonSlot& slot : slots_) entries_[slot.index] = get_map().find_entry(slot.name);
+  }
   for (; checked_epoch_ + 1 < history.size(); ++checked_epoch_) {
     record_flag_evidence();
     check_flags(history[checked_epoch_], history[checked_epoch_ + 1]);
@@ -119,7 +124,7 @@ std::optional<std::string> World::find_unconverged_daemon() const {
       return slot.name + " has a second process that is not retired";
     }
     for (const std::size_t peer_index : slot.peer_indexes) {
-      const MapEntry* peer = get_map().find_entry(slots_[peer_index].name);
+      const MapEntry* peer = entries_[peer_index];
       if (peer == nullptr || peer->state != DaemonState::up) continue;
       if (process->get_connected_duration(peer_index, *peer) > Duration::zero()) continue;
       return fmt::format("{} has no connection to {}", slot.name, peer->name);
@@ -137,7 +142,8 @@ const DaemonProcess* World::find_process(const MapEntry& entry) const {
 }
 
 const MapEntry& World::get_entry(std::size_t index) const {
-  return get_map().get_entries().at(slots_[index].name);
+  SEQLINK_ASSERT(entries_.at(index) != nullptr);
+  return *entries_[index];
 }
 
 std::size_t World::count_changes(StateCause cause) const {
@@ -309,10 +315,11 @@ void World::record_isolation(const DaemonSlot& slot, const DaemonProcess& proces
   DaemonRecord& record = records_[slot.index];
   bool has_reporter = false;
   for (const std::size_t peer_index : slot.peer_indexes) {
-    const MapEntry* peer = get_map().find_entry(slots_[peer_index].name);
+    const MapEntry* peer = entries_[peer_index];
     if (peer == nullptr || process.get_connected_duration(peer_index, *peer) <= 100ms) continue;
     if (peer->host != slot.host) record.connected_time = now;
     has_reporter |= find_process(*peer)->has_monitor_contact();
+    if (has_reporter && record.connected_time == now) break;
   }
   const bool is_hidden = now <= record.hidden_time + map::kStatusInterval;
   if (is_hidden && is_answering_every_host(slot)) {
@@ -329,7 +336,7 @@ void World::record_isolation(const DaemonSlot& slot, const DaemonProcess& proces
 bool World::is_answering_every_host(const DaemonSlot& slot) const {
   return topology_.host_count > 1 && std::ranges::all_of(slots_, [&](const DaemonSlot& other) {
            if (other.host == slot.host) return true;
-           const MapEntry* entry = get_map().find_entry(other.name);
+           const MapEntry* entry = entries_[other.index];
            const DaemonProcess* process = entry == nullptr ? nullptr : find_process(*entry);
            return process != nullptr && entry->state == DaemonState::up && process->is_running() &&
                   process->has_monitor_contact() && process->can_open_connection(slot.index, false);
@@ -345,7 +352,7 @@ void World::check_stalled_messages(const DaemonSlot& slot, const DaemonProcess& 
   if (was_unhealthy(slot.index)) return;
   for (const std::size_t peer_index : slot.peer_indexes) {
     if (process.get_message_wait(peer_index) <= kUnhealthyBound || was_unhealthy(peer_index)) continue;
-    const MapEntry* peer = get_map().find_entry(slots_[peer_index].name);
+    const MapEntry* peer = entries_[peer_index];
     environment_.require_invariant(
         peer == nullptr || !is_up_and_working(*peer) || !is_up_and_working(get_entry(slot.index)),
         "a message from {} to {} has waited for 15 s, and both are healthy", slot.name,
@@ -385,8 +392,9 @@ TimePoint World::update_answer_time(const DaemonSlot& slot, bool is_client_addre
   bool may_get_answer = topology_.host_count == 1;
   bool may_lack_route = false;
   for (const DaemonSlot& other : slots_) {
-    if (other.host == slot.host || may_get_answer) continue;
-    const MapEntry* entry = get_map().find_entry(other.name);
+    if (may_get_answer) break;
+    if (other.machine == slot.machine) continue;
+    const MapEntry* entry = entries_[other.index];
     const DaemonProcess* process = entry == nullptr ? nullptr : find_process(*entry);
     may_get_answer = process == nullptr || (slot.mute_listener_count == 0 &&
                                             process->can_open_connection(slot.index, is_client_address));
@@ -415,9 +423,12 @@ void World::check_address(const DaemonSlot& slot, bool is_client_address) {
   TimePoint& reachable_time = records_[slot.index].reachable_times.at(is_client_address ? 1 : 0);
   bool has_observer = false;
   for (const std::size_t peer_index : slot.peer_indexes) {
-    if (slots_[peer_index].host == slot.host || slots_[peer_index].processes.empty()) continue;
+    if (slots_[peer_index].machine == slot.machine || slots_[peer_index].processes.empty()) continue;
     const DaemonProcess& peer = get_process(peer_index);
-    if (peer.can_open_connection(slot.index, is_client_address)) reachable_time = now;
+    if (peer.can_open_connection(slot.index, is_client_address)) {
+      reachable_time = now;
+      return;
+    }
     reachable_time = std::max(reachable_time, records_[peer_index].up_time);  // Its evidence restarts.
     has_observer |= peer.is_observing(slot.index) &&
                     peer.get_connected_duration(slot.index, get_entry(slot.index)) > 0s &&

@@ -177,6 +177,7 @@ class World {
   Topology topology_;
   std::deque<DaemonSlot> slots_;
   std::vector<DaemonRecord> records_;
+  std::vector<const map::MapEntry*> entries_;  // Of get_map, by index. Null before the daemon's first boot.
   std::multimap<TimePoint, std::function<void()>> actions_;
   std::map<StateCause, std::size_t> change_counts_;
   std::size_t checked_epoch_ = 0;

@@ -23,9 +23,7 @@ void World::record_flag_evidence() {
         !process->has_monitor_contact() || slots_[parse_name_index(name)].status_delay > 0s)
       record.mute_time = now;
     if (process == nullptr || !process->is_running()) continue;
-    for (const std::string& peer_name : process->list_unanswered_peers())
-      records_[parse_name_index(peer_name)].unanswered_time = now;
-    for (const std::size_t index : process->list_undialable_daemons()) records_[index].unanswered_time = now;
+    for (const std::size_t index : process->list_unanswering_daemons()) records_[index].unanswered_time = now;
   }
 }
 
