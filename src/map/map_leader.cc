@@ -50,6 +50,11 @@ void log_change(const MapEntry& entry, std::string_view evidence) {
   SEQLINK_LOG(info, "{}", describe_change());
 }
 
+bool is_keyed_change(const proto::AdminRequest& request) {
+  return request.operation() == proto::AdminRequest::CHANGE_VALUE ||
+         request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST;
+}
+
 }  // namespace
 
 MapLeader::MapLeader(const MapStore& store, MapHost& host, std::uint64_t term, TimePoint now)
@@ -285,10 +290,16 @@ void MapLeader::add_admin_calls(Proposal& proposal) {
   };
   const Result<void> support =
       std::ranges::any_of(admin_calls_, is_fence) ? check_blocklist_support(map_) : Result<void>();
+  std::set<std::string> answered_keys;
   for (AdminCall& call : std::exchange(admin_calls_, {})) {
-    // An epoch identifies one version of a value, so its next change waits for the next proposal.
-    if (proposal.changes.values.contains(call.request.key()) ||
-        proposal.changes.blocklist.contains(call.request.key())) {
+    // An epoch identifies one version of a value, so its next change waits for the next proposal. The epoch
+    // must also show what a call has found that changed nothing.
+    const proto::AdminRequest& request = call.request;
+    const bool may_change = (request.request_id() == 0 || request.has_prepared_epoch()) &&
+                            are_conditions_met(map_, proposal.changes, request);
+    if (proposal.changes.values.contains(request.key()) ||
+        proposal.changes.blocklist.contains(request.key()) ||
+        (may_change && answered_keys.contains(request.key()))) {
       admin_calls_.push_back(std::move(call));
       continue;
     }
@@ -298,6 +309,9 @@ void MapLeader::add_admin_calls(Proposal& proposal) {
       add_request_events(map_.get_epoch().get_next(), proposal.changes, call.peer_name, call.request,
                          proposal.events);
     }
+    if (call.outcome && !call.outcome->is_prepared && !call.outcome->earlier_epoch &&
+        is_keyed_change(request))
+      answered_keys.insert(request.key());
     proposal.admin_calls.push_back(std::move(call));
   }
 }

@@ -108,6 +108,21 @@ class ValueRun {
     return map::list_map_changes(MapEpoch{}, read_page).value();
   }
 
+  // A call that changes nothing has an epoch too.
+  void check_epoch_of_reply(const AdminRequest& request, const AdminReply& reply) {
+    const std::uint64_t value_epoch =
+        get_value_epoch(world_.get_monitors().get_history().at(reply.epoch()), request.key());
+    if (!reply.has_failed_condition()) {
+      environment_.require_invariant(request.has_value() || value_epoch == 0,
+                                     "deletion {} returned epoch {}, which has the value",
+                                     request.request_id(), reply.epoch());
+    } else if (!request.has_expected_map_epoch() && !request.has_prepared_epoch()) {
+      environment_.require_invariant(value_epoch != request.expected_value_epoch(),
+                                     "call {} failed in epoch {}, which meets its condition",
+                                     request.request_id(), reply.epoch());
+    }
+  }
+
   void check_calls() {
     const std::vector<MapChange> changes = read_history();
     environment_.require_invariant(changes.size() == world_.get_map().get_epoch().value,
@@ -121,6 +136,7 @@ class ValueRun {
       }
     }
     for (const auto& [request, reply] : calls_) {
+      if (reply) check_epoch_of_reply(request, *reply);
       if (!request.has_value()) continue;
       const std::uint64_t epoch = epochs_by_value[request.value()];
       environment_.require_invariant(!reply || epoch == (reply->has_failed_condition() ? 0 : reply->epoch()),
