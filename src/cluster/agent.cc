@@ -319,7 +319,7 @@ void Agent::handle_timeout(TimePoint now) {
   if (now >= connection_wait_.get_next_deadline()) continue_connection_wait(now);
   for (const auto& [name, result, has_route] : get_address_checker().take_inquiry_results()) {
     const map::MapEntry* entry = map_.find_entry(name);
-    if (has_route || (entry != nullptr && entry->host == config_.host))
+    if (result == ProbeResult::reached || has_route || (entry != nullptr && entry->host == config_.host))
       probe_reporter_.handle_neighbor_result(name, result, now);
   }
   if (now >= probe_reporter_.get_next_deadline()) send_probe_report(now);

@@ -20,6 +20,8 @@ constexpr Duration kMinDialTimeout = std::chrono::milliseconds(500);
 constexpr int kProbeTimeoutsPerDial = 2;
 // The leader asks again each second, for as long as the daemon is silent.
 constexpr Duration kNeighborResultLifetime = 2 * map::kStatusInterval;
+// The next report can replace this one before a follower has passed it on, so it repeats the answer.
+constexpr Duration kNeighborAnswerLifetime = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -46,6 +48,11 @@ void ProbeReporter::handle_neighbor_result(const std::string& name, ProbeResult 
     unanswered_neighbors_[name] = now + kNeighborResultLifetime;
   } else {
     unanswered_neighbors_.erase(name);
+  }
+  if (result == ProbeResult::reached) {
+    answering_neighbors_[name] = now + kNeighborAnswerLifetime;
+    is_query_unanswered_ = true;
+    check_time_ = now;
   }
   schedule_check(now);
 }
@@ -162,6 +169,9 @@ void ProbeReporter::send_current_report(const Witness& witness, bool is_urgent, 
     report.mutable_latest_query()->set_term(query_term_);
     report.mutable_latest_query()->set_time_ns(query_time_ns_);
   }
+  std::erase_if(answering_neighbors_, [&](const auto& item) { return now >= item.second; });
+  for (const auto& [name, expiry] : answering_neighbors_)
+    report.add_answering_neighbors(map::get_peer_key(name));
   for (const std::string& name : reported_peers_) {
     (reported_neighbors_.contains(name) ? report.mutable_unanswered_neighbors()
                                         : report.mutable_unanswered_peers())

@@ -27,8 +27,8 @@ class ProbeReporter {
 
   // Takes MapMessage::probe_message.
   void handle_message(const std::string& encoded, TimePoint now);
-  // Those that the leader has asked for. The owner passes on each result, unless it has no route to that
-  // daemon.
+  // Those that the leader has asked for. The owner passes on each answer, and each failure unless it has no
+  // route to that daemon.
   [[nodiscard]] std::vector<AddressProbe> take_neighbor_probes() {
     return std::exchange(neighbor_probes_, {});
   }
@@ -64,6 +64,7 @@ class ProbeReporter {
   std::set<std::string> undialable_peers_;
   std::vector<AddressProbe> neighbor_probes_;
   std::map<std::string, TimePoint> unanswered_neighbors_;  // With the expiry of that result.
+  std::map<std::string, TimePoint> answering_neighbors_;   // Likewise.
   std::set<std::string> reported_neighbors_;  // The part of reported_peers_ that only those show.
   MapEpoch state_epoch_;                      // Of the witness.
   std::set<std::string> discarded_peers_;     // They have been unanswered since before that.
@@ -73,7 +74,7 @@ class ProbeReporter {
   Duration change_interval_{};
   std::uint64_t query_term_ = 0;
   std::int64_t query_time_ns_ = 0;
-  bool is_query_unanswered_ = false;
+  bool is_query_unanswered_ = false;  // Or the answer of one of its neighbors is unreported.
   bool is_repeat_urgent_ = false;
 };
 

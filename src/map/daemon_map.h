@@ -99,6 +99,10 @@ class DaemonMap {
   return settings.is_in_maintenance || settings.maintenance_hosts.contains(daemon.host);
 }
 
+[[nodiscard]] inline bool is_stalled_by_network(const DaemonInfo& daemon) {
+  return daemon.is_stalled && daemon.stall_cause == StallCause::network;
+}
+
 // Empty if it has no such label.
 [[nodiscard]] std::string_view get_label(const DaemonInfo& daemon, std::string_view key);
 // Its rack label, or its host if it has none.

@@ -28,6 +28,8 @@ constexpr int kProbeTimeoutDivisor = 5;
 // A suspect has seen more of its own host's delays than any witness. So it gets its own probe timeout, up to
 // this multiple of the cluster's median.
 constexpr int kMaxOwnTimeoutMultiple = 2;
+// Until the result of an indirect probe, whose prober polls every 20 ms for the connect and for the answer.
+constexpr Duration kMinIndirectProbeTimeout = milliseconds(100);
 // A query can be lost, and a daemon that has answered can fail later.
 constexpr Duration kMinRepeatInterval = milliseconds(125);
 constexpr Duration kMaxRepeatInterval = kStatusInterval;
@@ -45,10 +47,6 @@ constexpr std::size_t kMaxPredecessorCount = 64;
 // A daemon that sends no requests keeps its initial timeout, which says nothing about the network.
 bool is_measured(Duration probe_timeout) {
   return probe_timeout > Duration::zero() && probe_timeout != session::ProbeTimeout::kInitialTimeout;
-}
-
-bool has_bad_paths(const MapEntry& entry) {
-  return entry.is_stalled && entry.stall_cause == StallCause::network;
 }
 
 bool may_be_flagged(const MapEntry& entry) { return is_available(entry) && entry.supports_flags; }
@@ -150,6 +148,7 @@ void UnresponsiveDetector::record_report(const proto::ProbeReport& message, Time
     report.latest_query = query;
     report.answer_delay = now - query;
   }
+  record_indirect_answers(message, *index);
   std::vector<DaemonIndex> peers;
   const auto add_peers = [&](const auto& keys) {
     for (const std::uint64_t key : keys) {
@@ -271,10 +270,12 @@ bool UnresponsiveDetector::continue_inquiry(DaemonIndex index, Inquiry& inquiry)
   if (!may_be_flagged(*daemon.entry)) return false;
   const bool is_reported = has_witness(daemon);
   if (!is_reported && clock_ - inquiry.start_time >= kMaxRepeatInterval + median_timeout_) return false;
-  if (clock_ >= inquiry.repeat_time && (is_reported || !has_answered(index, inquiry))) {
-    if (has_answered(index, inquiry)) {
+  if (clock_ >= inquiry.repeat_time && (is_reported || !has_suspect_answered(index, inquiry))) {
+    if (has_suspect_answered(index, inquiry)) {
       inquiry.first_query = last_evaluation_time_;
       inquiry.start_time = clock_;
+      inquiry.indirect_probe_time.reset();
+      inquiry.has_indirect_answer = false;
     }
     inquiry.repeat_interval = std::clamp(2 * inquiry.repeat_interval, kMinRepeatInterval, kMaxRepeatInterval);
     inquiry.repeat_time = clock_ + inquiry.repeat_interval;
@@ -282,7 +283,7 @@ bool UnresponsiveDetector::continue_inquiry(DaemonIndex index, Inquiry& inquiry)
     inquiry.has_requested_probes = false;
     queries_.try_emplace(index);
   }
-  if (!has_answered(index, inquiry)) ask_witnesses(index, inquiry);
+  if (!has_suspect_answered(index, inquiry)) ask_witnesses(index, inquiry);
   return true;
 }
 
@@ -321,7 +322,7 @@ void UnresponsiveDetector::ask_neighbors(DaemonIndex index, std::vector<DaemonIn
   }
 }
 
-void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquiry, Findings& findings) const {
+void UnresponsiveDetector::judge_daemon(DaemonIndex index, Inquiry& inquiry, Findings& findings) {
   const Daemon& daemon = daemons_[index];
   const std::size_t required_count = count_required_witnesses(daemon);
   const auto list_witnesses = [&](const auto& predicate) {
@@ -334,19 +335,14 @@ void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquir
   };
   if (list_witnesses([](const Daemon&) { return true; }).size() < required_count) return;
   findings.reported.insert(index);
-  if (has_answered(index, inquiry)) return;
+  if (has_suspect_answered(index, inquiry)) return;
   const TimePoint oldest_query = std::max(inquiry.first_query, last_evaluation_time_ - kReportLifetime);
   const Duration total_timeout =
       std::clamp(daemon.probe_timeout, median_timeout_, kMaxOwnTimeoutMultiple * median_timeout_);
-  // Reports that have lasted while it answered, possibly an earlier leader, are no news. It may only be
-  // changing its monitor.
-  const bool may_be_old =
-      inquiry.open_time < kReportLifetime || clock_ - inquiry.open_time >= kReportLifetime;
   const auto get_answer_timeout = [&](const Daemon& witness) {
-    const bool is_old = may_be_old && (has_bad_paths(*daemon.entry) || has_bad_paths(*witness.entry));
-    return std::max(
-        {is_old ? kReportCollectionTime : kMinAnswerTimeout, witness.probe_timeout / kProbeTimeoutDivisor,
-         kAnswerDelayMultiple * witness.report.answer_delay, total_timeout - witness.probe_timeout});
+    return std::max({kMinAnswerTimeout, witness.probe_timeout / kProbeTimeoutDivisor,
+                     kAnswerDelayMultiple * witness.report.answer_delay,
+                     total_timeout - witness.probe_timeout});
   };
   const std::vector<DaemonIndex> witnesses = list_witnesses([&](const Daemon& witness) {
     return witness.report.latest_query >= oldest_query &&
@@ -354,6 +350,16 @@ void UnresponsiveDetector::judge_daemon(DaemonIndex index, const Inquiry& inquir
   });
   if (witnesses.size() < required_count) return;
   const Daemon& witness = daemons_[witnesses.front()];
+  if (may_be_cut(daemon, inquiry)) {
+    if (!inquiry.indirect_probe_time) {
+      inquiry.indirect_probe_time = clock_;
+      request_indirect_probes(index);
+    }
+    if (clock_ - *inquiry.indirect_probe_time <
+        std::max({kMinIndirectProbeTimeout, median_timeout_ / 2,
+                  kAnswerDelayMultiple * witness.report.answer_delay}))
+      return;
+  }
   findings.evidence[index] = fmt::format(
       "peers such as {} have had no answer for {} ms, and the leader for {} ms", witness.entry->name,
       witness.probe_timeout / milliseconds(1), (clock_ - inquiry.start_time) / milliseconds(1));
@@ -371,7 +377,8 @@ void UnresponsiveDetector::judge_domain(const Domain& domain, Duration answer_ti
   for (const DaemonIndex index : domain.daemons) {
     const auto inquiry = inquiries_.find(index);
     if (inquiry == inquiries_.end()) continue;
-    if (has_answered(index, inquiry->second) || clock_ - inquiry->second.start_time < answer_timeout) return;
+    if (has_suspect_answered(index, inquiry->second) || clock_ - inquiry->second.start_time < answer_timeout)
+      return;
     silent_daemons.push_back(index);
   }
   if (!is_mostly_reported(domain)) return;
@@ -420,7 +427,8 @@ void UnresponsiveDetector::check_zone_links() {
     return daemons_[path[0]].zone != daemons_[path[1]].zone;
   };
   if (std::ranges::any_of(bad_paths, is_between_zones)) {
-    for (const Daemon& daemon : daemons_) members.push_back({daemon.entry, is_running(daemon)});
+    for (const Daemon& daemon : daemons_)
+      members.push_back({daemon.entry, is_running(daemon), has_probe_flag(*daemon.entry)});
     working_paths = list_working_paths();
   } else {
     bad_paths.clear();

@@ -6,12 +6,14 @@
 // 3. It is flagged once witnesses on several hosts have answered and still report it, and it has had several
 //    times as long for its own answer. A host or rack of which most is reported, and none answers, is flagged
 //    whole.
+// 4. If a cut would also explain the reports, other daemons first probe it for the leader. See
+//    indirect_probes.cc.
 //
-// Safety: a daemon that answers the leader is never flagged, whatever its peers report. The FailureDetector
-// judges such conflicts. Only a report that follows a recent query counts, so a delayed one flags nobody. No
-// flag is set while the flagged and the reported daemons together exceed a third of the cluster, or one zone.
-// The exception is a cut between two zones. The smaller one is flagged, unless a majority would then be
-// unavailable.
+// Safety: a daemon that answers the leader, or such a probe, is never flagged, whatever its peers report. The
+// FailureDetector judges such conflicts. Only a report that follows a recent query counts, so a delayed one
+// flags nobody. No flag is set while the flagged and the reported daemons together exceed a third of the
+// cluster, or one zone. The exception is a cut between two zones. The smaller one is flagged, unless a
+// majority would then be unavailable.
 //
 // It holds only what this leader has observed. Sans-I/O, and owned by the map service's thread.
 #pragma once
@@ -90,6 +92,9 @@ class UnresponsiveDetector {
     Duration repeat_interval{};
     std::vector<DaemonIndex> asked_witnesses;
     bool has_requested_probes = false;
+    // Both are since first_query.
+    std::optional<Duration> indirect_probe_time;
+    bool has_indirect_answer = false;
   };
 
   struct Daemon {
@@ -141,6 +146,9 @@ class UnresponsiveDetector {
   [[nodiscard]] bool has_answered(DaemonIndex index, const Inquiry& inquiry) const {
     return daemons_[index].report.latest_query >= inquiry.first_query;
   }
+  [[nodiscard]] bool has_suspect_answered(DaemonIndex index, const Inquiry& inquiry) const {
+    return inquiry.has_indirect_answer || has_answered(index, inquiry);
+  }
   [[nodiscard]] bool is_mostly_reported(const Domain& domain) const;
 
   void open_inquiries();
@@ -148,7 +156,7 @@ class UnresponsiveDetector {
   [[nodiscard]] bool continue_inquiry(DaemonIndex index, Inquiry& inquiry);
   void ask_witnesses(DaemonIndex index, Inquiry& inquiry);
   void ask_neighbors(DaemonIndex index, std::vector<DaemonIndex> witnesses);
-  void judge_daemon(DaemonIndex index, const Inquiry& inquiry, Findings& findings) const;
+  void judge_daemon(DaemonIndex index, Inquiry& inquiry, Findings& findings);
   void judge_domain(const Domain& domain, Duration answer_timeout, Findings& findings) const;
   [[nodiscard]] std::vector<DaemonPair> list_working_paths() const;
   void check_zone_links();
@@ -156,6 +164,11 @@ class UnresponsiveDetector {
   [[nodiscard]] bool is_running(const Daemon& daemon) const;
   void flag_yielding_zone(const ZoneCut& cut);
   [[nodiscard]] bool has_recovered(const Daemon& daemon) const;
+
+  // indirect_probes.cc
+  [[nodiscard]] bool may_be_cut(const Daemon& daemon, const Inquiry& inquiry) const;
+  void request_indirect_probes(DaemonIndex index);
+  void record_indirect_answers(const proto::ProbeReport& message, DaemonIndex reporter);
 
   const DaemonMap& map_;
   const std::uint64_t term_;

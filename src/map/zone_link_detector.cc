@@ -15,6 +15,7 @@ struct Zone {
   std::vector<DaemonIndex> running_daemons;
   std::size_t up_count = 0;
   std::size_t available_count = 0;
+  std::size_t flagged_count = 0;
   std::size_t member_count = 0;  // Those that are up, or that the failure detector keeps down.
 };
 
@@ -25,8 +26,11 @@ struct Link {
   std::vector<DaemonIndex> witnesses;
   bool is_refuted = false;
 
+  // Most of that zone is down or flagged. The map shows this also to a new leader, which knows of no earlier
+  // proof.
   [[nodiscard]] bool has_yielded() const {
-    return 2 * yielding_zone->up_count < yielding_zone->running_daemons.size();
+    return 2 * (yielding_zone->up_count - yielding_zone->flagged_count) <
+           yielding_zone->running_daemons.size();
   }
   [[nodiscard]] std::size_t get_smaller_size() const {
     return std::min(yielding_zone->running_daemons.size(), kept_zone->running_daemons.size());
@@ -91,7 +95,7 @@ class LinkSearch {
 LinkSearch::LinkSearch(const ZoneLinkDetector::Evidence& evidence)
     : evidence_(evidence), zones_by_daemon_(evidence.daemons.size()) {
   for (DaemonIndex index = 0; index < evidence.daemons.size(); ++index) {
-    const auto& [entry, is_running] = evidence.daemons[index];
+    const auto& [entry, is_running, is_flagged] = evidence.daemons[index];
     if (entry->state != DaemonState::up && (!is_suspected(*entry) || entry->is_held)) continue;
     ++member_count_;
     running_count_ += is_running ? 1 : 0;
@@ -101,6 +105,7 @@ LinkSearch::LinkSearch(const ZoneLinkDetector::Evidence& evidence)
     ++zone.member_count;
     zone.up_count += entry->state == DaemonState::up ? 1 : 0;
     zone.available_count += is_available(*entry) ? 1 : 0;
+    zone.flagged_count += entry->state == DaemonState::up && is_flagged ? 1 : 0;
     if (is_running) zone.running_daemons.push_back(index);
     zones_by_daemon_[index] = &zone;
   }

@@ -18,6 +18,8 @@ namespace seqlink::map {
 struct ZoneMember {
   const MapEntry* entry = nullptr;
   bool is_running = false;  // It is up, or is down and sends statuses.
+  // It keeps a cut as a mark-down does. The FaultLocator never sets it, so no flag changes who is down.
+  bool is_flagged = false;
 };
 
 struct ZoneCut {
@@ -40,8 +42,8 @@ class ZoneLinkDetector {
     std::span<const DaemonPair> working_paths;
   };
 
-  // Returns at most one cut, besides those whose yielding zone is already down. Several new ones are a wider
-  // fault, such as overload. `time` never decreases.
+  // Returns at most one cut, besides those whose yielding zone is already down or flagged. Several new ones
+  // are a wider fault, such as overload. `time` never decreases.
   [[nodiscard]] std::vector<ZoneCut> find_cuts(const Evidence& evidence, Duration min_duration,
                                                Duration time);
   // The working paths of the last call that alone refute a cut.

@@ -172,6 +172,10 @@ void DaemonProcess::run_monitor_session(Machine monitor_index, MonitorSession& s
   }
   while (!session.to_monitor.empty() && monitor.is_running() &&
          environment_.can_send(slot_.machine, monitor_index)) {
+    if (!is_reachable && monitors_.can_commit() &&
+        environment_.can_connect(monitor_index, *monitors_.get_leader()) &&
+        map::decode_map_message(session.to_monitor.front().payload.get_text())->has_status())
+      one_way_status_time_ = now;
     monitor.service->handle_client_message(session.client_name, session.to_monitor.front(), now);
     session.to_monitor.pop_front();
   }

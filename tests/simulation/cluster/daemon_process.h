@@ -50,8 +50,9 @@ struct DaemonSlot {
   std::uint64_t constant_backlog_count = 0;
   TimePoint backlog_end_time;
   Duration slow_response_time = 20ms;  // It is 1 ms otherwise.
-  bool has_unbounded_queue = false;    // While it is slow, its callers know only the age of their calls.
-  bool is_slowness_on_path = false;    // Then its own requests take that long too.
+  bool has_admission = false;  // It refuses the messages that a path with too little bandwidth cannot carry.
+  bool has_unbounded_queue = false;  // While it is slow, its callers know only the age of their calls.
+  bool is_slowness_on_path = false;  // Then its own requests take that long too.
   // Each counts overlapping faults.
   int slowness_count = 0;       // Its answers take slow_response_time.
   int wrong_address_count = 0;  // Dials of its advertised address time out.
@@ -95,8 +96,8 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] Duration get_message_wait(std::size_t peer_index) const;
   // Whether a connect succeeds. The listener may still not answer.
   [[nodiscard]] bool can_open_connection(std::size_t peer_index, bool is_client_address) const;
-  // The daemons that leave a probe unanswered, for which a message has waited long for a dial, or whose address
-  // fails the leader's inquiry.
+  // The daemons that leave a probe unanswered, for which a message has waited long for a dial, or whose
+  // address has just failed the leader's inquiry.
   [[nodiscard]] std::vector<std::size_t> list_unanswering_daemons() const;
   // Whether `address` is on its host, which refuses a connect there.
   [[nodiscard]] bool is_port_refusing(const Address& address) const {
@@ -118,6 +119,11 @@ class DaemonProcess final : public AgentHost {
   // Whether a monitor has answered its latest statuses. What it sends over a one-way path is no answer.
   [[nodiscard]] bool has_monitor_contact() const {
     return environment_.get_time() - heartbeat_time_ < 1500ms;
+  }
+  // Whether its messages reach the leader, with or without an answer. Only their absence can justify a
+  // mark-down.
+  [[nodiscard]] bool is_heard_by_monitors() const {
+    return has_monitor_contact() || environment_.get_time() - one_way_status_time_ < 1500ms;
   }
   [[nodiscard]] bool has_reported_overload() const { return has_reported_overload_; }
   [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
@@ -150,6 +156,7 @@ class DaemonProcess final : public AgentHost {
     Duration progress_time{};  // When the peer last reported the arrival of data.
     Duration backlog{};        // Of a path with too little bandwidth.
     std::uint64_t confirmed_count = 0;
+    std::uint64_t refusal_count = 0;
     std::uint64_t handshake_count = 0;
     // The progress_time of the first session that was closed since the last confirmation.
     std::optional<Duration> closed_progress_time;
@@ -239,12 +246,15 @@ class DaemonProcess final : public AgentHost {
   std::uint64_t oldest_work_number_ = 1;
   TimePoint last_step_time_;
   TimePoint heartbeat_time_;
+  TimePoint
+      one_way_status_time_;  // When a status last reached a monitor that could pass it on, but not answer.
   Duration clock_offset_{};
   TimePoint last_pause_end_;
   std::optional<TimePoint> handler_start_time_;
   std::vector<Peer> peers_;
   std::vector<bool> has_traffic_;  // By peer. A search of idle_peer_indexes takes a fifth of a run's time.
   std::multimap<Duration, std::pair<AddressProbe, ProbeResult>> probe_results_;  // By running time.
+  std::map<std::size_t, Duration> inquiry_failure_times_;  // By daemon, in running time.
   std::map<Machine, std::shared_ptr<MonitorSession>> monitor_sessions_;
   std::multimap<TimePoint, std::pair<std::string, Message>> delayed_statuses_;
   std::size_t update_count_ = 0;

@@ -14,6 +14,7 @@ constexpr Duration kCloseAge = kConnectionTimeout - kKeepaliveInterval;
 constexpr Duration kMaxIdleDialDelay = 2s;
 // For an observed peer whose kernel has received the query, if there are several.
 constexpr Duration kAnswerTimeout = 8s;
+constexpr Duration kTargetQueueingDelay = 1s;
 constexpr std::uint64_t kMessageBytes = 4096;
 
 }  // namespace
@@ -147,6 +148,8 @@ void DaemonProcess::run_probes() {
     if (!has_recovered && item.first > running_time_) return false;
     if (result == ProbeResult::no_answer && probe.purpose == ProbePurpose::observed_peer)
       result = ProbeResult::failed;
+    if (probe.purpose == ProbePurpose::inquiry && !has_recovered && result != ProbeResult::reached)
+      inquiry_failure_times_[parse_name_index(probe.peer_name)] = running_time_;
     checker.handle_probe_result(probe, has_recovered ? ProbeResult::reached : result);
     return true;
   });
@@ -164,6 +167,10 @@ void DaemonProcess::receive_frame(std::size_t peer_index) {
   const Duration elapsed = running_time_ - std::exchange(peer.progress_time, running_time_);
   const bool is_slow = environment_.has_fault(PathFault::bandwidth, slot_.machine, machine);
   peer.backlog = is_slow ? peer.backlog + elapsed / 2 : Duration();
+  if (is_slow && slot_.has_admission) {
+    peer.backlog = std::min(peer.backlog, kTargetQueueingDelay);
+    ++peer.refusal_count;
+  }
   peer.closed_progress_time.reset();
   peer.confirmed_count += has_traffic(peer_index) ? 1 : 0;
 }
@@ -185,13 +192,13 @@ std::vector<std::size_t> DaemonProcess::list_unanswering_daemons() const {
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     const Peer& peer = peers_[index];
-    if (peer.is_unanswered || (peer.is_open && peer.remote == nullptr && has_traffic(index) && peer.connection_count > 0 &&
-        get_local_time() - peer.disconnect_time >= kMinDialWait))
+    if (peer.is_unanswered ||
+        (peer.is_open && peer.remote == nullptr && has_traffic(index) && peer.connection_count > 0 &&
+         get_local_time() - peer.disconnect_time >= kMinDialWait))
       indexes.push_back(index);
   }
-  for (const auto& [time, item] : probe_results_) {
-    if (item.first.purpose == ProbePurpose::inquiry && item.second != ProbeResult::reached)
-      indexes.push_back(parse_name_index(item.first.peer_name));
+  for (const auto& [index, time] : inquiry_failure_times_) {
+    if (running_time_ - time <= kSampleInterval) indexes.push_back(index);
   }
   return indexes;
 }
@@ -324,6 +331,7 @@ void DaemonProcess::reset_session(std::size_t peer_index) {
           .probe_time = running_time_ + get_keepalive_interval(peer_index),
           .progress_time = running_time_,
           .confirmed_count = peer.confirmed_count,
+          .refusal_count = peer.refusal_count,
           .handshake_count = peer.handshake_count,
           .reopen_time = peer.reopen_time};
 }
@@ -383,6 +391,7 @@ void DaemonProcess::update_sessions(std::span<const std::string> timed_peers,
     session.messages_confirmed = peer.confirmed_count;
     session.messages_accepted = peer.confirmed_count + session.queued_messages;
     session.payload_bytes_accepted = session.messages_accepted * kMessageBytes;
+    session.congestion_refusal_count = peer.refusal_count;
     session.handshakes = peer.handshake_count;
     session.messages_delivered = peer.delivered_count;
     session.last_reset_reason = peer.last_reset_reason;

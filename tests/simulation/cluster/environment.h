@@ -19,6 +19,7 @@ namespace seqlink::cluster::simulation {
 using namespace std::chrono_literals;
 
 inline constexpr Duration kStep = 20ms;
+inline constexpr Duration kSampleInterval = 100ms;  // Of the World's checks.
 inline constexpr TimePoint kStartTime = TimePoint(24h);
 inline constexpr Duration kConnectionTimeout = 6s;
 inline constexpr Duration kLivenessBound = 10s;

@@ -33,20 +33,6 @@ TEST_P(DetectorKnownIssueTest, EpochReachesTheDaemonsOfALaggingMonitorWithinASec
   EXPECT_TRUE(world->run_until(has_epoch, 5s));
 }
 
-// The daemon runs, and reaches nine of its eleven peers.
-TEST_P(DetectorKnownIssueTest, LossOfItsMonitorFlagsNoDaemonWithTwoNewlyCutPaths) {
-  start_cluster({.host_count = 12, .daemons_per_host = 1});
-  world->run_for(map::kWitnessHoldTime);
-  std::size_t index = 2;
-  while (world->get_process(index).list_monitors().at(0) == world->get_monitors().get_leader()) ++index;
-  world->cut_host_groups_apart({index}, {0, 1}, 20s);
-  world->run_for(1s);
-  world->pause_monitor(world->get_process(index).list_monitors().at(0), 3s);
-  world->run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world->get_flag_count(), 0), "get_flag_count");
-  EXPECT_EQ(count_mark_downs(), 0);
-}
-
 using DetectorProvenLimitTest = DetectorKnownIssueTest;
 
 // A running daemon whose connections were reset gives the same evidence until TCP repeats a lost SYN.

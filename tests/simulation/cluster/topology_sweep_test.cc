@@ -6,9 +6,12 @@
 // - Each of them has lost its paths to a quarter of its peers' hosts, or its zone has lost all to another
 // one.
 // - No mark-down or flag ends, and nobody becomes stalled more than twice.
+//
+// A cut that includes monitors can hide a daemon: neither it nor any daemon that it reaches has a monitor.
+// That equals a power loss, so it may be flagged until it has found another monitor, unless a majority then
+// is.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -29,12 +32,16 @@ constexpr std::size_t kMaxDaemonCount = 201;
 // An idle session that nobody observes is silent after 26 s, and witnesses are held for 10 s.
 constexpr Duration kFaultDuration = 50s;
 constexpr Duration kPauseDuration = 4s;
+// From the leader's request for indirect probes to the commit of the flag, with the first status to a new
+// monitor.
+constexpr Duration kFlagDelay = 500ms;
 
 struct Cut {
   Hosts faulty_hosts;
   Hosts other_hosts;
   std::vector<std::size_t> paused_daemons;  // From 1 s before the cut.
   bool has_leader_change = false;
+  bool includes_monitors = false;  // Both lists are zones, and the monitors in those are cut apart too.
 };
 
 class CutRun {
@@ -55,6 +62,10 @@ class CutRun {
     environment_.write_trace("hosts {} are cut from {}, and daemons {} paused", cut_.faulty_hosts,
                              cut_.other_hosts, cut_.paused_daemons);
     world_.cut_host_groups_apart(cut_.faulty_hosts, cut_.other_hosts, kFaultDuration);
+    if (cut_.includes_monitors) {
+      world_.cut_zone_monitors_apart(topology_.find_zone(cut_.faulty_hosts.front()).value(),
+                                     topology_.find_zone(cut_.other_hosts.front()).value(), kFaultDuration);
+    }
     start_time_ = environment_.get_time();
     if (cut_.has_leader_change) {
       world_.schedule_action(environment_.draw_duration(12s, kFaultDuration - 5s), [this] {
@@ -64,6 +75,7 @@ class CutRun {
     std::size_t checked_count = world_.get_monitors().get_history().size();
     world_.run_until(
         [&] {
+          if (cut_.includes_monitors) record_hidden_daemons();
           const auto& history = world_.get_monitors().get_history();
           for (; checked_count < history.size(); ++checked_count)
             check_epoch(history[checked_count - 1], history[checked_count]);
@@ -72,6 +84,11 @@ class CutRun {
         kFaultDuration - kStep);
     for (const auto& [name, entry] : world_.get_map().get_entries()) {
       if (entry.state != DaemonState::up) down_daemons_.insert(parse_name_index(name));
+    }
+    for (const std::size_t index : hidden_flags_) {
+      environment_.require_invariant(
+          has_lost_many_hosts(index) || has_lost_zone_link(topology_.find_zone(get_host(index)).value()),
+          "healthy daemon.{} stays flagged", index);
     }
     world_.require_convergence();
     return environment_.get_violation();
@@ -108,9 +125,29 @@ class CutRun {
                                [&](const auto& link) { return link.first != zone && !link.second; });
   }
 
+  bool has_route_to_leader(std::size_t index) {
+    const std::optional<Machine> leader = world_.get_monitors().get_leader();
+    return leader && std::ranges::any_of(world_.get_process(index).list_monitors(), [&](Machine monitor) {
+             return environment_.can_connect(world_.get_slot(index).machine, monitor) &&
+                    environment_.can_connect(monitor, *leader);
+           });
+  }
+
+  void record_hidden_daemons() {
+    std::vector<std::size_t> routed_daemons;
+    std::vector<std::size_t> other_daemons;
+    for (const std::size_t index : make_indexes(world_.get_daemon_count()))
+      (has_route_to_leader(index) ? routed_daemons : other_daemons).push_back(index);
+    for (const std::size_t index : other_daemons) {
+      if (std::ranges::all_of(routed_daemons, [&](std::size_t other) { return is_cut(index, other); }))
+        hidden_times_[index] = environment_.get_time();
+    }
+  }
+
   void check_epoch(const map::DaemonMap& previous, const map::DaemonMap& current) {
     const Duration age = environment_.get_time() - start_time_;
     std::size_t unavailable_count = 0;
+    std::size_t hidden_count = 0;
     for (const auto& [name, entry] : current.get_entries()) {
       const std::size_t index = parse_name_index(name);
       const map::MapEntry& before = *previous.find_entry(name);
@@ -121,9 +158,17 @@ class CutRun {
       const bool has_flag_of_pause = entry.state == DaemonState::up &&
                                      std::ranges::count(cut_.paused_daemons, index) > 0 &&
                                      age < kPauseDuration + 2 * map::kMaxReconnectTime;
-      environment_.require_invariant(is_available(before) || !is_available(entry) || has_flag_of_pause,
-                                     "the flag of {} ended during the cut", name);
-      if (is_available(entry) || has_flag_of_pause) continue;
+      if (is_available(before) && !is_available(entry) &&
+          environment_.get_time() - hidden_times_[index] <= kFlagDelay)
+        hidden_flags_.insert(index);
+      if (entry.state != DaemonState::up) hidden_flags_.erase(index);
+      const bool has_hidden_flag = hidden_flags_.contains(index);
+      if (is_available(entry)) hidden_flags_.erase(index);
+      environment_.require_invariant(
+          is_available(before) || !is_available(entry) || has_flag_of_pause || has_hidden_flag,
+          "the flag of {} ended during the cut", name);
+      hidden_count += hidden_flags_.count(index);
+      if (is_available(entry) || has_flag_of_pause || has_hidden_flag) continue;
       ++unavailable_count;
       environment_.require_invariant(!is_available(before) || has_lost_many_hosts(index) ||
                                          has_lost_zone_link(topology_.find_zone(get_host(index)).value()),
@@ -134,6 +179,8 @@ class CutRun {
         std::min(cut_.faulty_hosts.size() * topology_.daemons_per_host, world_.get_daemon_count() / 2);
     environment_.require_invariant(unavailable_count <= limit, "{} of {} daemons are unavailable, over {}",
                                    unavailable_count, world_.get_daemon_count(), limit);
+    environment_.require_invariant(2 * (unavailable_count + hidden_count) <= world_.get_daemon_count(),
+                                   "a majority is unavailable with the {} hidden daemons", hidden_count);
   }
 
   const Topology topology_;
@@ -143,6 +190,8 @@ class CutRun {
   TimePoint start_time_;
   std::set<std::size_t> down_daemons_;
   std::map<std::size_t, int> stall_counts_;
+  std::map<std::size_t, TimePoint> hidden_times_;  // The latest of each daemon.
+  std::set<std::size_t> hidden_flags_;             // The daemons that were flagged while they were hidden.
 };
 
 Hosts list_zone_hosts(const Topology& topology, std::size_t zone) {
@@ -202,17 +251,34 @@ Cut draw_cut(Environment& random, const Topology& topology) {
   return cut;
 }
 
-class TopologySweepTest : public testing::TestWithParam<std::uint64_t> {};
+// Monitor n is in zone n, also if that has no daemon. So the third monitor reaches every machine.
+Cut draw_cut_with_monitors(Environment& random, Topology& topology) {
+  if (topology.zone_host_counts.size() == 1) {
+    const std::size_t host_count = 1 + random.draw_index(topology.host_count - 1);
+    topology.zone_host_counts = {host_count, topology.host_count - host_count};
+  }
+  const std::size_t zone_count = topology.zone_host_counts.size();
+  const std::size_t zone = random.draw_index(std::min(zone_count, topology.monitor_count));
+  Cut cut{
+      .faulty_hosts = list_zone_hosts(topology, zone),
+      .other_hosts = list_zone_hosts(topology, (zone + 1 + random.draw_index(zone_count - 1)) % zone_count),
+      .includes_monitors = true};
+  if (cut.faulty_hosts.size() > cut.other_hosts.size()) std::swap(cut.faulty_hosts, cut.other_hosts);
+  return cut;
+}
 
-TEST_P(TopologySweepTest, VerdictsAboutAConstantCutAreMinimalAndStable) {
+using CutGenerator = std::function<Cut(Environment&, Topology&)>;
+
+void run_sweep(std::uint64_t shard_index, const CutGenerator& generate_cut) {
   const std::uint64_t first_seed = read_setting("SEQLINK_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_setting("SEQLINK_SEED_COUNT", kDefaultSeedCount);
   const std::uint64_t max_host_count = read_setting("SEQLINK_MAX_HOST_COUNT", kDefaultMaxHostCount);
   std::size_t down_count = 0;
-  for (std::uint64_t seed = first_seed + GetParam(); seed < first_seed + seed_count; seed += kShardCount) {
+  for (std::uint64_t seed = first_seed + shard_index; seed < first_seed + seed_count; seed += kShardCount) {
     Environment random(~seed);
-    const Topology topology = draw_topology(random, max_host_count);
-    CutRun run(seed, topology, draw_cut(random, topology));
+    Topology topology = draw_topology(random, max_host_count);
+    const Cut cut = generate_cut(random, topology);
+    CutRun run(seed, topology, cut);
     if (const auto violation = run.run_cut()) {
       ADD_FAILURE() << "seed " << seed << " " << *violation
                     << "\nreplay: SEQLINK_LOG=info SEQLINK_SEED_COUNT=1 SEQLINK_FIRST_SEED=" << seed
@@ -221,6 +287,14 @@ TEST_P(TopologySweepTest, VerdictsAboutAConstantCutAreMinimalAndStable) {
     down_count += run.get_down_daemons().size();
   }
   EXPECT_TRUE(down_count > 0 || seed_count < kDefaultSeedCount) << "no run reached a mark-down";
+}
+
+class TopologySweepTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(TopologySweepTest, VerdictsAboutAConstantCutAreMinimalAndStable) { run_sweep(GetParam(), draw_cut); }
+
+TEST_P(TopologySweepTest, ZoneCutThatIncludesMonitorsHasMinimalAndStableVerdicts) {
+  run_sweep(GetParam(), draw_cut_with_monitors);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shards, TopologySweepTest, testing::Range<std::uint64_t>(0, kShardCount));
@@ -241,14 +315,24 @@ TEST(ConstantCutTest, FlagsOfAZoneOutlastAMarkDownInTheOtherZone) {
   for (const std::uint64_t seed : {21974, 31754}) EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
 }
 
+// Half of that zone is down, so its remaining bad paths prove no cut to the new leader.
+TEST(ConstantCutTest, FlagsOfAZoneOutlastAChangeOfTheLeader) { EXPECT_EQ(replay_seed(108798), std::nullopt); }
+
+// The flags give a second link of that zone the lower threshold.
+TEST(ConstantCutTest, FlagsOfAZoneOutlastTheSuspicionOfAnotherLink) {
+  for (const std::uint64_t seed : {200224, 200680}) EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
+}
+
 // The cut runs through a zone. Its daemons that are already down are no witnesses against another zone.
 TEST(ConstantCutTest, CutThroughAZoneMarksDownOnlyItsSmallerSide) {
   EXPECT_EQ(replay_seed(62143, 24), std::nullopt);
 }
 
 // The daemon has cut paths, and is not stalled when the leader changes.
-TEST(ConstantCutKnownIssueTest, ChangeOfTheLeaderFlagsNoDaemonWhoseCutPathsCauseNoStall) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(60675, 24), std::nullopt), "healthy daemon.12 is flagged");
+TEST(ConstantCutTest, ChangeOfTheLeaderFlagsNoDaemonWhoseCutPathsCauseNoStall) {
+  EXPECT_EQ(replay_seed(60675, 24), std::nullopt);
+  for (const std::uint64_t seed : {105273, 107111, 110293})
+    EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
 }
 
 // Each host has one daemon.

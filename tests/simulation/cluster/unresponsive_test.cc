@@ -194,6 +194,30 @@ TEST_P(UnresponsiveTest, OneHostFlagsNobodyEvenIfItsPeerReachesNoMonitor) {
   EXPECT_EQ(world->get_flag_count(), 0);
 }
 
+// The daemon runs, and reaches nine of its eleven peers.
+TEST_P(UnresponsiveTest, LossOfItsMonitorFlagsNoDaemonWithTwoNewlyCutPaths) {
+  start_cluster({.host_count = 12, .daemons_per_host = 1});
+  world->run_for(map::kWitnessHoldTime);
+  std::size_t index = 2;
+  while (world->get_process(index).list_monitors().at(0) == world->get_monitors().get_leader()) ++index;
+  world->cut_host_groups_apart({index}, {0, 1}, 20s);
+  world->run_for(1s);
+  world->pause_monitor(world->get_process(index).list_monitors().at(0), 3s);
+  world->run_for(10s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
+TEST_P(UnresponsiveTest, DaemonThatIsStalledByCutPathsIsFlaggedSoonAfterItFails) {
+  start_cluster({.host_count = 12, .daemons_per_host = 1});
+  world->cut_host_groups_apart({2}, {0, 1}, 30s);
+  world->run_for(15s);
+  ASSERT_TRUE(world->get_entry(2).is_stalled);
+  world->pause_daemon(2, 5s);
+  // The leader repeats its query once a second.
+  EXPECT_TRUE(wait_until_flag(2, true, 1s + kFlagBound));
+}
+
 TEST_P(UnresponsiveTest, NobodyIsFlaggedWhileHalfOfTheClusterIsLate) {
   start_cluster({.host_count = 8, .daemons_per_host = 2});
   for (const std::size_t index : make_indexes(8)) world->pause_daemon(index, 2s);
@@ -305,6 +329,23 @@ TEST_P(ZoneLinkTest, DaemonThatRestartsInTheDownZoneIsMarkedDownBesideAnIsolated
   ASSERT_EQ(world->get_entry(kRestartedIndex).state, DaemonState::up);
   world->run_for(13s);
   EXPECT_THAT(list_down_daemons(), ElementsAre(6, kRestartedIndex, 8, 9, kIsolatedIndex));
+}
+
+// A third of the larger zone's daemons lose their monitor, and two thirds if the smaller zone has the leader.
+TEST_P(ZoneLinkTest, CutThatIncludesTheMonitorsFlagsNoDaemonOfTheLargerZone) {
+  start_cluster({.monitor_count = 3,
+                 .host_count = 21,
+                 .daemons_per_host = 1,
+                 .traffic_percent = 20,
+                 .zone_host_counts = {10, 5, 6}});
+  world->run_for(map::kWitnessHoldTime);
+  world->cut_host_groups_apart(make_indexes(10), {10, 11, 12, 13, 14}, 20s);
+  world->cut_zone_monitors_apart(0, 1, 20s);
+  const auto is_larger_zone_flagged = [&] {
+    return std::ranges::any_of(list_flagged_daemons(), [](std::size_t index) { return index < 10; });
+  };
+  EXPECT_FALSE(world->run_until(is_larger_zone_flagged, 15s));
+  EXPECT_THAT(list_down_daemons(), ElementsAre(10, 11, 12, 13, 14));
 }
 
 TEST_P(ZoneLinkTest, OneZoneYieldsIfNearlyAllPeersAreAcrossTheLink) {

@@ -83,7 +83,7 @@ void World::run_step() {
   for (const DaemonSlot& slot : slots_) {
     for (const auto& process : slot.processes) process->run_step();
   }
-  if ((environment_.get_time() - kStartTime) % 100ms == Duration::zero()) check_detection();
+  if ((environment_.get_time() - kStartTime) % kSampleInterval == Duration::zero()) check_detection();
 }
 
 bool World::run_until(const std::function<bool()>& predicate, Duration timeout) {
@@ -326,9 +326,9 @@ void World::record_isolation(const DaemonSlot& slot, const DaemonProcess& proces
     record.connected_time = now;
     has_reporter = true;
   }
-  if (has_reporter || process.has_monitor_contact()) record.reported_time = now;
+  if (has_reporter || process.is_heard_by_monitors()) record.reported_time = now;
   if (is_hidden && now - record.connected_time >= 500ms) record.isolated_time = now;
-  // With the 1.5 s of has_monitor_contact, this is about status_timeout.
+  // With the 1.5 s of is_heard_by_monitors, this is about status_timeout.
   if (is_hidden && now - record.reported_time >= 1s) record.unreported_time = now;
 }
 

@@ -73,7 +73,9 @@ class World {
   // zones, so the caller checks which ones are right.
   void cut_host_groups_apart(const std::vector<std::size_t>& first_hosts,
                              const std::vector<std::size_t>& second_hosts, Duration duration);
-  // Monitor n is in zone n % 3.
+  // Monitor n is in zone n % 3. Cuts the monitors of each zone from the machines of the other.
+  void cut_zone_monitors_apart(std::size_t first_zone, std::size_t second_zone, Duration duration);
+  // The same, and the paths between their hosts.
   void cut_zones_apart(std::size_t first_zone, std::size_t second_zone, Duration duration);
   void add_host_fault(const HostFault& fault, Duration duration);
   // Its connections also close, so that it has to dial. By itself, this justifies no mark-down.
@@ -124,12 +126,11 @@ class World {
     // the next two, each of which is the latest time at which it was hidden, and had also been so for long
     // enough.
     TimePoint hidden_time;
-    TimePoint isolated_time;  // Without contact with another host for 500 ms.
-    TimePoint
-        unreported_time;       // Without an answer from a monitor, to it or to any daemon in contact with it.
-    TimePoint connected_time;  // When it last had contact with another host.
-    TimePoint reported_time;   // When a monitor had last answered it, or a daemon in contact with it.
-    TimePoint unheard_time;    // When the leader last listed it as unheard, which is unhealthy.
+    TimePoint isolated_time;    // Without contact with another host for 500 ms.
+    TimePoint unreported_time;  // While no monitor hears it, or answers any daemon in contact with it.
+    TimePoint connected_time;   // When it last had contact with another host.
+    TimePoint reported_time;    // When a monitor had last heard it, or answered a daemon in contact with it.
+    TimePoint unheard_time;     // When the leader last listed it as unheard, which is unhealthy.
     // Until when a status that reports its starvation can reach the leader, and the leader can believe that.
     TimePoint starvation_report_time;
     TimePoint starvation_belief_time;

@@ -183,22 +183,32 @@ void World::cut_host_groups_apart(const std::vector<std::size_t>& first_hosts,
   }
 }
 
-void World::cut_zones_apart(std::size_t first_zone, std::size_t second_zone, Duration duration) {
-  const Machine machine_count = topology_.get_machine_count();
+void World::cut_zone_monitors_apart(std::size_t first_zone, std::size_t second_zone, Duration duration) {
   const auto get_zone = [this](Machine machine) {
     return machine < topology_.monitor_count ? machine % 3
                                              : topology_.find_zone(machine - topology_.monitor_count).value();
   };
-  for (Machine first = 0; first < machine_count; ++first) {
-    for (Machine second = 0; second < machine_count; ++second) {
-      if (get_zone(first) == first_zone && get_zone(second) == second_zone)
-        cut_machines(first, second, second + 1, duration, false);
+  for (Machine monitor = 0; monitor < topology_.monitor_count; ++monitor) {
+    for (Machine other = monitor + 1; other < topology_.get_machine_count(); ++other) {
+      if (std::set{get_zone(monitor), get_zone(other)} == std::set{first_zone, second_zone})
+        cut_machines(monitor, other, other + 1, duration, false);
     }
   }
   record_monitor_fault(duration);
+}
+
+void World::cut_zones_apart(std::size_t first_zone, std::size_t second_zone, Duration duration) {
+  for (std::size_t first = 0; first < topology_.host_count; ++first) {
+    for (std::size_t second = 0; second < topology_.host_count; ++second) {
+      const Machine other = topology_.monitor_count + second;
+      if (topology_.find_zone(first) == first_zone && topology_.find_zone(second) == second_zone)
+        cut_machines(topology_.monitor_count + first, other, other + 1, duration, false);
+    }
+  }
+  cut_zone_monitors_apart(first_zone, second_zone, duration);
   for (const DaemonSlot& slot : slots_) {
-    if (get_zone(slot.machine) == first_zone || get_zone(slot.machine) == second_zone)
-      record_daemon_fault(slot.index, duration);
+    const auto zone = topology_.find_zone(slot.machine - topology_.monitor_count);
+    if (zone == first_zone || zone == second_zone) record_daemon_fault(slot.index, duration);
   }
 }
 

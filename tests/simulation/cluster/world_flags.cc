@@ -37,6 +37,8 @@ void World::check_flags(const map::DaemonMap& previous, const map::DaemonMap& cu
             records_[parse_name_index(name)].slowness_end_time >= start - kLivenessBound,
         "{} was flagged as slow without a cause", name);
     flagged_count += has_verdict(&entry) ? 1 : 0;
+    if (has_verdict(&entry) != has_verdict(previous.find_entry(name)))
+      environment_.write_trace("{} is {}flagged", name, has_verdict(&entry) ? "" : "no longer ");
     if (!has_verdict(&entry) || has_verdict(previous.find_entry(name))) continue;
     ++flag_count_;
     const DaemonRecord& record = records_[parse_name_index(name)];

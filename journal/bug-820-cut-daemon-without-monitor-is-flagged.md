@@ -1,0 +1,30 @@
+# Bug 820: a daemon that lost some paths and its monitor was flagged
+
+**Found by** `TopologySweepTest`: seed 60675 with up to 24 hosts, and 105273, 107111 and 110293 with up to 100. The lead of [bug 786](bug-786-restarted-daemon-of-a-cut-zone-stays-up.md) is the same bug.
+
+**Symptom.** A daemon that still served most of its peers was flagged for up to 5 s. One fault sufficed: a cut between two zones that each have a monitor flagged daemons of the larger zone.
+That failed 86 of the first 600 seeds of the new sweep `ZoneCutThatIncludesMonitorsHasMinimalAndStableVerdicts`. The counts in this file are of the simulator.
+
+**Cause.** The witnesses were across the cut, and the daemon could not answer the leader while it changed its monitor. The leader had no evidence in a daemon's favor but its own answer.
+An earlier rule gave 2.5 s to a daemon that was already `stalled`, which a new cut is not.
+
+**Fix.** That rule is gone. Where a cut fits the evidence, the leader has other daemons probe the suspect's address, and their success counts as its answer (`indirect_probes.cc`).
+`ProbeReport` has a field for that. Release 0.5.0 ignores it and never sends it, so a mixed cluster has fewer such answers.
+
+| Option | Result |
+| --- | --- |
+| Give 2.5 s to a daemon whose reports are old | Rejected on paper. In a zone cut, the reports and the loss of the monitor begin together |
+| Ignore the silence of a daemon whose monitor is silent | Rejected on paper. In seed 10 that monitor was the leader, and only the path to it was cut |
+| Indirect probes before every flag | Rejected on paper. It adds 100 ms to each failover, which has 150 ms |
+| Indirect probes where a cut fits | 6 of 600 seeds failed |
+| The same, with a check that excuses a hidden daemon | 2 of 2,000 failed. The leader had skipped the probers that were reported themselves |
+| The same, but it prefers the probers that it has heard last | Chosen. [The sweeps](stable-verdicts.md#the-sweeps-of-100000-seeds) have its results |
+
+A daemon is *hidden* if neither it nor any daemon that it reaches has a working monitor. The leader then gets the same messages as after a power loss. Only the new sweep excuses that flag.
+
+**Tests.** `LossOfItsMonitorFlagsNoDaemonWithTwoNewlyCutPaths` and `ChangeOfTheLeaderFlagsNoDaemonWhoseCutPathsCauseNoStall` were expected failures. `CutThatIncludesTheMonitorsFlagsNoDaemonOfTheLargerZone` and the sweep are new.
+
+**Cost.** A flag comes 100 ms later if the leader has just changed, if all witnesses are in one other zone or rack, or if the daemon was reported in the last second.
+Each such suspect gets up to nine connects, and again each second while it has no monitor. A stalled daemon that fails is now flagged after about 1 s, not 3 s.
+
+**Limit.** A cut whose witnesses share no zone or rack label, and that takes the daemon's monitor in the same moment, still gets the fast flag.
