@@ -28,3 +28,4 @@ A daemon is *hidden* if neither it nor any daemon that it reaches has a working 
 Each such suspect gets up to nine connects, and again each second while it has no monitor. A stalled daemon that fails is now flagged after about 1 s, not 3 s.
 
 **Limit.** A cut whose witnesses share no zone or rack label, and that takes the daemon's monitor in the same moment, still gets the fast flag.
+`DetectorKnownIssueTest.SimultaneousLossOfItsMonitorAndOfUnlabelledPathsFlagsNoDaemon` shows that.

@@ -33,6 +33,21 @@ TEST_P(DetectorKnownIssueTest, EpochReachesTheDaemonsOfALaggingMonitorWithinASec
   EXPECT_TRUE(world->run_until(has_epoch, 5s));
 }
 
+// Only indirect probes before every flag would show that it runs, and they would add 100 ms to each failover.
+TEST_P(DetectorKnownIssueTest, SimultaneousLossOfItsMonitorAndOfUnlabelledPathsFlagsNoDaemon) {
+  create_world({.host_count = 12, .daemons_per_host = 1});
+  constexpr std::size_t kIndex = 2;
+  for (const std::size_t peer : make_indexes(12)) world->get_slot(kIndex).idle_peer_indexes.insert(peer);
+  world->start_all_daemons();
+  world->run_for(map::kWitnessHoldTime);
+  world->cut_host_groups_apart({kIndex}, {0, 1}, 2s);
+  world->cut_host(kIndex, Scope::monitors, 2s);
+  world->run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world->get_flag_count(), 0), "get_flag_count");
+  world->require_convergence();
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
 using DetectorProvenLimitTest = DetectorKnownIssueTest;
 
 // A running daemon whose connections were reset gives the same evidence until TCP repeats a lost SYN.
