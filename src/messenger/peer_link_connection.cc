@@ -167,7 +167,8 @@ session::SendPosition PeerLink::get_send_position() {
           rate.sacked_bytes,
           rate.min_round_trip_time,
           rate.round_trip_time,
-          rate.round_trip_deviation};
+          rate.round_trip_deviation,
+          rate.is_window_closed};
 }
 
 // The caller may be the running send, so this must not wait for it.

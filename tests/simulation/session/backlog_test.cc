@@ -315,19 +315,18 @@ TEST_F(BacklogTest, AdmissionShortensTheQueuesOfManySendersToOneReceiver) {
 }
 
 // No client stops. The primary's link drops what exceeds a short queue.
-TEST(CongestionKnownIssueTest, SaturatedLinkEvictsNoClient) {
-  constexpr std::size_t kClientCount = 100;
-  Simulation simulation(1, {.client_count = kClientCount,
+std::uint64_t count_evictions_on_saturated_link(std::size_t client_count, Duration max_link_delay) {
+  Simulation simulation(1, {.client_count = client_count,
                             .limit_bytes = 4 << 20,
                             .max_message_bytes = 16 << 10,
                             .uplink_bytes_per_second = 1 << 20,
-                            .max_link_delay = 10ms,
+                            .max_link_delay = max_link_delay,
                             .send_interval = 1'000'000h,
                             .payload_bytes = 16 << 10,
                             .has_fixed_size = true,
                             .has_calls = true});
   for (Duration time{}; time < 10s; time += 100ms) {
-    for (std::size_t index = 0; index < kClientCount; ++index) {
+    for (std::size_t index = 0; index < client_count; ++index) {
       Process& client = simulation.get_process(2 + index);
       CallWorkload& calls = client.application.get_calls();
       for (std::size_t count = calls.get_open_call_count(); count < 4; ++count)
@@ -335,8 +334,20 @@ TEST(CongestionKnownIssueTest, SaturatedLinkEvictsNoClient) {
     }
     simulation.run_for(100ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation.get_statistics().notices.count(ResetReason::evicted), 0U)
-                              << "a healthy client is evicted",
+  const Statistics statistics = simulation.get_statistics();
+  EXPECT_GT(statistics.replied_calls, 0U);
+  const auto entry = statistics.notices.find(ResetReason::evicted);
+  return entry != statistics.notices.end() ? entry->second : 0;
+}
+
+TEST(CongestionTest, SaturatedLinkEvictsNoClient) {
+  EXPECT_EQ(count_evictions_on_saturated_link(60, 50ms), 0U);
+}
+
+// The queue holds two records, so all clients stall together, and hardly any continues within the timeout.
+TEST(CongestionKnownIssueTest, SuddenLossOfMostPacketsEvictsNoClient) {
+  const std::uint64_t eviction_count = count_evictions_on_saturated_link(100, 10ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(eviction_count, 0U) << "a healthy client is evicted",
                           "a healthy client is evicted");
 }
 
