@@ -359,12 +359,13 @@ void ClientService::handle_tick() {
 // An expiry is an administrator's revocation, so it is ordered, logged and watched like any other write.
 void ClientService::revoke_expired_leases() {
   if (leases_.get_lease_count() == 0 || !host_.is_leader() || !has_applied_current_term()) return;
-  // Clients leave an isolated leader, so it receives no renewals.
-  if (replica_.get_status().is_isolated) return;
+  const TimePoint now = environment_.get_time();
+  const bool is_isolated = replica_.get_status().is_isolated;
+  leases_.set_isolated(is_isolated, now);
+  if (is_isolated) return;
   // The clients of a follower that has just become silent need about a second to find another route. The
   // bound is for each lease, so that followers that are late in turns cannot add up the delays.
   constexpr Duration kGracePeriod = std::chrono::milliseconds(1500);
-  const TimePoint now = environment_.get_time();
   const bool has_late_follower =
       std::ranges::any_of(replica_.get_followers(now), &consensus::FollowerStatus::is_late);
   const std::size_t max_count = kMaxPendingExpiryCount - write_quota_.get_request_count(kExpiryClientName) -
@@ -505,14 +506,15 @@ void ClientService::fill_proposal(std::string_view certificate_name, Request& re
     proposal.mutable_certificate_name()->assign(certificate_name);
 }
 
-bool ClientService::needs_trial(const Change& write, std::size_t max_read_bytes) const {
+bool ClientService::needs_trial(const Change& write) const {
   if (write.has_passed_trial || !client::is_key_write(write.request)) return false;
   // Nothing could replace this store, so an entry that needs a damaged record would block all later ones.
   if (replica_.get_membership().members.size() == 1 && !host_.can_rebuild_store() &&
       write.client_name != kExpiryClientName)
     return true;
   // A trial shares the read lanes, so it must be cheap. A transaction that reads is limited by its turns.
-  return max_read_bytes == 0 && trial_end_times_.contains(get_certificate_name(write.client_name));
+  return trial_end_times_.contains(get_certificate_name(write.client_name)) &&
+         compute_max_read_bytes(write.request.transaction()) == 0;
 }
 
 void ClientService::handle_passed_trial(const PendingRead& read) {
@@ -542,10 +544,10 @@ void ClientService::propose_write(Change write) {
   Payload command = encode_client_command(request);
   PendingWrite pending{client_name, {}, write.size_bytes, std::move(identity)};
   if (client::is_key_write(request) && client_name != kExpiryClientName) {
-    pending.max_read_bytes = compute_max_read_bytes(request.transaction());
+    pending.apply_cost = compute_apply_cost(request.transaction());
     pending.is_large = entry_sender_.needs_staging(command);
   }
-  if (needs_trial(write, pending.max_read_bytes)) {
+  if (needs_trial(write)) {
     return reads_.add_read({.client_name = client_name,
                             .request = std::move(request),
                             .client_deadline = write.deadline,
@@ -567,7 +569,7 @@ void ClientService::propose_write(Change write) {
 }
 
 void ClientService::append_write(PendingWrite write, Payload command) {
-  const auto& [client_name, position, size_bytes, request, max_read_bytes, is_large] = write;
+  const auto& [client_name, position, size_bytes, request, apply_cost, is_large] = write;
   // Only a damaged disk is worth blocking reads on the node's thread.
   if (host_.is_disk_damaged()) {
     const auto applied = apply_command_to_overlay(volume_.get_store()->create_snapshot(), command);
@@ -582,7 +584,7 @@ void ClientService::append_write(PendingWrite write, Payload command) {
     write_quota_.release_request(client_name, size_bytes);
     return send_error(client_name, request, proposed.error());
   }
-  logged_read_bytes_ += max_read_bytes;
+  logged_apply_cost_ += apply_cost;
   if (is_large) logged_large_write_bytes_ += size_bytes;
   write.position = *proposed;
   writes_.push_back(std::move(write));
@@ -624,7 +626,7 @@ void ClientService::handle_applied_entries(const std::vector<AppliedEntry>& entr
 
 void ClientService::confirm_write(const PendingWrite& write, const Result<WriteResult>& result) {
   write_quota_.release_request(write.client_name, write.size_bytes);
-  logged_read_bytes_ -= write.max_read_bytes;
+  logged_apply_cost_ -= write.apply_cost;
   if (write.is_large) logged_large_write_bytes_ -= write.size_bytes;
   if (!result) return send_error(write.client_name, write.identity, result.error());
   if (result->exceeds_page_quota) {

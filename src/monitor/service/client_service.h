@@ -141,7 +141,7 @@ class ClientService final : ReadQueueHost {
     consensus::Position position;
     std::size_t size_bytes = 0;
     client::proto::Request identity;  // The echoed fields, change_access, and client_id.
-    std::size_t max_read_bytes = 0;   // What each monitor may read from its store to apply it.
+    std::size_t apply_cost = 0;       // 0 if it needs no turn.
     bool is_large = false;            // It needs staging.
   };
 
@@ -151,7 +151,7 @@ class ClientService final : ReadQueueHost {
     ClientKeys client_keys;
     client::proto::Request summary;  // The accessed keys and the proposal.
     TimePoint deadline;
-    bool has_turn = false;  // It is large, and its max_read_bytes already count in logged_read_bytes_.
+    bool has_turn = false;  // It is large, and its apply_cost already counts in logged_apply_cost_.
   };
 
   using UnproposedWriteFilter = std::function<bool(const std::string& client_name, TimePoint deadline)>;
@@ -162,6 +162,8 @@ class ClientService final : ReadQueueHost {
 
   // Writes that wait outside the log (client_service_staging.cc).
   [[nodiscard]] std::size_t compute_max_read_bytes(const client::proto::Transaction& transaction) const;
+  // The bytes that a monitor can read from its store in the longest time that the apply may take.
+  [[nodiscard]] std::size_t compute_apply_cost(const client::proto::Transaction& transaction) const;
   [[nodiscard]] bool needs_turn(const PendingWrite& write) const;
   void stage_write(StagedWrite staged);
   void wait_for_turn(StagedWrite staged);
@@ -210,7 +212,7 @@ class ClientService final : ReadQueueHost {
   void answer_lease_request(const PendingRead& read);
   void fill_proposal(std::string_view certificate_name, client::proto::Request& request);
   void propose_write(Change write);
-  [[nodiscard]] bool needs_trial(const Change& write, std::size_t max_read_bytes) const;
+  [[nodiscard]] bool needs_trial(const Change& write) const;
   // Precondition: write_quota_ has admitted `write`.
   void append_write(PendingWrite write, Payload command);
   void confirm_write(const PendingWrite& write, const Result<WriteResult>& result);
@@ -255,11 +257,11 @@ class ClientService final : ReadQueueHost {
   RequestQuota write_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
   std::deque<PendingWrite> writes_;  // The changes of the policy are a suffix. Only the last can revoke.
   std::size_t logged_large_write_bytes_ = 0;  // These two are sums over writes_.
-  std::size_t logged_read_bytes_ = 0;
+  std::size_t logged_apply_cost_ = 0;
   RequestQuota staging_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
   std::list<StagedWrite> staged_writes_;  // The large ones.
   RequestQuota turn_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};
-  FairQueue<StagedWrite> turns_;  // By max_read_bytes. A large one passes through it once it is staged.
+  FairQueue<StagedWrite> turns_;  // By apply_cost. A large one passes through it once it is staged.
   // By the tenant that has recently exceeded its max_bytes: until when its writes need a trial.
   std::map<std::string, TimePoint, std::less<>> trial_end_times_;
   RequestQuota queue_quota_{kMaxPendingWriteCount, kMaxPendingWriteBytes};

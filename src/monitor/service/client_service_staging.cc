@@ -1,5 +1,5 @@
 // The part of ClientService that keeps a write out of the log: a large one until a majority has its bytes,
-// and one that reads much until its turn. The log is applied in order, so every entry delays all later ones.
+// and a costly one until its turn. The log is applied in order, so every entry delays all later ones.
 #include <fmt/core.h>
 
 #include "monitor/service/client_service.h"
@@ -9,10 +9,12 @@ namespace {
 
 // A small write waits behind at most this much and one more large write, in the log's write and in the apply.
 constexpr std::size_t kMaxLoggedLargeWriteBytes = std::size_t{4} << 20;
-// The same for what the logged transactions may read from the store, which takes some 100 ms.
-constexpr std::size_t kMaxLoggedReadBytes = 3 * kMaxPrefixDeleteValueBytes;
-// The release of a lock needs no turn.
-constexpr std::size_t kMaxFreeLeaseKeyCount = 16;
+// The same for the apply of the logged transactions, which takes some 100 ms.
+constexpr std::size_t kMaxLoggedApplyCost = 3 * kMaxPrefixDeleteValueBytes;
+// Checking or changing one key takes about 15 microseconds, however small it is.
+constexpr std::size_t kKeyApplyCost = std::size_t{32} << 10;
+// A conditional write and the release of a lock need no turn: the limit on pending writes bounds their work.
+constexpr std::size_t kMaxFreeKeyCount = 2;
 
 }  // namespace
 
@@ -24,13 +26,19 @@ std::size_t ClientService::compute_max_read_bytes(const client::proto::Transacti
     if (operation.kind() == Operation::GET) read_bytes = kMaxTransactionReadBytes;
     if (operation.kind() != Operation::REVOKE_LEASE) continue;
     const std::size_t key_count = leases_.get_key_count({operation.lease_id()});
-    if (key_count > kMaxFreeLeaseKeyCount) read_bytes = key_count * kMaxLeasedValueBytes;
+    if (key_count > kMaxFreeKeyCount) read_bytes = key_count * kMaxLeasedValueBytes;
   }
   return read_bytes;
 }
 
+std::size_t ClientService::compute_apply_cost(const client::proto::Transaction& transaction) const {
+  const auto key_count =
+      static_cast<std::size_t>(transaction.conditions_size()) + transaction.operations_size();
+  return compute_max_read_bytes(transaction) + (key_count > kMaxFreeKeyCount ? key_count * kKeyApplyCost : 0);
+}
+
 bool ClientService::needs_turn(const PendingWrite& write) const {
-  return write.max_read_bytes > 0 && (!turns_.is_empty() || logged_read_bytes_ >= kMaxLoggedReadBytes);
+  return write.apply_cost > 0 && (!turns_.is_empty() || logged_apply_cost_ >= kMaxLoggedApplyCost);
 }
 
 void ClientService::stage_write(StagedWrite staged) {
@@ -40,7 +48,7 @@ void ClientService::stage_write(StagedWrite staged) {
     return send_error(
         write.client_name, write.identity,
         {ErrorCode::would_block, fmt::format("{} {} are pending", quota.get_request_count(),
-                                             write.is_large ? "large writes" : "transactions that read")});
+                                             write.is_large ? "large writes" : "transactions")});
   }
   if (!write.is_large) return wait_for_turn(std::move(staged));
   entry_sender_.start_staging(staged.command);
@@ -49,13 +57,13 @@ void ClientService::stage_write(StagedWrite staged) {
 
 void ClientService::wait_for_turn(StagedWrite staged) {
   const std::string tenant_name(get_certificate_name(staged.write.client_name));
-  const std::size_t cost = staged.write.max_read_bytes;
+  const std::size_t cost = staged.write.apply_cost;
   turns_.add_item(tenant_name, cost, std::move(staged));
 }
 
 void ClientService::finish_staging(const StagedWrite& staged) {
   const PendingWrite& write = staged.write;
-  if (staged.has_turn) logged_read_bytes_ -= write.max_read_bytes;
+  if (staged.has_turn) logged_apply_cost_ -= write.apply_cost;
   (write.is_large ? staging_quota_ : turn_quota_).release_request(write.client_name, write.size_bytes);
   if (write.is_large) entry_sender_.finish_staging(staged.command);
 }
@@ -85,22 +93,22 @@ void ClientService::propose_staged_write(StagedWrite staged) {
   append_write(std::move(write), std::move(staged.command));
 }
 
-// A large write that reads is staged, then waits for its turn, and then waits behind the other large writes.
+// A large and costly write is staged, then waits for its turn, and then waits behind the other large writes.
 void ClientService::propose_staged_writes() {
   const auto is_on_majority = [this](const StagedWrite& staged) {
     return entry_sender_.is_staged_on_majority(staged.command, replica_.get_membership());
   };
   for (auto next = staged_writes_.begin(); next != staged_writes_.end();) {
     const auto staged = next++;
-    if (staged->write.max_read_bytes == 0 || staged->has_turn || !is_on_majority(*staged)) continue;
+    if (staged->write.apply_cost == 0 || staged->has_turn || !is_on_majority(*staged)) continue;
     wait_for_turn(std::move(*staged));
     staged_writes_.erase(staged);
   }
-  while (!turns_.is_empty() && logged_read_bytes_ < kMaxLoggedReadBytes && has_applied_policy()) {
+  while (!turns_.is_empty() && logged_apply_cost_ < kMaxLoggedApplyCost && has_applied_policy()) {
     StagedWrite staged = turns_.take_next_item();
     if (staged.write.is_large) {
       staged.has_turn = true;
-      logged_read_bytes_ += staged.write.max_read_bytes;
+      logged_apply_cost_ += staged.write.apply_cost;
       staged_writes_.push_back(std::move(staged));
     } else {
       propose_staged_write(std::move(staged));
@@ -109,7 +117,7 @@ void ClientService::propose_staged_writes() {
   for (auto next = staged_writes_.begin(); next != staged_writes_.end() && has_applied_policy() &&
                                            logged_large_write_bytes_ < kMaxLoggedLargeWriteBytes;) {
     const auto staged = next++;
-    if (!staged->has_turn && (staged->write.max_read_bytes > 0 || !is_on_majority(*staged))) continue;
+    if (!staged->has_turn && (staged->write.apply_cost > 0 || !is_on_majority(*staged))) continue;
     propose_staged_write(std::move(*staged));
     staged_writes_.erase(staged);
   }

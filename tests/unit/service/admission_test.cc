@@ -191,6 +191,32 @@ TEST_F(AdmissionTest, LargeTransactionsWithPrefixDeletesTakeTurnsToo) {
   }
 }
 
+TEST_F(AdmissionTest, ManyPutsOfOneTenantDelayAnotherByABoundedNumberOfKeys) {
+  constexpr int kTransactionCount = 200;
+  const auto make_puts = [this](const std::string& prefix, std::size_t put_count) {
+    Request request = make_put("key");
+    for (std::size_t index = 0; index < put_count; ++index) {
+      Operation& put = *request.mutable_transaction()->add_operations();
+      put.set_kind(Operation::PUT);
+      put.set_key(prefix + std::to_string(index));
+    }
+    return request;
+  };
+  const std::uint64_t first_index = call_leader(make_put("key")).index();
+  for (int count = 0; count < kTransactionCount; ++count)
+    cluster.submit_request(leader, make_puts("client.a/", kMaxTransactionOperationCount), kTenant);
+  const std::uint64_t last_flood_number = request_count;
+  cluster.submit_request(leader, make_put("client.b/key"), kOtherTenant);
+  cluster.submit_request(leader, make_puts("client.b/", 10), kOtherTenant);
+  for (int count = 0; count < kTransactionCount + 2; ++count) {
+    const Response response = cluster.wait_for_response();
+    ASSERT_TRUE(response.is_applied());
+    if (response.request_number() > last_flood_number) {
+      EXPECT_LE((response.index() - first_index) * kMaxTransactionOperationCount, 7000);
+    }
+  }
+}
+
 TEST(FairQueueTest, DroppedItemsCostTheirTenantNothing) {
   constexpr int kDropped = -1;
   FairQueue<int> queue;
@@ -316,6 +342,34 @@ TEST_F(AdmissionTest, LeaseExpiresWhileThePolicyKeepsChanging) {
       response = cluster.wait_for_response();
   }
   EXPECT_EQ(cluster.get_node(leader).get_client_service().get_lease_table().get_lease_count(), 0);
+}
+
+TEST_F(AdmissionTest, RenewalsThatReachAnIsolatedLeaderExpireNoOtherLease) {
+  const LeaseTable& leases = cluster.get_node(leader).get_client_service().get_lease_table();
+  for (const std::uint64_t id : {kLeaseId, kLeaseId + 1}) {
+    Request grant = make_transaction(Operation::GRANT_LEASE);
+    grant.mutable_transaction()->mutable_operations(0)->set_lease_id(id);
+    grant.mutable_transaction()->mutable_operations(0)->set_ttl_ms(1000);
+    ASSERT_TRUE(call_leader(grant, kTenant).is_applied());
+  }
+  const consensus::Term term = cluster.get_node(leader).get_replica().get_status().term;
+  cluster.filter_packet = [](const NodeCluster::Packet&) { return false; };
+  for (int count = 0; count < 19; ++count) {
+    Request renewal = make_put("key");
+    renewal.mutable_renew_lease()->set_lease_id(kLeaseId);
+    cluster.submit_request(leader, renewal, kTenant);
+    cluster.run_for(50ms);
+  }
+  // The followers stay apart, so that they elect nobody.
+  cluster.filter_packet = [this](const NodeCluster::Packet& packet) {
+    return packet.sender == leader || packet.recipient == leader;
+  };
+  cluster.run_for(200ms);
+  const consensus::ReplicaStatus status = cluster.get_node(leader).get_replica().get_status();
+  ASSERT_TRUE(status.term == term && status.role == consensus::Role::leader && !status.is_isolated);
+  EXPECT_EQ(leases.get_expiry_count(), 0);
+  cluster.run_for(1500ms);
+  EXPECT_EQ(leases.get_lease_count(), 0);
 }
 
 // The node's thread answers these, and sends no heartbeat meanwhile.
