@@ -9,6 +9,7 @@
 #include <array>
 #include <chrono>
 #include <climits>
+#include <optional>
 #include <system_error>
 #include <vector>
 
@@ -22,8 +23,21 @@ namespace {
 constexpr std::size_t kMaxUnsyncedBytes = std::size_t{64} << 20;
 
 // Also gives `file` the owner of `path`.
+struct Permissions {
+  mode_t mode = 0;
+  std::optional<gid_t> group;  // If set, the umask does not apply.
+
+  [[nodiscard]] mode_t get_initial_mode() const { return group ? 0600 : mode; }
+};
+
 Result<void> write_replacement(const FileDescriptor& file, const std::filesystem::path& path,
-                               const ContentWriter& write_contents) {
+                               const ContentWriter& write_contents, Permissions permissions) {
+  if (permissions.group) {
+    // A user cannot give a file to a group of which it is no member. No other group may get that access.
+    const bool has_group = ::fchown(file.get(), static_cast<uid_t>(-1), *permissions.group) == 0;
+    if (::fchmod(file.get(), has_group ? permissions.mode : permissions.mode & ~mode_t{S_IRWXG}) != 0)
+      return make_system_error("chmod " + path.string());
+  }
   if (struct stat replaced{}; ::geteuid() == 0 && ::stat(path.c_str(), &replaced) == 0 &&
                               replaced.st_uid != 0 &&
                               ::fchown(file.get(), replaced.st_uid, replaced.st_gid) != 0) {
@@ -70,10 +84,11 @@ bool remove_abandoned_link(const std::string& link_path) {
 // if the file system has no O_TMPFILE, or /proc is not mounted.
 Result<bool> replace_with_unnamed_file(const std::filesystem::path& directory,
                                        const std::filesystem::path& path, const ContentWriter& write_contents,
-                                       mode_t mode) {
-  const FileDescriptor file(::open(directory.c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, mode));
+                                       Permissions permissions) {
+  const FileDescriptor file(
+      ::open(directory.c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, permissions.get_initial_mode()));
   if (!file || ::flock(file.get(), LOCK_EX) != 0) return false;
-  SEQLINK_RETURN_IF_ERROR(write_replacement(file, path, write_contents));
+  SEQLINK_RETURN_IF_ERROR(write_replacement(file, path, write_contents, permissions));
   const std::string source = fmt::format("/proc/thread-self/fd/{}", file.get());
   std::string link_path = path.string() + ".seqlink.tmp";
   for (int number = 1;
@@ -88,13 +103,14 @@ Result<bool> replace_with_unnamed_file(const std::filesystem::path& directory,
 }
 
 Result<void> replace_with_named_file(const std::filesystem::path& path, const ContentWriter& write_contents,
-                                     mode_t mode) {
+                                     Permissions permissions) {
   // Concurrent writers must not share a file, or one would rename what another is still writing.
   const std::string temporary_path = fmt::format("{}.{}-{:x}.tmp", path.string(), ::gettid(),
                                                  std::chrono::system_clock::now().time_since_epoch().count());
-  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                                   permissions.get_initial_mode()));
   if (!file) return make_system_error("create " + temporary_path);
-  Result<void> replaced = write_replacement(file, path, write_contents);
+  Result<void> replaced = write_replacement(file, path, write_contents, permissions);
   if (replaced) replaced = publish_file(file, temporary_path, path);
   if (!replaced) ::unlink(temporary_path.c_str());
   return replaced;
@@ -102,6 +118,16 @@ Result<void> replace_with_named_file(const std::filesystem::path& path, const Co
 
 std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+Result<void> replace_file(const std::filesystem::path& path, const ContentWriter& write_contents,
+                          Permissions permissions) {
+  const std::filesystem::path directory = get_parent_directory(path);
+  SEQLINK_RETURN_IF_ERROR(create_directories_durably(directory));
+  const Result<bool> is_replaced = replace_with_unnamed_file(directory, path, write_contents, permissions);
+  SEQLINK_RETURN_IF_ERROR(is_replaced);
+  if (!*is_replaced) SEQLINK_RETURN_IF_ERROR(replace_with_named_file(path, write_contents, permissions));
+  return sync_directory(directory);
 }
 
 }  // namespace
@@ -139,12 +165,24 @@ Result<void> write_file_atomically(const std::filesystem::path& path, std::strin
 
 Result<void> stream_file_atomically(const std::filesystem::path& path, const ContentWriter& write_contents,
                                     mode_t mode) {
-  const std::filesystem::path directory = get_parent_directory(path);
-  SEQLINK_RETURN_IF_ERROR(create_directories_durably(directory));
-  const Result<bool> is_replaced = replace_with_unnamed_file(directory, path, write_contents, mode);
-  SEQLINK_RETURN_IF_ERROR(is_replaced);
-  if (!*is_replaced) SEQLINK_RETURN_IF_ERROR(replace_with_named_file(path, write_contents, mode));
-  return sync_directory(directory);
+  return replace_file(path, write_contents, {mode});
+}
+
+Result<void> rewrite_user_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
+  struct stat link{};
+  if (::lstat(path.c_str(), &link) != 0) return write_file_atomically(path, contents, mode);
+  const Result<std::filesystem::path> target_path = resolve_output_path(path);
+  SEQLINK_RETURN_IF_ERROR(target_path);
+  struct stat target{};
+  if (::stat(target_path->c_str(), &target) != 0) return make_system_error("stat " + target_path->string());
+  // Otherwise a process could have root overwrite any file, through a link in its own directory.
+  if (link.st_uid != target.st_uid && link.st_uid != 0 && link.st_uid != ::geteuid()) {
+    return make_error(ErrorCode::permission_denied,
+                      fmt::format("the link {} belongs to user {}, and its target {} to user {}",
+                                  path.string(), link.st_uid, target_path->string(), target.st_uid));
+  }
+  return replace_file(*target_path, [&](const ByteSink& write_bytes) { return write_bytes(contents); },
+                      {target.st_mode & (S_IRWXU | S_IRWXG | (mode & S_IRWXO)), target.st_gid});
 }
 
 Result<std::filesystem::path> resolve_output_path(const std::filesystem::path& path) {

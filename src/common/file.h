@@ -67,6 +67,12 @@ using ContentWriter = std::function<Result<void>(const ByteSink&)>;
 // Errors: not_found if its directory is missing, invalid_argument for a special file or a dangling link.
 [[nodiscard]] Result<std::filesystem::path> resolve_output_path(const std::filesystem::path& path);
 
+// Like write_file_atomically, for a file that an operator manages. It writes to the target of a symbolic
+// link. An existing file keeps its group and mode, except for the access of other users that `mode` lacks.
+// Errors: those of resolve_output_path, and permission_denied if a user's link names another user's file.
+[[nodiscard]] Result<void> rewrite_user_file(const std::filesystem::path& path, std::string_view contents,
+                                             mode_t mode = 0644);
+
 // Creates `directory` and its parents, and makes the entry of each new one durable.
 [[nodiscard]] Result<void> create_directories_durably(const std::filesystem::path& directory);
 

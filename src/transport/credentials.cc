@@ -79,8 +79,8 @@ Result<CertificateAuthority> create_certificate(std::string_view name, Certifica
 
 Result<void> save_pair(const std::filesystem::path& stem, std::string_view certificate,
                        std::string_view key) {
-  SEQLINK_RETURN_IF_ERROR(write_file_atomically(stem.string() + ".key", key, 0600));
-  return write_file_atomically(stem.string() + ".crt", certificate);
+  SEQLINK_RETURN_IF_ERROR(rewrite_user_file(stem.string() + ".key", key, 0600));
+  return rewrite_user_file(stem.string() + ".crt", certificate);
 }
 
 Result<CertificateAuthority> load_pair(const std::filesystem::path& stem) {
@@ -160,7 +160,7 @@ Result<void> save_credentials(const std::filesystem::path& directory, std::strin
                               const Credentials& credentials) {
   SEQLINK_RETURN_IF_ERROR(validate_file_name(name));
   if (read_file(directory / "ca.crt").value_or("") != credentials.ca_certificate_pem) {
-    SEQLINK_RETURN_IF_ERROR(write_file_atomically(directory / "ca.crt", credentials.ca_certificate_pem));
+    SEQLINK_RETURN_IF_ERROR(rewrite_user_file(directory / "ca.crt", credentials.ca_certificate_pem));
   }
   return save_pair(directory / name, credentials.certificate_pem, credentials.private_key_pem);
 }

@@ -178,6 +178,8 @@ Result<Report> run_list(const ClientContext& context) {
 Result<Report> run_replace_authority(const AuthArguments& arguments) {
   const auto layout = open_cluster_layout(arguments.directory);
   SEQLINK_RETURN_IF_ERROR(layout);
+  const auto lock = lock_cluster_directory(layout->directory);
+  SEQLINK_RETURN_IF_ERROR(lock);
   const auto run_step = arguments.step == "prepare"    ? deploy::prepare_new_authority
                         : arguments.step == "activate" ? deploy::activate_new_authority
                                                        : deploy::remove_old_authority;

@@ -17,7 +17,8 @@ struct CreationOptions {
 // Adds --monitors, --daemons and --metrics-port.
 void add_creation_options(CLI::App& command, CreationOptions& options);
 
-// Creates `directory` if it is missing, waits until no other `init` or `up` uses it, and returns its lock.
+// Creates `directory` if it is missing, waits until no other command starts it or changes its files, and
+// returns its lock.
 [[nodiscard]] Result<FileDescriptor> lock_cluster_directory(const std::filesystem::path& directory);
 
 // Writes the cluster's files. After an error or a stop, `directory` is empty.

@@ -143,6 +143,8 @@ Result<Report> run_issue(const FileArguments& arguments) {
   SEQLINK_RETURN_IF_ERROR(validate_role(arguments.name, arguments.role));
   const auto layout = open_cluster_layout(arguments.directory);
   SEQLINK_RETURN_IF_ERROR(layout);
+  const auto lock = lock_cluster_directory(layout->directory);
+  SEQLINK_RETURN_IF_ERROR(lock);
   auto process = make_process_spec(*layout, arguments);
   SEQLINK_RETURN_IF_ERROR(process);
   if (!arguments.metrics_address.empty()) {
@@ -157,6 +159,8 @@ Result<Report> run_issue(const FileArguments& arguments) {
 Result<Report> run_renew(const FileArguments& arguments) {
   const auto layout = open_cluster_layout(arguments.directory, arguments.names);
   SEQLINK_RETURN_IF_ERROR(layout);
+  const auto lock = lock_cluster_directory(layout->directory);
+  SEQLINK_RETURN_IF_ERROR(lock);
   const auto names = arguments.names.empty() ? layout->list_names("") : arguments.names;
   SEQLINK_RETURN_IF_ERROR(
       deploy::renew_certificates(*layout, names, {.not_after = std::chrono::days(arguments.validity_days)}));
@@ -166,6 +170,8 @@ Result<Report> run_renew(const FileArguments& arguments) {
 Result<Report> run_set_address(const FileArguments& arguments) {
   const auto layout = open_cluster_layout(arguments.directory, {arguments.name});
   SEQLINK_RETURN_IF_ERROR(layout);
+  const auto lock = lock_cluster_directory(layout->directory);
+  SEQLINK_RETURN_IF_ERROR(lock);
   const auto address = parse_host_port(arguments.address);
   SEQLINK_RETURN_IF_ERROR(address);
   SEQLINK_RETURN_IF_ERROR(deploy::set_monitor_address(*layout, arguments.name, *address));

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/client_command.h"
+#include "cli/cluster_command.h"
 #include "cli/cluster_status.h"
 #include "cli/deploy/layout.h"
 #include "common/address.h"
@@ -43,11 +44,23 @@ Report make_member_report(const MonitorMemberList& list) {
           .text = std::move(text)};
 }
 
-Result<void> explain_file_error(Result<void> result) {
-  if (!result)
-    result.error().message =
-        "the member list has changed, but the configuration files have not: " + result.error().message;
-  return result;
+std::map<std::string, Address> list_member_addresses(const MonitorMemberList& list) {
+  std::map<std::string, Address> members;
+  for (const MonitorMember& member : list.members) {
+    if (const Result<Address> parsed = parse_host_port(member.address)) members[member.name] = *parsed;
+  }
+  return members;
+}
+
+Result<void> update_config_files(const deploy::ClusterLayout& layout,
+                                 const std::function<Result<void>()>& edit_files) {
+  const Result<void> result =
+      lock_cluster_directory(layout.directory).and_then([&](const FileDescriptor&) { return edit_files(); });
+  if (result) return {};
+  // The exit status of a usage error would say that the command had no effect.
+  return make_error(
+      ErrorCode::io_error,
+      "the member list has changed, but the configuration files have not: " + result.error().message);
 }
 
 Result<Report> run_add(const ClientContext& context, const MonitorArguments& arguments) {
@@ -57,12 +70,9 @@ Result<Report> run_add(const ClientContext& context, const MonitorArguments& arg
   Result<MonitorMemberList> list = admin.add_member(arguments.name, *address);
   SEQLINK_RETURN_IF_ERROR(list);
   if (const auto layout = find_layout(context)) {
-    std::map<std::string, Address> members;
-    for (const MonitorMember& member : list->members) {
-      if (const Result<Address> parsed = parse_host_port(member.address)) members[member.name] = *parsed;
-    }
-    SEQLINK_RETURN_IF_ERROR(
-        explain_file_error(set_monitor_address(*layout, arguments.name, *address, members)));
+    SEQLINK_RETURN_IF_ERROR(update_config_files(*layout, [&] {
+      return set_monitor_address(*layout, arguments.name, *address, list_member_addresses(*list));
+    }));
   }
   const auto is_voter = [&] {
     const MonitorMember* member = list->find_member(arguments.name);
@@ -98,7 +108,9 @@ Result<Report> run_remove(const ClientContext& context, const MonitorArguments& 
   list = admin.remove_member(arguments.name);
   SEQLINK_RETURN_IF_ERROR(list);
   if (layout) {
-    SEQLINK_RETURN_IF_ERROR(explain_file_error(remove_monitor_address(*layout, arguments.name)));
+    SEQLINK_RETURN_IF_ERROR(update_config_files(*layout, [&] {
+      return remove_monitor_address(*layout, arguments.name, list_member_addresses(*list));
+    }));
   }
   Report report = make_member_report(*list);
   report.text += fmt::format("{} is removed. Stop it, and delete its data directory\n", arguments.name);

@@ -6,5 +6,6 @@ seqlink_add_test(cli_test LABEL integration PROCESSORS 2
 add_dependencies(cli_test seqlink_cli seqlink-load seqlink-monitor)
 seqlink_add_pytest(test_failed_output.py integration)
 seqlink_add_pytest(test_arguments.py integration)
+seqlink_add_pytest(test_cluster_files.py integration)
 seqlink_add_pytest(test_lock_program.py integration)
 seqlink_add_pytest(test_removed_administrator.py integration)

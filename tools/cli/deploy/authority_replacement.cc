@@ -38,10 +38,10 @@ Result<CertificateAuthority> load_next_authority(const ClusterLayout& layout) {
 }
 
 Result<void> write_trusted_certificates(const ClusterLayout& layout, const std::string& pem) {
-  SEQLINK_RETURN_IF_ERROR(write_file_atomically(layout.get_authority_directory() / "ca.crt", pem));
+  SEQLINK_RETURN_IF_ERROR(rewrite_user_file(layout.get_authority_directory() / "ca.crt", pem));
   const std::vector<std::string> names = layout.list_names("");
   return run_in_parallel(names.size(), [&](std::size_t index) {
-    return write_file_atomically(layout.get_credentials_directory(names[index]) / "ca.crt", pem);
+    return rewrite_user_file(layout.get_credentials_directory(names[index]) / "ca.crt", pem);
   });
 }
 

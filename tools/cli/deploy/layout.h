@@ -92,8 +92,10 @@ struct ClusterLayout {
 // Whether a valid configuration file of the layout, other than the monitor's own, has its [[monitors]] table.
 [[nodiscard]] bool is_monitor_configured(const ClusterLayout& layout, std::string_view name);
 
-// Removes the monitor's [[monitors]] table from every configuration file of the layout but its own.
-[[nodiscard]] Result<void> remove_monitor_address(const ClusterLayout& layout, std::string_view name);
+// Removes the monitor's [[monitors]] table from every configuration file of the layout but its own. A file
+// that then lists none of `members`, the remaining monitors, gets their tables.
+[[nodiscard]] Result<void> remove_monitor_address(const ClusterLayout& layout, std::string_view name,
+                                                  const std::map<std::string, Address>& members);
 
 // Free ports on one random address in 127.0.0.0/8, so that clusters on one machine do not collide.
 [[nodiscard]] Result<std::vector<Address>> find_free_loopback_addresses(std::size_t count);

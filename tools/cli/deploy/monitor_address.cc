@@ -133,7 +133,7 @@ Result<void> edit_config_files(
     texts.push_back(std::move(*text));
   }
   return run_in_parallel(names.size(), [&](std::size_t index) {
-    return write_file_atomically(layout.get_config_path(names[index]), texts[index]);
+    return rewrite_user_file(layout.get_config_path(names[index]), texts[index]);
   });
 }
 
@@ -170,9 +170,17 @@ bool is_monitor_configured(const ClusterLayout& layout, std::string_view name) {
   });
 }
 
-Result<void> remove_monitor_address(const ClusterLayout& layout, std::string_view name) {
-  return edit_config_files(layout, [&](std::string& text, const config::TomlTable& root) {
-    return remove_address_from_text(text, root, name);
+Result<void> remove_monitor_address(const ClusterLayout& layout, std::string_view name,
+                                    const std::map<std::string, Address>& members) {
+  const auto is_member = [&](const config::TomlTable& table) {
+    return members.contains(table.get_string("name").value_or(""));
+  };
+  return edit_config_files(layout, [&](std::string& text, const config::TomlTable& root) -> Result<void> {
+    SEQLINK_RETURN_IF_ERROR(remove_address_from_text(text, root, name));
+    if (root.get_string("name") == name || std::ranges::any_of(root.get_table_array("monitors"), is_member))
+      return {};
+    append_missing_tables(text, root, members);
+    return {};
   });
 }
 
