@@ -34,10 +34,18 @@ A sender allocated 24 bursts of 200,000 payloads of 100 to 468 bytes, and sent o
 The cost is one copy of each such payload, for at most 8,192 messages of a channel in one tick. A small payload that several stuck peers shared now exists once for each, as the limit already counted it.
 A reset notice returns the copy, which is not aligned.
 
+## The other queues
+
+`PayloadCompactor` now makes the same copy for every message that waits in the library: deferred ones, undispatched ones after a delivery stall of 3 s, and those that a selective ack has overtaken.
+Calls end in any order, so overtaken ones are copied again whenever half of them have ended. Each copy starts at a multiple of 16 bytes.
+A received payload stays where it is if it must be aligned, or if the application has its own receive buffers.
+
+With one payload of 100 bytes in 40 kept, 200 of them were on 199 pages in the inbox, and on 200 when deferred. Now they are within the tests' bound of 34.
+
 ## What remains
 
-Received messages, deferred ones and those that a selective ack has overtaken are not copied. The application may hold pointers into a dispatched one, so that cannot be replaced.
-For the others the same copy is possible, and was not built. `SlabPoolKnownIssueTest` is the expected failure.
+The application may hold pointers into a dispatched payload, so the library cannot replace that one, and no placement helps (see above). `SlabPoolKnownIssueTest` is the expected failure.
+Charging a page for each small dispatched message was rejected without building it: it would cut the inbox's capacity for small messages to a twelfth, and the application may keep a payload after confirming it anyway.
 
 ## Test
 
@@ -46,3 +54,4 @@ resident, with 183 MiB in the send queues.
 
 Without the copy, `MemoryTest.SmallPayloadsForAStuckPeerKeepAtMostTwiceTheirCostResident` finds 500 payloads on 500 pages, against its bound of 86.
 `SendChannelTest.CompactionKeepsPartlyWrittenAndOvertakenMessagesIntact` checks the contents.
+`SparsePayloadTest` and `SendChannelTest.CompactionGathersTheCallsThatOutliveTheirNeighbors` fail without the copies in the other queues.

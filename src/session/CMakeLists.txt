@@ -9,6 +9,7 @@ seqlink_add_library(session
     handshake.cc
     held_messages.cc
     liveness_tracker.cc
+    payload_compactor.cc
     peer.cc
     peer_events.cc
     peer_fencing.cc

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "session/payload_compactor.h"
+
 namespace seqlink::session {
 namespace {
 
@@ -372,6 +374,16 @@ void CallTracker::end_blocking_calls(ChannelState& channel, Duration unanswered_
   for (const CallId id : context_.session->calls.take_blocking_calls(channel.index, min_bytes)) {
     if (!withdraw_call(*context_.session, id, ErrorCode::unavailable))
       end_call(*context_.session, id, ErrorCode::outcome_unknown);
+  }
+}
+
+void CallTracker::compact_deferred_payloads(SessionState& session, Channel channel) {
+  if (!session.deferrals) return;
+  DeferredQueue& queue = session.deferrals->queues[channel];
+  auto entry = queue.messages.end();
+  while (entry != queue.messages.begin() && std::prev(entry)->ticket > queue.compacted_ticket) --entry;
+  for (PayloadCompactor compactor; entry != queue.messages.end() && compactor.can_add_message(); ++entry) {
+    if (compactor.add_message(entry->message)) queue.compacted_ticket = entry->ticket;
   }
 }
 

@@ -43,6 +43,9 @@ class CallTracker {
   // At each tick: if the peer is stuck, ends the calls whose sources keep other senders out of an inbox.
   void end_blocking_calls(ChannelState& channel, Duration unanswered_time, Duration elapsed, TimePoint now);
 
+  // See PayloadCompactor.
+  static void compact_deferred_payloads(SessionState& session, Channel channel);
+
   // These two complete the reset notice of `session`.
   void return_deferred_messages(SessionState& session, Channel channel, SequenceNumber last_accepted,
                                 std::vector<UnconfirmedMessage>& unconfirmed);

@@ -38,11 +38,12 @@ struct DeferredMessage {
 
 struct DeferredQueue {
   std::list<DeferredMessage> messages;
-  std::size_t call_count = 0;         // Calls that are not withdrawn.
-  std::uint64_t unpaused_ticket = 0;  // The newest message when the peer was last found stalled.
-  std::vector<CallId> overdue_calls;  // Their deadline passed while a withdrawn call was first.
-  std::uint64_t refusal_ticket = 0;   // The newest message when this queue refused a sender, or 0.
-  bool is_senders_turn = false;       // The messages up to that one have been accepted.
+  std::size_t call_count = 0;          // Calls that are not withdrawn.
+  std::uint64_t unpaused_ticket = 0;   // The newest message when the peer was last found stalled.
+  std::vector<CallId> overdue_calls;   // Their deadline passed while a withdrawn call was first.
+  std::uint64_t refusal_ticket = 0;    // The newest message when this queue refused a sender, or 0.
+  std::uint64_t compacted_ticket = 0;  // The newest message that a PayloadCompactor has passed.
+  bool is_senders_turn = false;        // The messages up to that one have been accepted.
 
   [[nodiscard]] bool is_first_withdrawn() const { return !messages.empty() && messages.front().is_withdrawn; }
 };

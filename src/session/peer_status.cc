@@ -117,7 +117,10 @@ void Peer::record_message_ages(TimePoint now) {
     const SequenceNumber oldest_waiting = channel.receiver.get_oldest_waiting();
     channel.send_ages.record_range(channel.sender.get_confirmed().get_next(),
                                    channel.sender.get_last_accepted(), now);
-    if (channel.get_unconfirmed_age(now) >= kMinCompactionAge) channel.sender.compact_payloads();
+    if (channel.get_unconfirmed_age(now) >= kMinCompactionAge) {
+      channel.sender.compact_payloads();
+      CallTracker::compact_deferred_payloads(*context_.session, channel.index);
+    }
     // A backlog that has credit waits for the connection, and not for the peer's application.
     const SequenceNumber confirmed = channel.sender.get_confirmed();
     if (std::exchange(channel.last_tick_confirmed, confirmed) != confirmed &&
@@ -125,6 +128,8 @@ void Peer::record_message_ages(TimePoint now) {
       channel.confirmation_progress_at = now;
     channel.receive_ages.record_range(oldest_waiting, oldest_waiting, now);
     const Duration age = channel.get_delivery_stall(now);
+    if (age >= kMinCompactionAge)
+      channel.receiver.compact_payloads(static_cast<bool>(context_.settings.receive_buffers));
     if (age < kMinStallDuration || now < channel.next_warning_at) continue;
     channel.next_warning_at = now + kWarningInterval;
     SEQLINK_LOG(warning,

@@ -1,6 +1,7 @@
 #include "session/receive_channel.h"
 
 #include "common/allocation.h"
+#include "session/payload_compactor.h"
 #include "session/work_number.h"
 
 namespace seqlink::session {
@@ -353,10 +354,25 @@ void ReceiveChannel::discard_partial_message() {
 void ReceiveChannel::rewind_to_dispatched() {
   cancel_tenant_wait();
   unadmitted_count_ = 0;
+  compacted_ = {};
   discard_partial_message();
   while (!entries_.empty()) account_.remove_used_bytes(entries_.pop_front().cost, /*is_oldest=*/false);
   if (!is_paused_) dispatch_work_number_ = 0;
   return_surplus();
+}
+
+void ReceiveChannel::compact_payloads(bool has_pool) {
+  // A payload of at least the alignment is aligned.
+  const std::size_t alignment_bytes = account_.get_budget().get_alignment_bytes();
+  const std::size_t max_bytes = alignment_bytes > PayloadCompactor::kAlignmentBytes
+                                    ? std::min(PayloadCompactor::kMaxCopiedBytes, alignment_bytes - 1)
+                                    : PayloadCompactor::kMaxCopiedBytes;
+  PayloadCompactor compactor(has_pool ? 0 : max_bytes);
+  const SequenceNumber dispatched = held_.get_dispatched();
+  for (std::size_t index = std::max(compacted_, dispatched).value - dispatched.value;
+       index < entries_.size() && compactor.can_add_message(); ++index) {
+    if (compactor.add_message(entries_[index].message)) compacted_ = {dispatched.value + index + 1};
+  }
 }
 
 void ReceiveChannel::close_channel() {

@@ -108,6 +108,8 @@ class ReceiveChannel {
   void discard_partial_message();
   // The same for every message that has not been dispatched.
   void rewind_to_dispatched();
+  // See PayloadCompactor. `has_pool`: the application expects its payloads in its own buffers.
+  void compact_payloads(bool has_pool);
   // Whether a timed rule is running. Otherwise handle_tick may be called only once in a keepalive interval.
   [[nodiscard]] bool needs_tick() const {
     return needed_bytes_ > 0 || partial_ || held_.is_limit_reached() || account_.is_borrowing() ||
@@ -243,6 +245,7 @@ class ReceiveChannel {
   SequenceNumber acked_;                // The last delivered sequence number that was sent to the peer.
   SequenceNumber short_acked_;          // The same for ShortAcks, which acked_ omits.
   SequenceNumber prompt_ack_end_;       // The peer's last AckRequest.
+  SequenceNumber compacted_;            // The highest one that compact_payloads has passed.
   std::size_t granted_bytes_ = 0;       // Granted and not yet used or returned.
   std::uint32_t needed_bytes_ = 0;      // What the sender waits for, or 0.
   std::uint32_t announced_cost_ = 0;    // Of the sender's next message, or 0 if that is unknown.

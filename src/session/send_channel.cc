@@ -4,10 +4,21 @@
 
 #include <algorithm>
 
-#include "common/allocation.h"
-#include "common/payload_memory.h"
+#include "session/payload_compactor.h"
 
 namespace seqlink::session {
+namespace {
+
+// Continues after `compacted`, and advances it.
+void compact_messages(std::map<SequenceNumber, Message>& messages, SequenceNumber& compacted) {
+  PayloadCompactor compactor;
+  for (auto entry = messages.upper_bound(compacted); entry != messages.end() && compactor.can_add_message();
+       ++entry) {
+    if (compactor.add_message(entry->second)) compacted = entry->first;
+  }
+}
+
+}  // namespace
 
 bool SendChannel::try_accept_message(const Message& message, const flow::PeerCondition& peer) {
   const std::size_t cost = flow::get_message_cost(message);
@@ -46,55 +57,23 @@ ResetNotice::ChannelNotice SendChannel::take_unconfirmed() {
 }
 
 void SendChannel::compact_payloads() {
-  // One message can outlive the others of its range, so a range costs little more than a page.
-  constexpr std::size_t kMinRangeCost = 4096;
-  constexpr std::size_t kMaxRangeCount = 512;
-  compacted_ = std::max(compacted_, last_overtaken_);
-  for (std::size_t range_count = 0; range_count < kMaxRangeCount; ++range_count) {
-    const std::size_t begin_index = compacted_.value - last_overtaken_.value;
-    std::size_t end_index = begin_index;
-    std::size_t cost = 0;
-    while (cost < kMinRangeCost && end_index < messages_.size())
-      cost += flow::get_message_cost(messages_[end_index++]);
-    if (cost < kMinRangeCost || !restore_memory_reserve()) return;
-    try {
-      compact_range(begin_index, end_index);
-    } catch (const std::bad_alloc&) {
-      return;
+  if (overtaken_) {
+    // Calls end in any order, so each of the remaining ones can keep a whole range.
+    const std::size_t call_count = overtaken_->tagged.size();
+    if (2 * call_count <= overtaken_->max_tagged_count) {
+      overtaken_->tagged_compacted = {};
+      overtaken_->max_tagged_count = 0;
     }
-    compacted_.value += end_index - begin_index;
+    overtaken_->max_tagged_count = std::max(overtaken_->max_tagged_count, call_count);
+    compact_messages(overtaken_->tagged, overtaken_->tagged_compacted);
+    compact_messages(overtaken_->plain, overtaken_->plain_compacted);
   }
-}
-
-void SendChannel::compact_range(std::size_t begin_index, std::size_t end_index) {
-  constexpr std::size_t kMaxCopiedBytes = 2048;
-  const auto visit_small_payloads = [&](const auto& visit_payload) {
-    for (std::size_t index = begin_index; index < end_index; ++index) {
-      for (Payload* payload : {&messages_[index].metadata, &messages_[index].payload}) {
-        if (!payload->empty() && payload->size() <= kMaxCopiedBytes) visit_payload(*payload);
-      }
-    }
-  };
-  std::size_t payload_count = 0;
-  std::size_t total_bytes = 0;
-  visit_small_payloads([&](const Payload& payload) {
-    ++payload_count;
-    total_bytes += payload.size();
-  });
-  if (payload_count < 2) return;
-  std::optional<PayloadBuffer> buffer = try_allocate_payload_buffer(total_bytes);
-  if (!buffer) return;  // The messages keep their payloads.
-  wire::MutableBytes rest = buffer->get_bytes();
-  visit_small_payloads([&](const Payload& payload) {
-    payload.copy_to(0, rest.first(payload.size()));
-    rest = rest.subspan(payload.size());
-  });
-  const Payload combined = std::move(*buffer).to_payload();
-  std::size_t offset = 0;
-  visit_small_payloads([&](Payload& payload) {
-    payload = combined.make_slice(offset, payload.size());
-    offset += payload.size();
-  });
+  compacted_ = std::max(compacted_, last_overtaken_);
+  PayloadCompactor compactor;
+  for (std::size_t index = compacted_.value - last_overtaken_.value;
+       index < messages_.size() && compactor.can_add_message(); ++index) {
+    if (compactor.add_message(messages_[index])) compacted_ = {last_overtaken_.value + index + 1};
+  }
 }
 
 Result<void> SendChannel::resume_at(const wire::ChannelPosition& position) {
@@ -137,16 +116,16 @@ Result<void> SendChannel::handle_selective_ack(const wire::SelectiveAck& ack) {
                                      cursor_.written.value);
   }
   if (!overtaken_) overtaken_ = std::make_unique<OvertakenMessages>();
-  auto& [plain, tagged, tagged_bytes] = *overtaken_;
+  std::map<SequenceNumber, Message>& tagged = overtaken_->tagged;
   while (last_overtaken_ < ack.last) {
     const SequenceNumber sequence = last_overtaken_.get_next();
     const bool is_plain = is_plain_tag(messages_[0].call_tag);
     const std::size_t cost = flow::get_message_cost(messages_[0]);
     const bool is_kept = is_plain || sequence < ack.first;
-    if (is_kept) (is_plain ? plain : tagged).emplace(sequence, std::move(messages_[0]));
+    if (is_kept) (is_plain ? overtaken_->plain : tagged).emplace(sequence, std::move(messages_[0]));
     messages_.pop_front();
     last_overtaken_ = sequence;
-    if (is_kept && !is_plain) tagged_bytes += cost;
+    if (is_kept && !is_plain) overtaken_->tagged_bytes += cost;
     if (!is_kept) quota_.release_messages(cost, /*is_oldest=*/false);
   }
   erase_messages(tagged, ack.first, ack.last);

@@ -40,8 +40,7 @@ class SendChannel {
   [[nodiscard]] ResetNotice::ChannelNotice take_unconfirmed();
   // Returns false if the process has no memory for a longer queue.
   [[nodiscard]] bool try_reserve_slot() { return messages_.try_reserve_slot(); }
-  // Copies the small payloads and metadata of consecutive queued messages into common buffers, once for each
-  // message. Otherwise each could keep a page resident whose other blocks are free. Does bounded work.
+  // See PayloadCompactor.
   void compact_payloads();
 
   // The active connection. A function that fails changes nothing.
@@ -128,6 +127,10 @@ class SendChannel {
     std::map<SequenceNumber, Message> plain;
     std::map<SequenceNumber, Message> tagged;
     std::size_t tagged_bytes = 0;
+    // The highest ones that compact_payloads has passed, and the most calls since it began with the first.
+    SequenceNumber plain_compacted;
+    SequenceNumber tagged_compacted;
+    std::size_t max_tagged_count = 0;
   };
 
   // However small these calls are, the requests that wait for them can use up a session's limit.
@@ -143,8 +146,6 @@ class SendChannel {
   }
   [[nodiscard]] Channel get_channel() const { return get_account().get_channel(); }
   void erase_messages(std::map<SequenceNumber, Message>& messages, SequenceNumber first, SequenceNumber last);
-  // Throws std::bad_alloc, without effect.
-  void compact_range(std::size_t begin_index, std::size_t end_index);
   void trim_confirmed_messages(SequenceNumber delivered);
 
   RingQueue<Message> messages_;  // Sequence numbers from last_overtaken_ + 1.

@@ -8,6 +8,8 @@
 #include <set>
 #include <thread>
 
+#include <future>
+
 #include "build_paths.h"
 #include "integration/messenger/fixture.h"
 
@@ -65,6 +67,85 @@ TEST_F(MemoryTest, SmallPayloadsForAStuckPeerKeepAtMostTwiceTheirCostResident) {
     pages.insert(reinterpret_cast<std::uintptr_t>(payload.data()) / kPageBytes);
   }
   EXPECT_LE(pages.size() * kPageBytes, 2 * kMessageCount * (kPayloadBytes + kMessageOverheadBytes));
+}
+
+// One payload in 40 stays, and the others are freed after the last allocation.
+class SparsePayloadTest : public MessengerTest {
+ protected:
+  static constexpr std::size_t kMessageCount = 200;
+  static constexpr std::size_t kPayloadBytes = 100;
+  static constexpr std::size_t kFreedCount = 39;
+
+  static void expect_compact_payloads(const std::vector<Message>& messages) {
+    constexpr std::size_t kPageBytes = 4096;
+    ASSERT_EQ(messages.size(), kMessageCount);
+    std::set<std::uintptr_t> pages;
+    for (std::size_t index = 0; index < kMessageCount; ++index) {
+      EXPECT_EQ(messages[index].payload.get_text(), make_message(index, kPayloadBytes).payload.get_text());
+      pages.insert(reinterpret_cast<std::uintptr_t>(messages[index].payload.data()) / kPageBytes);
+    }
+    EXPECT_LE(pages.size() * kPageBytes, 2 * kMessageCount * (kPayloadBytes + kMessageOverheadBytes));
+  }
+};
+
+TEST_F(SparsePayloadTest, UndispatchedPayloadsKeepAtMostTwiceTheirCostResident) {
+  std::mutex mutex;
+  std::array<std::vector<Message>, 2> messages;  // By channel.
+  const TestNode sender(make_config(0));
+  const TestNode receiver(make_config(1), {.on_message = [&](Delivery& delivery) {
+                            const std::lock_guard lock(mutex);
+                            messages[delivery.message.channel].push_back(delivery.message);
+                          }});
+  receiver.open_session("daemon.0").pause_delivery(0);
+  const Session session = sender.connect_to(receiver);
+  for (std::size_t index = 0; index < kMessageCount; ++index) {
+    send_messages(session, index, 1, kPayloadBytes);
+    send_messages(session, index * kFreedCount, kFreedCount, kPayloadBytes, 1);
+    ASSERT_TRUE(receiver.wait_for_deliveries((index + 1) * kFreedCount));
+  }
+  // A tick must follow the last arrival.
+  const auto get_stall = [&] {
+    const MessengerMetrics metrics = receiver->get_metrics();
+    return metrics.stalled_channels.empty() ? 0s : metrics.stalled_channels[0].duration;
+  };
+  ASSERT_TRUE(wait_until([&, earlier_stall = get_stall()] { return get_stall() > earlier_stall; }));
+  receiver.open_session("daemon.0").resume_delivery(0);
+  ASSERT_TRUE(session.flush(kTestTimeout));
+  const std::lock_guard lock(mutex);
+  expect_compact_payloads(messages[0]);
+}
+
+TEST_F(SparsePayloadTest, DeferredPayloadsKeepAtMostTwiceTheirCostResident) {
+  std::promise<DeferredConfirmation> promise;
+  const TestNode sender(make_config(0));
+  const TestNode node(make_limited_config(1, 2 * kMiB), {.on_message = [&](Delivery& delivery) {
+                        promise.set_value(delivery.defer_confirmation());
+                      }});
+  std::future<DeferredConfirmation> future = promise.get_future();
+  send_messages(sender.connect_to(node), 0, 1);
+  const DeferredConfirmation request = future.get();
+  const Session target = node->open_session("absent").value();
+  // The window does not hold all of these.
+  constexpr std::size_t kLargeCount = 4;
+  for (std::size_t count = 0; count < kLargeCount; ++count)
+    ASSERT_TRUE(request.send_or_defer(target, make_message(0, node->get_max_message_bytes(), 1)));
+  std::vector<Message> freed_messages;
+  for (std::size_t index = 0; index < kMessageCount; ++index) {
+    ASSERT_TRUE(request.send_or_defer(target, make_message(index, kPayloadBytes, 1)));
+    for (std::size_t count = 0; count < kFreedCount; ++count)
+      freed_messages.push_back(make_message(index, kPayloadBytes));
+  }
+  request.confirm();
+  const Duration min_age = std::max<Duration>(3s, node->get_metrics().max_unconfirmed_age + 1ms);
+  ASSERT_TRUE(wait_until([&] { return node->get_metrics().max_unconfirmed_age >= min_age; }));
+  ASSERT_GT(node->get_metrics().deferred_bytes, 0U);
+  target.close();
+
+  const std::vector<UnconfirmedMessage> returned = node.wait_for_reset().channels[1].unconfirmed;
+  std::vector<Message> messages;
+  for (std::size_t index = kLargeCount; index < returned.size(); ++index)
+    messages.push_back(returned[index].message);
+  expect_compact_payloads(messages);
 }
 
 TEST_F(MemoryTest, StuckPeersLeaveSendQueueSpaceForAHealthyOne) {

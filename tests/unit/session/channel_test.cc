@@ -167,6 +167,59 @@ TEST_F(SendChannelTest, CompactionKeepsPartlyWrittenAndOvertakenMessagesIntact) 
   }
 }
 
+// The calls stay after a first compaction, and then all but one in 12 end.
+TEST_F(SendChannelTest, CompactionGathersTheCallsThatOutliveTheirNeighbors) {
+  constexpr std::uint64_t kKeptInterval = 12;
+  constexpr std::uint64_t kKeptCount = 12;  // One range.
+  constexpr std::size_t kPaddedBytes = 112;
+  for (std::uint64_t index = 0; index <= kKeptCount * kKeptInterval; ++index) {
+    queue_message(std::string(100, static_cast<char>(index)));
+    ASSERT_EQ(transfer_fragments(), 1U);
+    receiver.release_message(receiver.take_message(message));
+    ASSERT_TRUE(sender.handle_ack({0, {}, flow::get_message_cost(100)}));
+    std::ignore = receiver.take_position();
+  }
+  const SequenceNumber last = sender.get_last_accepted();
+  ASSERT_TRUE(sender.handle_selective_ack({0, last, last}));
+  sender.compact_payloads();
+  for (std::uint64_t first = 1; first < last.value; first += kKeptInterval)
+    ASSERT_TRUE(sender.handle_selective_ack({0, {first + 1}, {first + kKeptInterval - 1}}));
+  sender.compact_payloads();
+
+  const std::vector<UnconfirmedMessage> returned = sender.take_unconfirmed().unconfirmed;
+  ASSERT_EQ(returned.size(), kKeptCount);
+  for (std::size_t index = 0; index < kKeptCount; ++index) {
+    const Payload& payload = returned[index].message.payload;
+    EXPECT_EQ(payload.get_text(), std::string(100, static_cast<char>(index * kKeptInterval)));
+    EXPECT_EQ(payload.data(), returned[0].message.payload.data() + index * kPaddedBytes) << index;
+  }
+}
+
+TEST(ReceiveCompactionTest, KeepsAlignedAndPooledPayloadsInPlace) {
+  constexpr std::size_t kSectorBytes = 512;
+  flow::MemoryBudget budget{1024 * flow::kMiB, flow::kMiB, {}, flow::BudgetKind::inbox, kSectorBytes};
+  const auto memory = std::make_shared<PayloadBuffer>(32 * kSectorBytes, kSectorBytes);
+  const BufferPool pool = BufferPool::create({{memory->get_bytes(), kSectorBytes}}, [memory] {}).value();
+  const std::array<std::byte, kSectorBytes> bytes{};
+  for (const bool has_pool : {false, true}) {
+    ReceiveChannel receiver{budget, 0};
+    std::ignore = receiver.take_position();
+    for (std::uint64_t sequence = 1; sequence <= 30; ++sequence) {
+      const std::uint32_t size = sequence % 2 == 0 ? kSectorBytes : 100;
+      ASSERT_TRUE(receiver.handle_data(
+          {.sequence = {sequence}, .payload_size = size, .fragment = std::span(bytes).first(size)},
+          TimePoint::max(), has_pool ? pool : BufferPool()));
+    }
+    receiver.compact_payloads(has_pool);
+    for (Message message; receiver.can_dispatch();) {
+      receiver.release_message(receiver.take_message(message));
+      const bool is_aligned = has_pool || message.payload.size() == kSectorBytes;
+      EXPECT_EQ(reinterpret_cast<std::uintptr_t>(message.payload.data()) % (is_aligned ? kSectorBytes : 8),
+                0U);
+    }
+  }
+}
+
 TEST_F(AlignedChannelTest, MessageContinuesOnEachNewConnectionAndArrivesAligned) {
   const std::string payload(5000, 'p');
   const std::string metadata(2000, 'm');
