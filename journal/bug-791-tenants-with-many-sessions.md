@@ -10,6 +10,6 @@ Found by a tester, a model, within an hour after [the receiver's report](queue-r
 
 The first version also missed a case of the isolation matrix, `pause --size 4K --clients 1000 --saturating --retry new-session`: healthy clients waited for 1.7 to 2.1 s instead of 0.3 s.
 Their tenant's other requests waited for a paused replica, so no release gave a turn. Ignoring overtaken requests alone did not help. With turns at each tick of a stalled queue, the wait is 0.4 s.
-Only that benchmark shows this.
+`StuckTurnsTest` shows it in the simulator. It fails without the turns of a stalled queue (a gap of 1.2 s), without the bound by unpassed requests (a sixth of the capacity), and without both (2.1 s).
 
 **Tests.** `AdmissionTest.TenantsWithManySessionsWaitBrieflyAndRefuseNoQuietTenant`.

@@ -78,7 +78,7 @@ Five testers, all models, had about 30 minutes each on real processes. None saw 
 | The fixes of those finds | 804, 805 | 804 | The erasure of secrets under valgrind and without AVX-512 |
 
 787, 797, 798, 801 and 805 are open. 794 and 799 were fixed by undoing the limit on congested paths, so 773 is open again.
-That undo, the bound of 804 and the turns beside a stuck replica (ebc862c7) had only their scripts. The last has no test: the isolation matrix's `pause 4K 1000 saturating` shows it.
+That undo, the bound of 804 and the turns beside a stuck replica (ebc862c7) had only their scripts. The last got its test later: `StuckTurnsTest`.
 
 On fd60d5fb, 138 of 141 earlier scripts passed. 657 and the second script of 718 fail as before, and 687 needs more CPUs than the runner gives. The upgrade of a running 0.5.0 cluster passed.
 
