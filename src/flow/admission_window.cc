@@ -20,6 +20,11 @@ constexpr int kWaiterTargetCount = 2;
 // The delay of a loop that shares its core varies a hundredfold, so one short sample must not add much.
 constexpr double kMaxGrowthFactor = 1.25;
 constexpr double kStallGrowthFactor = 4;
+// A stall adds this part of what the peer would have handled, so its backlog drains in that part of its time.
+constexpr double kStallRateFraction = 0.5;
+// The rate may be that of other work than the batch for which the peer waits.
+constexpr double kMinStallGrowthFactor = 1.125;
+constexpr Duration kBatchLimitLifetime = 60s;
 // Without a refusal, or without progress.
 constexpr Duration kLimitTimeout = 1s;
 // A loop that is far behind serves a session only every few seconds, which must not look like a stall.
@@ -94,7 +99,8 @@ void AdmissionWindow::update_window(const Position& position, TimePoint now) {
     if (has_sample()) update_sample(now);
   } else if ((!is_open() || has_waiter_) && get_backlog_count() > 0) {
     // An application that has released nothing yet may first need all of the messages.
-    const Duration timeout = has_moved_ ? kLimitTimeout + kDelaysPerStall * last_delay_ : target_delay_;
+    Duration timeout = has_moved_ ? kLimitTimeout + kDelaysPerStall * last_delay_ : target_delay_;
+    if (!is_limited() && has_waiter_) timeout = std::min(timeout, kMaxRefusalDuration);
     if (now - progress_at_ >= timeout) handle_stall(now);
   }
   if (is_limited()) update_limited_state(now);
@@ -138,9 +144,10 @@ void AdmissionWindow::update_sample(TimePoint now) {
   const Duration delay = std::max(now - sample_.started_at, Duration(1));
   reported_delay_ =
       std::max(std::min(get_idle_gap(kSharedRoundTimeFactor), kMaxPathDelay), get_service_time());
-  const bool is_late = delay > (is_limited() ? get_base_delay() : get_max_base_delay()) + target_delay_;
+  const bool is_late = delay > (is_limited() ? get_base_delay() : get_max_base_delay()) + target_delay_ ||
+                       (has_dispatch_queue() && delay > target_delay_);
   const bool is_complete = completed_count_ >= sample_.end_count;
-  update_waiter_limit(delay, is_complete);
+  update_waiter_limit(delay, is_complete, now);
   if (is_late && !is_limited()) {
     // The margin is for the noise of small counts. Summed over many sessions it is seconds of work, so it
     // shrinks as the evidence grows.
@@ -149,7 +156,8 @@ void AdmissionWindow::update_sample(TimePoint now) {
     limit_ = is_open() ? cap : std::min(limit_, cap);
     if (std::exchange(state_, State::capped) == State::open) last_admitted_count_ = position_.accepted_count;
   }
-  if (is_late || is_complete) last_delay_ = std::min(delay, kLimitTimeout);
+  if ((is_late || is_complete) && (is_limited() || !sample_.has_stalled_waiter))
+    last_delay_ = std::min(delay, kLimitTimeout);
   if (!is_complete) return;
   sample_.end_count = 0;
   if (delay <= target_delay_) learned_delay_ -= learned_delay_ / 8;
@@ -169,6 +177,10 @@ Duration AdmissionWindow::get_idle_gap(int round_time_factor) const {
 
 Duration AdmissionWindow::get_service_time() const {
   return queue_state_ ? std::min(queue_state_->service_time, kMaxLearnedDelay) : Duration::zero();
+}
+
+bool AdmissionWindow::has_dispatch_queue() const {
+  return queue_state_ && queue_state_->dispatch_wait > target_delay_;
 }
 
 // A delay that stays although the backlog has shrunk is no queue. The estimate falls while a queue exists, so
@@ -201,13 +213,17 @@ Duration AdmissionWindow::get_waiter_delay() const {
   return base_delay + std::max(kWaiterTargetCount * target_delay_, base_delay / 2);
 }
 
-void AdmissionWindow::update_waiter_limit(Duration delay, bool is_complete) {
+void AdmissionWindow::update_waiter_limit(Duration delay, bool is_complete, TimePoint now) {
+  if (sample_.has_stalled_waiter) return;
   if (is_complete && last_waiter_count_ > sample_.initial_completed_count) update_waiter_base(delay);
   const Duration allowed_delay = get_waiter_delay();
-  const double timely_count = static_cast<double>(completed_count_ - sample_.initial_completed_count) *
-                              to_seconds(allowed_delay) / to_seconds(delay);
+  const double rate =
+      static_cast<double>(completed_count_ - sample_.initial_completed_count) / to_seconds(delay);
+  const double timely_count = rate * to_seconds(allowed_delay);
+  if (delay > target_delay_ && sample_.max_gap <= delay * 2 / 3) waiter_rate_ = rate;
   if (delay > allowed_delay) {
-    waiter_limit_ = std::max(kMinLimit, timely_count);
+    waiter_limit_ =
+        std::max({kMinLimit, timely_count, now < waiter_stall_.kept_until ? waiter_stall_.limit : 0});
   } else if (is_complete) {
     // A small sample shows only a lower bound of the rate, and other sessions may take their part of it.
     const double max_count = kStallGrowthFactor * static_cast<double>(sample_.max_outstanding_count);
@@ -286,16 +302,30 @@ void AdmissionWindow::update_limited_state(TimePoint now) {
 }
 
 void AdmissionWindow::handle_stall(TimePoint now) {
+  if (has_waiter_) raise_waiter_limit(now);
   progress_at_ = now;
   if (!has_refusal_) state_ = State::open;
   last_delay_ = {};
   record_inbox_stall();
-  if (has_waiter_) {
-    waiter_limit_ =
-        kStallGrowthFactor * static_cast<double>(count_outstanding_messages(position_.accepted_count));
-  }
   limit_ = kStallGrowthFactor *
            std::max(limit_, static_cast<double>(count_outstanding_messages(position_.accepted_count)));
+}
+
+void AdmissionWindow::raise_waiter_limit(TimePoint now) {
+  const auto count = static_cast<double>(count_outstanding_messages(position_.accepted_count));
+  const double added_count = kStallRateFraction * waiter_rate_ * to_seconds(now - progress_at_);
+  waiter_limit_ = waiter_rate_ > 0 ? std::max(kMinStallGrowthFactor * count, count + added_count) + kMinLimit
+                                   : kStallGrowthFactor * count;
+  const auto moved_count = static_cast<double>(completed_count_ - waiter_stall_.completed_count);
+  const bool is_batch = moved_count <= kStallGrowthFactor * waiter_stall_.limit ||
+                        now < waiter_stall_.kept_until + kBatchLimitLifetime;
+  if (moved_count > 0 && count < waiter_stall_.limit && is_batch) {
+    waiter_limit_ = std::max(waiter_limit_, waiter_stall_.limit);
+    waiter_stall_.kept_until = now + kBatchLimitLifetime;
+  }
+  waiter_stall_.limit = waiter_limit_;
+  waiter_stall_.completed_count = completed_count_;
+  sample_.has_stalled_waiter = true;
 }
 
 Duration AdmissionWindow::get_tolerated_delay() const {
@@ -303,7 +333,7 @@ Duration AdmissionWindow::get_tolerated_delay() const {
 }
 
 Duration AdmissionWindow::get_max_base_delay() const {
-  return std::max(get_base_delay(), kServiceTimeFactor * get_service_time());
+  return std::max(get_base_delay(), (has_dispatch_queue() ? 1 : kServiceTimeFactor) * get_service_time());
 }
 
 double AdmissionWindow::get_limit() const {

@@ -17,7 +17,10 @@
 //
 // A sender that waits loses nothing by a refusal, and can offer any load. So it gets no tolerance: it may
 // queue only what the last sample has shown to be timely. That leaves the rest of the window to the other
-// senders. While those are refused too, both kinds take turns.
+// senders. While those are refused too, both kinds take turns. A peer that has stopped looks like one that
+// needs a whole batch before it confirms any. So a stall raises the waiters' limit too, but by less than the
+// peer could have handled meanwhile, once its rate is known. A peer that stalls again as soon as the limit is
+// cut needs such batches, and keeps the higher limit.
 //
 // Invariant: a limit that does not shorten the delay does not last. TCP reports the path's part of the base
 // delay, and the peer its service time. A gap in the progress counts too, unless a shared queue explains it.
@@ -105,11 +108,19 @@ class AdmissionWindow {
     std::uint64_t initial_completed_count = 0;
     Duration max_gap{};  // Without progress.
     bool has_memory_refusal = false;
+    bool has_stalled_waiter = false;  // The waiters' limit may have caused the delay.
   };
 
   struct LateSample {
     double count = 0;
     Duration delay{};
+  };
+
+  // The last time that a stall has raised waiter_limit_.
+  struct WaiterStall {
+    double limit = 0;
+    std::uint64_t completed_count = 0;
+    TimePoint kept_until = TimePoint::min();  // No sample cuts the limit before then.
   };
 
   [[nodiscard]] std::uint64_t count_outstanding_messages(std::uint64_t accepted_count) const {
@@ -129,10 +140,11 @@ class AdmissionWindow {
   // The part of the sample's longest gap that no queue explains.
   [[nodiscard]] Duration get_idle_gap(int round_time_factor) const;
   [[nodiscard]] Duration get_service_time() const;
+  [[nodiscard]] bool has_dispatch_queue() const;
   void update_waiter_base(Duration delay);
   // What a message of a waiting sender may take.
   [[nodiscard]] Duration get_waiter_delay() const;
-  void update_waiter_limit(Duration delay, bool is_complete);
+  void update_waiter_limit(Duration delay, bool is_complete, TimePoint now);
   [[nodiscard]] bool is_held_by_memory() const;
   void start_limiting();
   void update_limit(Duration delay);
@@ -140,6 +152,7 @@ class AdmissionWindow {
   [[nodiscard]] bool update_learned_delay(Duration delay);
   void update_limited_state(TimePoint now);
   void handle_stall(TimePoint now);
+  void raise_waiter_limit(TimePoint now);
   [[nodiscard]] double get_limit() const;
   [[nodiscard]] bool has_room(std::uint64_t accepted_count) const;
   [[nodiscard]] bool has_room_for_waiter(std::uint64_t accepted_count, double limit_factor) const;
@@ -155,6 +168,8 @@ class AdmissionWindow {
   Sample sample_;
   ThroughputMeter throughput_;
   double waiter_limit_ = kInitialWaiterLimit;
+  WaiterStall waiter_stall_;
+  double waiter_rate_ = 0;  // Messages per second, of the last sample that has waited in a moving queue.
   Duration waiter_base_delay_{};          // Unlike the base delay, it has no upper bound.
   std::optional<LateSample> waiter_cut_;  // The first of those that have cut waiter_limit_ without effect.
   std::uint64_t last_waiter_count_ = 0;   // accepted_count after the last message of a waiting sender.

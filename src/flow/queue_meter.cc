@@ -53,6 +53,7 @@ bool QueueMeter::record_release(const Counts& counts, TimePoint started_at, Time
   interval_.max_gap = std::max(interval_.max_gap, busy_gap);
   interval_.max_unpassed_count =
       std::max(interval_.max_unpassed_count, std::min(counts.queued_count, counts.unpassed_count));
+  interval_.min_passed_age = std::min(interval_.min_passed_age, now - counts.passed_arrived_at);
   interval_.total_head_wait += std::max(Duration::zero(), now - head_since);
   ++interval_.head_wait_count;
   const std::uint64_t release_count = counts.released_count - interval_.initial_released_count;
@@ -105,8 +106,11 @@ bool QueueMeter::finish_interval(const Counts& counts, TimePoint now) {
                                   was_overloaded ? releases_per_second_ * 0.9 : 0);
   queue_wait_ = std::max(queue_wait_, get_wait(interval.max_unpassed_count));
   const Duration wait = std::min(previous_wait, get_wait(counts.queued_count));  // One rate is noisy.
-  if (!was_overloaded && (drain_ceiling_ > 0 ||
-                          wait - kServiceTimeFactor * service_time_ <= kToleratedTargetCount * target_delay_))
+  const Duration max_service_time = kServiceTimeFactor * service_time_;
+  const bool has_waited = interval.min_passed_age - max_service_time >= target_delay_ / 2 ||
+                          get_wait(counts.backlog_count) >= target_delay_;
+  if (!was_overloaded &&
+      (drain_ceiling_ > 0 || !has_waited || wait - max_service_time <= kToleratedTargetCount * target_delay_))
     return false;
 
   // The time in which each source with a queued message has one released, and the part of it that is a wait.

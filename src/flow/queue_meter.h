@@ -9,6 +9,8 @@
 //
 // Messages that wait for something else, such as a pause or a stuck replica, must limit no other session. So
 // each wait is the lowest of several estimates, and a message that a later one has overtaken does not count.
+// The release rate is a capacity only while messages wait for each other, so no overload starts while some
+// take no longer than in an empty queue.
 #pragma once
 
 #include <cstdint>
@@ -26,8 +28,9 @@ inline constexpr int kServiceTimeFactor = 3;
 
 // What a receiver tells each sender about a channel's queue.
 struct QueueState {
-  Duration queue_wait{};    // The recent maximum, for a session that has nothing queued.
-  Duration service_time{};  // Of a message that finds the queue empty.
+  Duration queue_wait{};     // The recent maximum, for a session that has nothing queued.
+  Duration service_time{};   // Of a message that finds the queue empty.
+  Duration dispatch_wait{};  // Of this sender's next message, behind its limit on requests in progress.
   bool is_draining = false;
 };
 
@@ -36,9 +39,11 @@ class QueueMeter {
   struct Counts {
     std::uint64_t released_count = 0;  // Since the start.
     std::uint64_t queued_count = 0;
-    // The arrivals since the newest released message that was its session's only one.
+    // The arrivals since the newest sampled message that is released, plus backlog_count.
     std::uint64_t unpassed_count = 0;
+    std::uint64_t backlog_count = 0;  // The messages that wait for their tenant's turn.
     std::uint64_t source_count = 0;  // The tenants, and the sessions without one, that have a queued message.
+    TimePoint passed_arrived_at;     // When that sampled message arrived.
   };
 
   explicit QueueMeter(Duration target_delay = {}) : target_delay_(target_delay) {}
@@ -71,8 +76,9 @@ class QueueMeter {
     TimePoint started_at;
     std::uint64_t initial_released_count = 0;
     std::uint64_t max_unpassed_count = 0;
-    Duration idle_time{};  // With an empty queue.
-    Duration max_gap{};    // Without a release, and without that time.
+    Duration idle_time{};                       // With an empty queue.
+    Duration max_gap{};                         // Without a release, and without that time.
+    Duration min_passed_age = Duration::max();  // Some message has taken at most this long.
     Duration total_head_wait{};
     Duration::rep head_wait_count = 0;
   };

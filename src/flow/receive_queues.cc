@@ -32,7 +32,9 @@ QueueMeter::Counts ReceiveQueues::Counters::load_counts() const {
   return {.released_count = released,
           .queued_count = subtract_saturating(arrived, finished),
           .unpassed_count = subtract_saturating(arrived, passed) + backlog_count,
-          .source_count = source_count};
+          .backlog_count = backlog_count,
+          .source_count = source_count,
+          .passed_arrived_at = passed_arrived_at};
 }
 
 ReceiveQueues::TenantQueues& ReceiveQueues::add_tenant_session(const Tenant& tenant) {
@@ -49,11 +51,12 @@ void ReceiveQueues::remove_tenant_session(TenantQueues& tenant) {
 }
 
 void ReceiveQueues::update_entry(Channel channel, QueueEntry& entry, TenantQueues* tenant,
-                                 std::uint64_t count, TimePoint now) {
+                                 std::uint64_t count, SequenceNumber last_received, TimePoint now) {
   Counters& counters = counters_[channel];
   const std::uint64_t previous_count = std::exchange(entry.count, count);
   if (count < previous_count) [[unlikely]] {
     update_backlog(channel, entry, std::min(entry.backlog_count, count));
+    entry.ticket = 0;
     counters.discarded_count += previous_count - count;
     return remove_messages(channel, entry, tenant, previous_count - count);
   }
@@ -61,8 +64,13 @@ void ReceiveQueues::update_entry(Channel channel, QueueEntry& entry, TenantQueue
       counters.arrived_count.fetch_add(count - previous_count, std::memory_order_relaxed) + 1;
   if (tenant != nullptr)
     tenant->queues[channel].message_count.fetch_add(count - previous_count, std::memory_order_relaxed);
+  if (entry.ticket == 0) {
+    entry.ticket = ticket;
+    entry.sampled_sequence = {last_received.value + 1 - (count - previous_count)};
+    entry.sampled_at = now;
+  }
   if (previous_count > 0) return;
-  entry.ticket = ticket;
+  entry.has_release = false;
   entry.head_since = now;
   if (tenant != nullptr && tenant->queues[channel].session_count.fetch_add(1, std::memory_order_relaxed) > 0)
     return;

@@ -26,9 +26,13 @@ namespace seqlink::flow {
 struct QueueEntry {
   std::uint64_t count = 0;
   std::uint64_t backlog_count = 0;  // See ReceiveQueues::update_backlog.
-  std::uint64_t ticket = 0;  // The arrival number of the oldest message, if it has arrived at an empty entry.
-  TimePoint head_since;      // When that message became the oldest.
-  Duration service_time{};   // Of the last such message, if later arrivals have passed it.
+  // One message at a time is sampled: its arrival number or 0. Its release, or a later one's, ends that.
+  std::uint64_t ticket = 0;
+  SequenceNumber sampled_sequence;
+  bool has_release = false;  // Since the entry was empty.
+  TimePoint sampled_at;
+  TimePoint head_since;     // When the oldest message became the oldest.
+  Duration service_time{};  // Of the last message that found the entry empty, if later arrivals passed it.
 };
 
 class ReceiveQueues {
@@ -46,7 +50,7 @@ class ReceiveQueues {
 
   // The entry has `count` messages, because some have arrived, or have been discarded. `tenant` may be null.
   void update_entry(Channel channel, QueueEntry& entry, TenantQueues* tenant, std::uint64_t count,
-                    TimePoint now);
+                    SequenceNumber last_received, TimePoint now);
   // `count` of the entry's messages wait only for their tenant's turn. Tenants without a backlog overtake
   // them, but they are a queue nonetheless.
   void update_backlog(Channel channel, QueueEntry& entry, std::uint64_t count) {
@@ -55,15 +59,17 @@ class ReceiveQueues {
   }
   // `get_time` returns the current time. Precondition: entry.count > 0.
   template <typename GetTime>
-  void record_release(Channel channel, QueueEntry& entry, TenantQueues* tenant, Timing timing,
-                      GetTime get_time) {
+  void record_release(Channel channel, QueueEntry& entry, TenantQueues* tenant, SequenceNumber last_released,
+                      Timing timing, GetTime get_time) {
     Counters& counters = counters_[channel];
-    const std::uint64_t ticket = std::exchange(entry.ticket, 0);
+    const bool is_first = !std::exchange(entry.has_release, true);
+    const std::uint64_t ticket = last_released >= entry.sampled_sequence ? std::exchange(entry.ticket, 0) : 0;
     if (const std::uint64_t passed_ticket = counters.passed_ticket.load(std::memory_order_relaxed);
         ticket > passed_ticket) {
       counters.passed_ticket.store(ticket, std::memory_order_relaxed);
-      entry.service_time = {};
-    } else if (ticket != 0 && timing != Timing::during_backlog) {
+      counters.passed_arrived_at.store(entry.sampled_at, std::memory_order_relaxed);
+      if (is_first) entry.service_time = {};
+    } else if (is_first && ticket != 0 && timing != Timing::during_backlog) {
       entry.service_time =
           counters.is_passed_by_most(ticket) ? get_time() - entry.head_since : Duration::zero();
     }
@@ -107,6 +113,7 @@ class ReceiveQueues {
     std::atomic<std::uint64_t> arrived_count = 0;
     std::atomic<std::uint64_t> released_count = 0;
     std::atomic<std::uint64_t> passed_ticket = 0;  // The highest that is released.
+    std::atomic<TimePoint> passed_arrived_at{};
     std::atomic<std::uint64_t> next_timed_count = 0;
     std::atomic<std::uint64_t> discarded_count = 0;
     std::atomic<std::uint64_t> backlog_count = 0;

@@ -177,6 +177,7 @@ Result<void> AdmissionController::handle_report(const wire::QueueReport& report,
     admission.window->set_queue_state({.queue_wait = std::chrono::microseconds(report.queue_wait_us) +
                                                      reporter_.get_queue_wait(admission.answer_channels, now),
                                        .service_time = std::chrono::microseconds(report.service_time_us),
+                                       .dispatch_wait = std::chrono::microseconds(report.dispatch_wait_us),
                                        .is_draining = report.is_draining != 0});
   }
   const TimePoint expires_at = now + wire::QueueReport::kLimitLifetime;

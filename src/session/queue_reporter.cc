@@ -16,6 +16,13 @@ std::uint32_t to_microseconds(Duration duration) {
                                                             std::numeric_limits<std::uint32_t>::max()));
 }
 
+// The messages in progress are replaced once in each service time, or less often if they queue for a worker.
+Duration get_dispatch_wait(const ReceiveChannel& receiver, Duration service_time) {
+  if (receiver.can_dispatch() || receiver.is_paused() || receiver.get_held_count() == 0) return {};
+  return service_time / static_cast<Duration::rep>(receiver.get_held_count()) *
+         static_cast<Duration::rep>(receiver.get_undispatched_count());
+}
+
 }  // namespace
 
 void QueueReporter::start_session() {
@@ -33,7 +40,7 @@ void QueueReporter::end_session(SessionState& session) {
   held_channels_ = 0;
   for (ChannelState& channel : session.channels) {
     if (channel.queue_entry.count > 0)
-      queues_->update_entry(channel.index, channel.queue_entry, tenant_, 0, {});
+      queues_->update_entry(channel.index, channel.queue_entry, tenant_, 0, {}, {});
   }
   if (tenant_ != nullptr) queues_->remove_tenant_session(*std::exchange(tenant_, nullptr));
 }
@@ -176,6 +183,8 @@ void QueueReporter::write_reports(wire::FrameWriter& writer, TimePoint now) {
         .released = released,
         .queue_wait_us = to_microseconds(state.queue_wait),
         .service_time_us = to_microseconds(state.service_time),
+        .dispatch_wait_us =
+            has_service_time ? to_microseconds(get_dispatch_wait(channel->receiver, state.service_time)) : 0,
         .is_draining = static_cast<std::uint8_t>(state.is_draining),
         .answer_channels = has_progress ? take_answer_channels(report.channel) : std::uint8_t{0},
         .limit = std::exchange(report.has_new_limit, false) ? limit : QueueReport::Limit::unchanged,

@@ -27,7 +27,8 @@ class QueueReporter {
     const std::uint64_t count = channel.receiver.get_held_count() + channel.receiver.get_undispatched_count();
     if (tenant_ != nullptr) update_backlog(channel);
     if (count == channel.queue_entry.count || queues_ == nullptr) return;
-    queues_->update_entry(channel.index, channel.queue_entry, tenant_, count, now);
+    queues_->update_entry(channel.index, channel.queue_entry, tenant_, count, channel.receiver.get_received(),
+                          now);
     if (queues_->is_limiting(channel.index) || limited_channels_ != 0) [[unlikely]]
       renew_limit(channel.index, now);
   }
@@ -43,8 +44,8 @@ class QueueReporter {
     using Timing = flow::ReceiveQueues::Timing;
     Timing timing = released_by == ReleasedBy::worker ? Timing::unless_frequent : Timing::during_backlog;
     if (owes_report_) timing = is_report_complete(channel) ? Timing::always : Timing::unless_frequent;
-    queues_->record_release(channel.index, channel.queue_entry, tenant_, timing,
-                            [this] { return context_.host.get_time(); });
+    queues_->record_release(channel.index, channel.queue_entry, tenant_, channel.receiver.get_last_released(),
+                            timing, [this] { return context_.host.get_time(); });
     if (tenant_ != nullptr) update_backlog(channel);
     if (owes_report_) update_flags(queues_->get_release_time(channel.index));
   }
@@ -90,7 +91,7 @@ class QueueReporter {
 
   // A backlog is what remains after a release.
   void update_backlog(ChannelState& channel) {
-    const bool has_backlog = channel.queue_entry.count > 0 && channel.queue_entry.ticket == 0 &&
+    const bool has_backlog = channel.queue_entry.count > 0 && channel.queue_entry.has_release &&
                              channel.receiver.can_dispatch() &&
                              context_.session->connection.state != ConnectionState::disconnected;
     queues_->update_backlog(channel.index, channel.queue_entry,

@@ -277,14 +277,15 @@ struct QueueReport {
   SequenceNumber released;  // The highest one, also if an earlier message is still held.
   std::uint32_t queue_wait_us = 0;
   std::uint32_t service_time_us = 0;
+  std::uint32_t dispatch_wait_us = 0;
   std::uint8_t is_draining = 0;
   std::uint8_t answer_channels =
       0;  // Bit c: since the last report, a message has been answered on channel c.
   Limit limit = Limit::unchanged;
   std::uint32_t backlog_limit = kNoLimit;
   void visit_fields(auto&& visit) {
-    visit(channel, served, released, queue_wait_us, service_time_us, is_draining, answer_channels, limit,
-          backlog_limit);
+    visit(channel, served, released, queue_wait_us, service_time_us, dispatch_wait_us, is_draining,
+          answer_channels, limit, backlog_limit);
   }
 };
 

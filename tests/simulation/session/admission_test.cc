@@ -499,7 +499,187 @@ TEST(AdmissionKnownIssueTest, ManySendWaitLoopsThatStartTogetherKeepWaitsShort) 
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
 }
 
-// Bug 805. The limit grows during the stall.
+// Bug 805.
+TEST(AdmissionTest, BacklogOfASendWaitLoopDrainsFasterThanItsStallHasLasted) {
+  for (const Duration stall_duration : {5s, 8s, 20s}) {
+    LoadCluster cluster(1, make_options(2));
+    cluster.add_source({.process_index = 1,
+                        .pattern = LoadPattern::worker_message,
+                        .concurrency = SIZE_MAX,
+                        .payload_bytes = 100,
+                        .target_index = 0,
+                        .is_waiting = true});
+    cluster.run_for(3s);
+    cluster.block_workers(stall_duration);
+    EXPECT_LE(measure_p99_ms(cluster, 2 * stall_duration, 3s), kMaxAdmittedP99Ms) << stall_duration / 1s;
+  }
+}
+
+// Bug 811. Each group needs more messages than a waiting sender may queue at first.
+TEST(AdmissionTest, WaitingSenderStallsOnlyOnceForAReceiverThatConfirmsWholeGroups) {
+  for (const std::size_t group_size : {100, 200, 1000}) {
+    for (const Duration commit_time : {1ms, 100ms, 600ms}) {
+      SCOPED_TRACE(fmt::format("group_size {}, commit_time {} ms", group_size, commit_time / 1ms));
+      LoadOptions options = make_options(2);
+      options.worker_kind = WorkerKind::group_commit;
+      options.min_group_size = group_size;
+      options.worker_time = commit_time;
+      LoadCluster cluster(1, options);
+      cluster.add_source({.process_index = 1,
+                          .pattern = LoadPattern::worker_message,
+                          .concurrency = group_size,
+                          .payload_bytes = 100,
+                          .target_index = 0,
+                          .operation_count = 10 * group_size,
+                          .is_waiting = true});
+      cluster.run_for(3s + 10 * (commit_time + 20ms));
+      EXPECT_EQ(cluster.take_results().waits.size(), 10 * group_size);
+    }
+  }
+}
+
+// The worker may be waiting for a whole batch. It has handled 1,000 messages a second.
+TEST(AdmissionTest, StallRaisesTheLimitOfAWaitingSenderMoreSlowlyThanItsEarlierRate) {
+  LoadCluster cluster(1, make_options(2));
+  const LoadSource source{.process_index = 1,
+                          .pattern = LoadPattern::worker_message,
+                          .concurrency = SIZE_MAX,
+                          .payload_bytes = 100,
+                          .target_index = 0,
+                          .is_waiting = true};
+  cluster.add_source(source);
+  cluster.run_for(3s);
+  cluster.block_workers(20s);
+  cluster.run_for(10s);
+  EXPECT_GE(cluster.count_unfinished_operations(), 3000);
+  EXPECT_LE(cluster.count_unfinished_operations(), 6000);
+}
+
+// Daemon 1 starts calls that a parallel worker answers quickly. Returns how many of the other daemons' calls
+// are refused. With Duration::max(), the worker answers none of those.
+std::size_t count_refusals_beside_fast_calls(double fast_rate, Duration fast_time, std::size_t slow_count,
+                                             double slow_rate, Duration slow_time) {
+  LoadOptions options = make_options(2 + slow_count);
+  options.worker_kind = WorkerKind::parallel;
+  LoadCluster cluster(1, options);
+  if (slow_time == Duration::max()) cluster.hang_requests("daemon.2");
+  LoadSource source{.process_index = 1,
+                    .stream_index = 1,
+                    .pattern = LoadPattern::worker_call,
+                    .operations_per_second = fast_rate,
+                    .payload_bytes = 100,
+                    .target_index = 0,
+                    .worker_time = fast_time};
+  cluster.add_source(source);
+  cluster.run_for(1s);
+  source.stream_index = 0;
+  source.operations_per_second = slow_rate;
+  source.worker_time = slow_time;
+  for (source.process_index = 2; source.process_index < options.daemon_count; ++source.process_index)
+    cluster.add_source(source);
+  cluster.run_for(14s);
+  EXPECT_EQ(cluster.take_results(1).refused_count, 0);
+  return cluster.take_results().refused_count;
+}
+
+// Bug 812.
+TEST(AdmissionTest, StoppedSessionIsNotRefusedBesideAWorkerInUse) {
+  for (const auto& [fast_rate, fast_time] : {std::pair(50, 50ms), {200, 50ms}, {50, 200ms}, {10, 500ms}}) {
+    EXPECT_EQ(count_refusals_beside_fast_calls(fast_rate, fast_time, 1, 200, Duration::max()), 0)
+        << "fast_rate " << fast_rate << ", fast_time " << fast_time / 1ms << " ms";
+  }
+}
+
+// Bug 813.
+TEST(AdmissionTest, SlowParallelCallsAreNotRefusedBesideFastOnes) {
+  for (const auto& [fast_rate, fast_time] : {std::pair(50, 20ms), {400, 20ms}, {50, 200ms}}) {
+    for (const auto& [slow_rate, slow_time] : {std::pair(10, 1500ms), {10, 1000ms}, {50, 500ms}}) {
+      EXPECT_EQ(count_refusals_beside_fast_calls(fast_rate, fast_time, 20, slow_rate, slow_time), 0)
+          << "fast_rate " << fast_rate << ", fast_time " << fast_time / 1ms << " ms, slow_time "
+          << slow_time / 1ms << " ms";
+    }
+  }
+}
+
+// Each session has both kinds of call.
+TEST(AdmissionTest, SlowParallelCallsAreNotRefusedAmongFastOnesOfTheirSession) {
+  LoadOptions options = make_options(21);
+  options.worker_kind = WorkerKind::parallel;
+  LoadCluster cluster(1, options);
+  for (const auto& [rate, worker_time] : {std::pair(3.0, 20ms), {10.0, 1500ms}}) {
+    for (std::size_t index = 1; index < options.daemon_count; ++index) {
+      cluster.add_source({.process_index = index,
+                          .pattern = LoadPattern::worker_call,
+                          .operations_per_second = rate,
+                          .payload_bytes = 100,
+                          .target_index = 0,
+                          .worker_time = worker_time});
+    }
+    cluster.run_for(5s);
+  }
+  EXPECT_EQ(cluster.take_results().refused_count, 0);
+}
+
+// Daemon 1 has a parallel worker of its own, and the others offer a serial worker five times its capacity.
+// Returns the results of the first and of the others, whose waits count from second 15.
+std::pair<LoadResults, LoadResults> flood_one_of_two_workers(std::size_t flood_count, Duration fast_time) {
+  LoadOptions options = make_options(2 + flood_count);
+  options.worker_time = 10ms;
+  LoadCluster cluster(1, options);
+  LoadSource source{.process_index = 1,
+                    .pattern = LoadPattern::worker_call,
+                    .operations_per_second = 200,
+                    .payload_bytes = 100,
+                    .target_index = 0,
+                    .worker_time = fast_time};
+  cluster.add_source(source);
+  cluster.run_for(1s);
+  source.stream_index = 1;
+  source.operations_per_second = 500.0 / static_cast<double>(flood_count);
+  source.worker_time.reset();
+  for (source.process_index = 2; source.process_index < options.daemon_count; ++source.process_index)
+    cluster.add_source(source);
+  cluster.run_for(14s);
+  std::ignore = cluster.take_results(1);
+  cluster.run_for(15s);
+  return {cluster.take_results(), cluster.take_results(1)};
+}
+
+// Bug 825.
+TEST(AdmissionTest, FloodOfOneWorkerRefusesNoCallForAnother) {
+  EXPECT_EQ(flood_one_of_two_workers(10, 100ms).first.refused_count, 0);
+  EXPECT_EQ(flood_one_of_two_workers(40, 20ms).first.refused_count, 0);
+}
+
+// The other worker's calls overtake the queue, as in bug 798.
+TEST(AdmissionKnownIssueTest, CallsForAnotherWorkerHideNoOverload) {
+  const std::int64_t p99_ms = flood_one_of_two_workers(10, 100ms).second.get_wait_percentile(99) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+// Bug 816. max_requests_in_progress makes the capacity 64 calls a second, and more only while none completes.
+TEST(AdmissionTest, OverloadOfASlowParallelWorkerIsRefusedAfterItsFirstAnswers) {
+  for (const double rate : {130, 200, 500}) {
+    LoadOptions options = make_options(2);
+    options.worker_kind = WorkerKind::parallel;
+    options.worker_time = 1s;
+    options.worker_time_range_percent = 0;
+    LoadCluster cluster(1, options);
+    cluster.add_source({.process_index = 1,
+                        .pattern = LoadPattern::worker_call,
+                        .operations_per_second = rate,
+                        .payload_bytes = 100,
+                        .target_index = 0});
+    cluster.run_for(40s);
+    const LoadResults results = cluster.take_results();
+    fmt::print("rate {}: {} completed, longest wait {} ms\n", rate, results.waits.size(),
+               results.get_wait_percentile(100) / 1ms);
+    EXPECT_GE(results.waits.size(), 0.9 * 64 * 39) << rate;
+    EXPECT_LE(results.get_wait_percentile(100) / 1ms, 5000) << rate;
+  }
+}
+
+// Bug 805. The limit grows fourfold during the stall, because the peer's rate is unknown.
 TEST(AdmissionKnownIssueTest, SendWaitLoopKeepsWaitsShortAfterALongStall) {
   LoadOptions options = make_options(2);
   options.worker_time = 1ms;

@@ -504,9 +504,11 @@ class LoadProcess final : public SocketOwner {
     if (get_certificate_name(request.link->peer.get_name()) == cluster.hung_tenant_name_)
       return request.link->peer.exempt_request(*request.session, request.channel, request.sequence,
                                                cluster.hung_stall_time_);
-    if (options.worker_kind == WorkerKind::parallel) {
-      const Duration range = options.worker_time * options.worker_time_range_percent / 100;
-      const Duration time = options.worker_time - range / 2 + cluster.scheduler_.draw_duration(range);
+    const std::optional<Duration> source_time = get_source(request.header).worker_time;
+    if (source_time || options.worker_kind == WorkerKind::parallel) {
+      const Duration mean_time = source_time.value_or(options.worker_time);
+      const Duration range = mean_time * options.worker_time_range_percent / 100;
+      const Duration time = mean_time - range / 2 + cluster.scheduler_.draw_duration(range);
       const auto position = parallel_requests_.insert(parallel_requests_.end(), request);
       return cluster.scheduler_.schedule_step(time, [this, position] {
         finish_worker_request(*position);
@@ -521,7 +523,9 @@ class LoadProcess final : public SocketOwner {
   }
 
   void start_worker() {
-    if (busy_worker_count_ >= std::min(queued_request_count_, cluster.options_.worker_count)) return;
+    if (queued_request_count_ < cluster.options_.min_group_size ||
+        busy_worker_count_ >= std::min(queued_request_count_, cluster.options_.worker_count))
+      return;
     ++busy_worker_count_;
     cluster.scheduler_.schedule_step(cluster.options_.worker_time, [this] { run_worker(); });
   }

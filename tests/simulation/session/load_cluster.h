@@ -30,6 +30,7 @@ struct LoadOptions {
   WorkerKind worker_kind = WorkerKind::fifo;
   Duration worker_time = 1ms;          // For a request, or for a group commit.
   std::size_t worker_count = 1;        // Of those that share a queue.
+  std::size_t min_group_size = 1;      // A group commit waits for this many requests.
   int worker_time_range_percent = 50;  // Of a parallel worker's worker_time.
   std::size_t limit_bytes = MessengerConfig().inbox_limit_bytes;
   Duration target_queueing_delay = MessengerConfig().target_queueing_delay;
@@ -53,8 +54,9 @@ struct LoadSource {
   Channel channel = 0;
   std::optional<std::size_t> target_index{};  // Otherwise any other daemon.
   std::size_t operation_count = SIZE_MAX;     // A closed loop ends once this many are accepted.
-  std::size_t reply_bytes = 0;    // Of a worker_call. A deferred reply pauses the request's channel.
-  Duration added_handler_cost{};  // For the request.
+  std::size_t reply_bytes = 0;            // Of a worker_call. A deferred reply pauses the request's channel.
+  Duration added_handler_cost{};          // For the request.
+  std::optional<Duration> worker_time{};  // Of a parallel worker, in place of the options' worker.
   // An open loop queues its refused operations, and drops new ones while target_index is overloaded.
   bool queues_until_overloaded = false;
   bool is_waiting = false;  // It sends plain messages as send_wait does. An open loop then drops nothing.
