@@ -31,8 +31,22 @@ It failed once under AddressSanitizer, and then in 5 of 2,400 runs under load, a
 That thread stores a new peer's incarnation and then updates the link, which also writes the sends that another shard has queued. That is harmless, but the test counts writes.
 It now waits until that thread has ended, and its assertions are the same. It then passed 1,791 of 1,791 runs under load. Nobody else has reviewed that change.
 
-## `MultiHostTest.HostsDeriveTheSameFaultsAndTheirHistoriesMerge` (open)
+## `MultiHostTest.HostsDeriveTheSameFaultsAndTheirHistoriesMerge` (not confirmed)
 
 It failed once under AddressSanitizer, in the fourth run of that suite with the new handshake: two of three monitors reported a leak of 121 bytes at their exit. The test deletes their logs, so the stack is unknown.
-80 repeats under load, with `ASAN_OPTIONS=log_path=...`, all passed. **The cause is not found, the test is unchanged, and it can fail again.**
-An unchecked guess: a P-256 private key in SEC 1 form has 121 bytes, and the decoding of that key has changed.
+80 repeats under load, with `ASAN_OPTIONS=log_path=...`, all passed.
+The first guess was a P-256 private key in SEC 1 form, which has 121 bytes. But that would leak in every run.
+
+A string that grows one character at a time to between 61 and 120 also takes 121 bytes, and a log line is built so. The detached log thread kept its last line while it waited for the next.
+That is the only memory that a thread owns alone at the exit, so a leak checker that misses the thread reports just that. The thread now frees the line before it counts as written.
+**This is not confirmed:** 462 stops of three unchanged monitors under load reported no leak, and neither did 3,600 runs of a small imitation. The test is unchanged.
+
+## `test_withdrawal_precedes_the_backlog_of_requests`
+
+It failed once in CI. `cancel_call` returns before the loop has queued the result, and the test did not wait for that. It now waits for a later message of the same session, which the loop dispatches after the result.
+The result must then precede two events instead of one. The cause comes from reading.
+
+## `WatchTest.ContinuesFromAFollowerIfTheLogOfTheLeaderStartsLater`
+
+It failed once under load. It kills leaders until a chosen monitor leads, and each election adds 1,024 entries that count as 256 bytes each. After four elections, the followers had rightly trimmed the change
+from their log of 1 MiB. The log now has 8 MiB, and the assertions are the same.

@@ -521,12 +521,16 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
   if (!response.leader_name().empty()) last_leader_name_ = response.leader_name();
   if (!direct_requests_.contains(number)) {
     selector_.handle_reply(name, monitors_.at(name).is_probe_outstanding, now);
+    const bool is_from_leader = is_target_leader_ && name == selector_.get_target();
+    // If every request expires in flight, only the late responses show the window that it must shed some.
+    if (!is_leader_request && is_from_leader) window_.record_response(now);
     if (!is_leader_request) return;
-    if (is_target_leader_ && name == selector_.get_target() && now - leader_time_receipt_ < kMaxLeaderTimeAge)
+    if (is_from_leader && now - leader_time_receipt_ < kMaxLeaderTimeAge)
       next_probe_time_ = now + get_probe_interval();
   }
   const auto fail_with = [&](ErrorCode code) {
     if (is_leader_request) entry->second.is_refused = true;
+    if (is_leader_request && entry->second.is_in_window) window_.handle_success(now);
     // This attempt had no effect, but an earlier one may have preceded the removal of a grant.
     if (is_leader_request && entry->second.unrefused_attempt_count > 0)
       --entry->second.unrefused_attempt_count;

@@ -29,14 +29,16 @@ class SendWindow {
 
   void add_request(std::size_t size_bytes);
   void remove_request(std::size_t size_bytes);
+  // For each final answer, also a refusal.
   void handle_success(TimePoint now);
   void handle_overload(TimePoint now);
+  // For the leader's response to a request that has ended.
+  void record_response(TimePoint now);
   void set_has_backlog(bool has_backlog, TimePoint now);
 
  private:
   // False while no leader responds, because requests must wait through a failover.
   [[nodiscard]] bool is_overloaded(TimePoint now) const;
-  void record_response(TimePoint now);
 
   Duration max_queue_delay_;
   double request_limit_ = kMaxRequestCount;

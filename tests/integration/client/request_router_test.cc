@@ -151,6 +151,58 @@ TEST_F(RequestRouterTest, RefusedWatchesLeaveTheWindowOfWritesOpen) {
   wait_until("every write has completed", [&] { return success_count == kWriteCount; });
 }
 
+TEST_F(RequestRouterTest, FinalRefusalsOpenTheWindowAgain) {
+  constexpr std::size_t kWriteCount = 10;
+  create_cluster({.monitor_count = 1});
+  std::vector<Request> writes;
+  const auto mock = start_mock("monitor.0", [&](const Session& session, const Request& request) {
+    if (request.write().key() != "key") {
+      const bool is_overloaded = request.write().key() == "overloaded" && request.attempt() == 1;
+      const Error error{is_overloaded ? ErrorCode::would_block : ErrorCode::fenced, "refused"};
+      return send_response(session, client::make_error_response(request, error));
+    }
+    writes.push_back(request);
+    if (writes.size() < kWriteCount) return;
+    for (const Request& write : writes) send_response(session, client::make_response(write));
+  });
+  std::atomic<std::size_t> success_count = 0;
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, kTimeout);
+  ASSERT_EQ(client->put_value("overloaded", "").error().code, ErrorCode::fenced);
+  for (std::size_t count = 0; count < kWriteCount * kWriteCount; ++count)
+    ASSERT_EQ(client->put_value("fenced", "").error().code, ErrorCode::fenced);
+  for (std::size_t index = 0; index < kWriteCount; ++index)
+    client->put_value_async("key", "",
+                            [&](const Result<WriteResult>& result) { success_count += result ? 1 : 0; });
+  wait_until("every write has completed", [&] { return success_count == kWriteCount; });
+}
+
+// The window has one slot, and the queue is as old as the timeout. So each write is sent just before it
+// expires, unless the client sheds the oldest ones.
+TEST_F(RequestRouterTest, WritesSucceedAgainAfterAllHaveExpiredInFlight) {
+  create_cluster({.monitor_count = 1});
+  std::atomic<bool> is_answering = false;
+  std::unique_ptr<Messenger> mock;
+  mock = start_mock("monitor.0", [&](const Session& session, const Request& request) {
+    if (request.request_number() == 1 && request.attempt() == 1)
+      return send_response(session, client::make_error_response(request, {ErrorCode::would_block, "full"}));
+    if (!is_answering) return;
+    mock->schedule_task(Clock::now() + 150ms, [session, response = client::make_response(request)] {
+      send_response(session, response);
+    });
+  });
+  std::atomic<int> failure_count = 0;
+  std::atomic<bool> has_success = false;
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, 2s);
+  ASSERT_FALSE(client->put_value("key", ""));
+  wait_until("a write succeeds", [&] {
+    client->put_value_async("key", "", [&](const Result<WriteResult>& result) {
+      if (result) has_success = true;
+      if (!result && ++failure_count == 10) is_answering = true;
+    });
+    return has_success.load();
+  });
+}
+
 TEST_F(RequestRouterTest, WatchAboveTheLimitOfOneClientFails) {
   constexpr std::size_t kThreadCount = 32;
   create_cluster({.monitor_count = 1});

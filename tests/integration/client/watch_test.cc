@@ -67,7 +67,8 @@ TEST_F(WatchTest, NestedWatchesGetEveryChangeWhileEachMonitorPauses) {
 }
 
 TEST_F(WatchTest, ContinuesFromAFollowerIfTheLogOfTheLeaderStartsLater) {
-  start_cluster({.monitor_toml = "[monitor]\nretained_log_mib = 1"});
+  // Each election adds entries that count as 256 KiB, and the followers must keep the change through all.
+  start_cluster({.monitor_toml = "[monitor]\nretained_log_mib = 8"});
   wait_until("every log is trimmed", [this] {
     unwrap_result(get_client().put_value("bulk", std::string(1 << 20, 'v')));
     return std::ranges::count(unwrap_result(get_client().get_monitor_statuses()), 0,
