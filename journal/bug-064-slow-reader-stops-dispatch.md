@@ -17,10 +17,26 @@ Now a slow backlog of over 32 MiB also refuses replies to calls while the waterm
 In a grid of 72 simulations, with 4 to 10 readers, 8 to 30 reads each and 4 to 16 MiB/s, a write waited over 1 s after the first 2 s in 49 runs before, and in 7 now.
 All of those 7 have 7 or 10 readers.
 
-**Open: many readers.** Backlogs that drain within 8 s are never slow, and those under 32 MiB are never refused, but enough of them fill the watermark. So do replies that are not those of calls.
-`BacklogKnownIssueTest.ManyReadersThatKeepUpStopNoWrite` is the expected failure. A bound on requests in progress by their expected reply bytes would prevent it after a session's first burst.
+**A late slow reader.** A tester of the fix for several slow readers, a model, showed that it was incomplete: with six readers on 16 Mbit/s that start 0.3 s apart, workers waited in `reply` for 2 to 30 s. There were two causes.
 
-**Open: a late slow reader.** A tester of the fix for several slow readers, a model, showed that it is incomplete. Six readers on 16 Mbit/s each start 0.3 s apart, with 40 reads of 16 MiB pending. Once the first backlogs fill the watermark,
-a later one cannot grow to 32 MiB. So its replies are neither refused nor deferred, and the workers wait in `reply` for that one reader: 2 to 30 s. Some waits began at a backlog of 64 or 80 MiB, and are not diagnosed.
-In the simulator, writes also waited with the whole send limit in use and no worker waiting for the late reader, which is not diagnosed either.
-No fix was attempted. `BacklogKnownIssueTest.LateSlowReaderStopsNoWrite` is the expected failure.
+- Once the first backlogs filled the watermark, a later one could not grow to 32 MiB, so its replies were neither refused nor deferred. It now counts the session's unanswered requests, at the size of the present reply.
+- Each new backlog counts as draining for 750 ms, and used that time to fill the rest of the limit, where the gate closes for everyone. While the other memory fills the watermark, a thread now waits behind one deferred message.
+
+A grid of 36 simulations has 6 or 10 readers at 2 or 8 MiB/s, with 8 to 40 reads of 16 MiB each, which start 0, 0.3 or 2 s apart. A worker replies. The figures are a small write's longest wait.
+
+| Version | Runs above 5 s | Longest |
+| --- | ---: | ---: |
+| Before | 12 | 17.7 s |
+| Unanswered requests count | 9 | 17.7 s |
+| And a thread waits whenever the watermark is full (not kept: beside readers that keep up, writes waited up to 0.6 s longer) | 2 | 7.0 s |
+| And a thread waits if it is full without the draining backlogs | 4 | 7.4 s |
+
+With starts 2 s apart, the longest wait fell from 11.7 to 1.1 s. One run became worse by more than 0.1 s, from 1.8 to 2.6 s. The cost is that the slow readers' excess is rejected sooner: up to 292 of 400 reads within 20 s, against 96.
+`BacklogTest.LateSlowReaderStopsNoWrite` fails without the first change, and `SlowReadersThatStartInTurnStopNoWrite` without the second.
+
+**Open: many readers.** Backlogs that drain within 8 s are never slow, and those under 32 MiB are never refused, but enough of them fill the watermark. So do replies that are not those of calls.
+In the same grid with readers at 53 MiB/s, writes wait for up to 16 s. If handlers reply, they wait for up to 8 s, also beside slow readers, because a handler cannot wait before it defers.
+
+All reads of such a burst are dispatched before the size of any reply is known, and the write is behind them in the worker's queue. In `BacklogKnownIssueTest.ManyReadersThatKeepUpStopNoWrite`, the expected failure,
+the replies are 1.56 times the limit, and the links need 1.1 s for that excess. So the write waits for over 1 s, or replies fail although every reader keeps up, which breaks P4's "admitted work finishes".
+Only a bound on the dispatch avoids both. [That needs the replies' sizes in advance](limits-of-memory.md#reserved-replies).

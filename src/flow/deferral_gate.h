@@ -50,6 +50,7 @@ class DeferralGate : public std::enable_shared_from_this<DeferralGate> {
   // Whether the messages of `channel` must wait for their dispatch.
   [[nodiscard]] bool is_closed(Channel channel) const { return channel < closed_channel_count_; }
   [[nodiscard]] std::size_t get_stuck_bytes() const { return stuck_bytes_; }
+  [[nodiscard]] std::size_t get_draining_bytes() const { return draining_bytes_; }
   [[nodiscard]] bool is_saturated() const { return is_saturated_; }
   // Returns is_closed(channel). If that is true, a wakeup of `handler` follows. A `ticket` of 0 is replaced
   // by the last position in the queue.
@@ -79,7 +80,8 @@ class DeferralGate : public std::enable_shared_from_this<DeferralGate> {
   void publish_closed_channels() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void add_closures(Channel channel, int count_change);
 
-  // These four change only with mutex_ held.
+  // These five change only with mutex_ held.
+  std::atomic<std::size_t> draining_bytes_ = 0;
   std::atomic<std::size_t> stuck_bytes_ = 0;
   std::atomic<std::size_t> total_bytes_ = 0;
   std::atomic<Channel> closed_channel_count_ = 0;
@@ -91,7 +93,6 @@ class DeferralGate : public std::enable_shared_from_this<DeferralGate> {
 
   mutable Mutex mutex_;
   std::array<ChannelBacklogs, kChannelCount> channels_ ABSL_GUARDED_BY(mutex_){};
-  std::size_t draining_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   Channel own_closed_count_ ABSL_GUARDED_BY(mutex_) = 0;   // Without the closures by other gates.
   std::vector<Closure> closures_ ABSL_GUARDED_BY(mutex_);  // Of other gates.
   std::map<std::uint64_t, WakeupHandler*> waiters_ ABSL_GUARDED_BY(mutex_);  // By ticket.

@@ -78,10 +78,13 @@ void MemoryAccount::remove_deferred_bytes(std::size_t bytes) {
   budget_.serve_waiters();
 }
 
+// A new backlog counts as draining. Beside slow ones, it must not fill the rest of the limit until that is
+// known.
 bool MemoryAccount::is_backlog_full(std::size_t bytes) const {
   return (backlog_.bytes > 0 && budget_.is_short() &&
           backlog_.bytes + bytes > budget_.get_max_backlog_bytes()) ||
-         (backlog_.state != Backlog::State::draining && budget_.is_full());
+         (backlog_.state != Backlog::State::draining && budget_.is_full()) ||
+         (backlog_.bytes > 0 && budget_.is_full(budget_.gate_->get_draining_bytes()));
 }
 
 void MemoryAccount::set_backlog(std::size_t bytes, Backlog::State state, bool adds_call_reply) {

@@ -93,8 +93,10 @@ class MemoryBudget {
   }
   // Whether the pool uses room that is kept for higher channels, where no account may keep idle capacity.
   [[nodiscard]] bool is_above_lowest_watermark() const { return pool_bytes_ > watermarks_[0]; }
-  // Whether the deferred and the accepted messages together do.
-  [[nodiscard]] bool is_full() const { return get_used_bytes() > watermarks_[0]; }
+  // Whether the deferred and the accepted messages together do, apart from `excluded_bytes`.
+  [[nodiscard]] bool is_full(std::size_t excluded_bytes = 0) const {
+    return get_used_bytes() > watermarks_[0] + excluded_bytes;
+  }
 
   // Bytes of messages that exist, deferred ones included.
   [[nodiscard]] std::size_t get_used_bytes() const { return usage_.get_bytes(); }

@@ -71,8 +71,13 @@ bool is_backlog_excessive(const SessionState& session, const Message& message, O
   // Under overload, many short backlogs are slow, and none is the cause. A few long ones can fill the
   // watermark.
   const flow::MemoryBudget& budget = *settings.send_budget;
+  // A backlog that starts late has no room to become long, so it counts the replies that are still to come.
+  std::size_t request_count = 0;
+  for (const ChannelState& channel : session.channels)
+    request_count += channel.index < message.channel ? channel.receiver.get_held_count() : 0;
+  const std::size_t expected_bytes = std::max(backlog.bytes, request_count * flow::get_message_cost(message));
   const bool is_long = backlog.bytes > budget.get_max_backlog_bytes() / 3 * 2 ||
-                       (budget.is_full() && backlog.bytes > budget.get_limit_bytes() / 32);
+                       (budget.is_full() && expected_bytes > budget.get_limit_bytes() / 32);
   if (!is_long) return false;
   if (overdraft != Overdraft::none) return true;
   // A thread that waits delays only the requests that its application has yet to answer.

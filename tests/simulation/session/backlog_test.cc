@@ -236,22 +236,10 @@ TEST_F(BacklogTest, KilledClientsThatHoldTheInboxAreEvicted) {
   simulation_->finish_run();
 }
 
-using BacklogKnownIssueTest = BacklogTest;
-
-// Each backlog drains in 3 s, so none is slow, and no reply is refused.
-TEST_F(BacklogKnownIssueTest, ManyReadersThatKeepUpStopNoWrite) {
-  start_limited_readers(kReaderCount, /*bytes_per_second=*/10 * kReadBytes / 3, /*read_count=*/10, 0);
-  const Duration max_wait = measure_writes(10s, 100, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_wait / 1ms, kMaxWait / 1ms) << "a write waits for the readers",
-                          "a write waits for the readers");
-  EXPECT_EQ(simulation_->finish_run().rejected_calls, 0U);
-}
-
-// The first readers' long backlogs fill the watermark. The last reader's backlog then cannot grow to the size
-// at which its replies are refused, so the worker waits for it.
-TEST_F(BacklogKnownIssueTest, LateSlowReaderStopsNoWrite) {
+// The first readers' long backlogs fill the watermark. The last reader's backlog then has no room to become
+// long.
+TEST_F(BacklogTest, LateSlowReaderStopsNoWrite) {
   constexpr std::size_t kLateIndex = 5;
-  constexpr Channel kReplyChannel = 3;
   start_limited_readers(kLateIndex + 1, kReadBytes / 8, /*read_count=*/0, 0);
   for (std::size_t index = 0; index < kLateIndex; ++index) {
     for (int count = 0; count < 15; ++count) send_request(index, 0, 0);
@@ -261,15 +249,31 @@ TEST_F(BacklogKnownIssueTest, LateSlowReaderStopsNoWrite) {
   ASSERT_LE(measure_writes(2s, 100, 0) / 1ms, kMaxWait / 1ms);
   for (int count = 0; count < 15; ++count) send_request(kLateIndex, 0, 0);
   simulation_->run_for(2s);
-  const Duration max_wait = measure_writes(3s, 100, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_wait / 1ms, kMaxWait / 1ms) << "a write waits for the late reader",
-                          "a write waits for the late reader");
-  Process& primary = get_process(kPrimaryIndex);
-  const SessionRecord& late_session = *primary.get_link(get_process(kLateIndex).name).current_session;
-  EXPECT_EQ(get_calls(kPrimaryIndex).get_worker_wait_time(late_session), primary.world.scheduler.get_time());
-  EXPECT_LT(late_session.streams[kReplyChannel].get_deferred_bytes(), kLimitBytes / 32);
+  EXPECT_LE(measure_writes(3s, 100, 0) / 1ms, kMaxWait / 1ms);
   simulation_->run_for(120s);
   simulation_->finish_run();
+}
+
+// Each new backlog counts as draining at first, and must not use that time to fill the rest of the limit.
+TEST_F(BacklogTest, SlowReadersThatStartInTurnStopNoWrite) {
+  start_limited_readers(kReaderCount, kReadBytes / 8, /*read_count=*/0, 0);
+  for (std::size_t index = 0; index < kReaderCount; ++index) {
+    for (int count = 0; count < 15; ++count) send_request(index, 0, 0);
+    EXPECT_LE(measure_writes(2s, 100, 0) / 1ms, kMaxWait / 1ms) << "reader " << index;
+  }
+  simulation_->run_for(120s);
+  simulation_->finish_run();
+}
+
+using BacklogKnownIssueTest = BacklogTest;
+
+// Each backlog drains in 3 s, so none is slow, and no reply is refused.
+TEST_F(BacklogKnownIssueTest, ManyReadersThatKeepUpStopNoWrite) {
+  start_limited_readers(kReaderCount, /*bytes_per_second=*/10 * kReadBytes / 3, /*read_count=*/10, 0);
+  const Duration max_wait = measure_writes(10s, 100, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_wait / 1ms, kMaxWait / 1ms) << "a write waits for the readers",
+                          "a write waits for the readers");
+  EXPECT_EQ(simulation_->finish_run().rejected_calls, 0U);
 }
 
 // The message is within its guaranteed share, on the channel of the deferred replies.
