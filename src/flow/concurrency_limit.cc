@@ -18,10 +18,6 @@ constexpr Duration kMaxStallGrowthInterval = 250ms;
 // A worker with a FIFO queue needs half of the stall's duration for the added requests.
 constexpr int kStallsPerTrial = 8;
 constexpr int kMinReleaseCount = 32;
-// At the start, the limit is this many times the releases of one interval, up to kMaxStartingLimit.
-constexpr std::uint64_t kStartGrowthFactor = 3;
-constexpr Duration kStartInterval = 1s;
-constexpr std::uint64_t kMaxStartingLimit = 128;
 // A worker that slows down during a halving looks parallel too. So a new base expires soon, and lasts longer
 // each time that it is found again. To measure it halves the throughput for one sample.
 constexpr int kMinSamplesPerBase = 2;
@@ -36,7 +32,6 @@ void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
   now = std::max(now, released_at_);  // Threads read the clock before they take the owner's lock.
   const Duration gap = now - std::exchange(released_at_, now);
   end_stall(position, now);
-  if (is_starting_) raise_starting_limit(now);
   const auto ticket_count = static_cast<Duration::rep>(
       position.released_ticket - std::exchange(released_ticket_, position.released_ticket));
   if (position.has_waiter && ticket_count > 0)
@@ -59,14 +54,6 @@ void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
   const bool is_draining = position.request_count > limit_ && position.released_ticket < drained_ticket_;
   if (!is_draining && (position.has_waiter || position.request_count >= kMinLimit))
     sample_ = {.ticket = position.last_ticket + 1, .starts_with_ticket = position.has_waiter};
-}
-
-void ConcurrencyLimit::raise_starting_limit(TimePoint now) {
-  if (now >= start_interval_ends_at_) {
-    start_interval_ends_at_ = now + kStartInterval;
-    start_release_count_ = 0;
-  }
-  limit_ = std::max(limit_, std::min(kMaxStartingLimit, kStartGrowthFactor * ++start_release_count_));
 }
 
 void ConcurrencyLimit::end_stall(const Position& position, TimePoint now) {
@@ -115,7 +102,6 @@ void ConcurrencyLimit::finish_sample() {
   if (delay > target_delay) {
     limit_ = std::max(kMinLimit, std::min<std::uint64_t>(limit_, sample.total_delay / sample.duration) / 2);
     delay_before_halving_ = delay;
-    is_starting_ = false;
   } else if (sample.has_waiter && std::max(base_delay_, sample.max_gap) >= kStallTimeout &&
              delay <= std::max(base_delay_ * 9 / 8, sample.max_gap * 3 / 2)) {
     limit_ *= 2;  // The requests are slow without a queue, and samples are too rare for a smaller factor.

@@ -6,9 +6,6 @@
 // shorten the next sample, the requests ran in parallel and were no queue: that delay becomes the base of the
 // target, and the limit returns. A gap without any release, such as a group commit, counts as base too.
 //
-// Each halving needs a pass through the queue, which takes a slow worker minutes. So the limit starts at its
-// minimum, and until the first halving it rises with the releases of each second.
-//
 // A worker that releases nothing may be blocked, or may need more requests. So a stall admits further ones,
 // but only as many as that worker needs half of the stall's duration for. They raise the limit itself only if
 // the worker then finishes them much faster, which shows that they were no queue.
@@ -23,7 +20,7 @@ namespace seqlink::flow {
 class ConcurrencyLimit {
  public:
   static constexpr std::uint64_t kMinLimit = 8;
-  static constexpr std::uint64_t kInitialLimit = kMinLimit;
+  static constexpr std::uint64_t kInitialLimit = 128;
 
   struct Position {
     std::uint64_t last_ticket = 0;      // Of the newest request.
@@ -59,14 +56,10 @@ class ConcurrencyLimit {
     Duration duration{};
   };
 
-  void raise_starting_limit(TimePoint now);
   void end_stall(const Position& position, TimePoint now);
   void finish_sample();
 
   std::uint64_t limit_ = kInitialLimit;
-  bool is_starting_ = true;
-  TimePoint start_interval_ends_at_;
-  std::uint64_t start_release_count_ = 0;  // In that interval.
   Sample sample_;
   std::uint64_t drained_ticket_ = 0;  // The newest one at the end of the previous sample or stall.
   Duration delay_before_halving_{};   // 0 unless the previous sample has halved the limit.
