@@ -146,7 +146,7 @@ class LocalCluster {
   void remove_monitor(const std::string& name) {
     unwrap_result(admin_.remove_member(name));
     processes_.erase(name);
-    unwrap_result(deploy::remove_monitor_address(layout_, name));
+    unwrap_result(deploy::remove_monitor_address(layout_, name, {}));
     std::this_thread::sleep_for(1s);
   }
 
