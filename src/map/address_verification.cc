@@ -44,8 +44,9 @@ bool FailureDetector::is_verified(const ProbeTimes& times) const {
          (is_recent(times.own_answer_time) && !has_lasting_failure);
 }
 
-std::vector<std::string> FailureDetector::list_unverified_daemons() const {
-  std::vector<std::string> names;
+AddressVerification FailureDetector::verify_addresses() const {
+  AddressVerification verification;
+  std::vector<std::string>& names = verification.unverified_names;
   for (const Observation& observation : observations_) {
     const MapEntry& entry = *observation.entry;
     const StateTimers& timers = observation.timers;
@@ -56,11 +57,14 @@ std::vector<std::string> FailureDetector::list_unverified_daemons() const {
         timers.epoch != entry.state_epoch ||
         clock_ - std::max(timers.start_time, observation.report_start_time) < kVerificationLifetime;
     if (is_new || lacks_reports(observation) || names.size() == kMaxUnverifiedCount) continue;
-    if (!is_verified(timers.probe_times[0]) || (entry.client_address && !is_verified(timers.probe_times[1])))
+    if (!is_verified(timers.probe_times[0]) || (entry.client_address && !is_verified(timers.probe_times[1]))) {
       names.push_back(entry.name);
+    } else if (clock_ - timers.probe_times.at(entry.client_address ? 1 : 0).success_time >= kVerificationLifetime) {
+      verification.locally_verified_names.push_back(entry.name);
+    }
   }
   std::ranges::sort(names);
-  return names;
+  return verification;
 }
 
 }  // namespace seqlink::map

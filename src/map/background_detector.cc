@@ -39,7 +39,7 @@ struct BackgroundDetector::Detectors {
             .crash_queries = failure_detector.take_crash_queries(),
             .is_awaiting_refusal = failure_detector.is_awaiting_refusal(),
             .crash_step_time = failure_detector.get_crash_step_time(),
-            .unverified_names = failure_detector.list_unverified_daemons(),
+            .verification = failure_detector.verify_addresses(),
             .heard_flagged_names = failure_detector.list_heard_flagged_daemons()};
   }
 

@@ -30,7 +30,7 @@ struct DetectorResult {
   proto::CrashQueries crash_queries;
   bool is_awaiting_refusal = false;
   TimePoint crash_step_time = TimePoint::max();
-  std::vector<std::string> unverified_names;
+  AddressVerification verification;
   std::set<std::string> heard_flagged_names;
 };
 

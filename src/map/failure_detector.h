@@ -40,6 +40,12 @@ struct Queries {
   friend bool operator==(const Queries&, const Queries&) = default;
 };
 
+// See DaemonList. No name is in both lists.
+struct AddressVerification {
+  std::vector<std::string> unverified_names;  // Sorted.
+  std::vector<std::string> locally_verified_names;
+};
+
 class FailureDetector {
  public:
   // `map` must outlive the detector.
@@ -69,8 +75,8 @@ class FailureDetector {
   }
   // Those of the evaluations since the last call. The owner passes each to its witnesses, once.
   [[nodiscard]] proto::CrashQueries take_crash_queries() { return std::exchange(crash_queries_, {}); }
-  // See DaemonList::unverified_daemons. Takes time linear in the number of daemons.
-  [[nodiscard]] std::vector<std::string> list_unverified_daemons() const;
+  // Takes time linear in the number of daemons.
+  [[nodiscard]] AddressVerification verify_addresses() const;
   // Those that are flagged for unanswered probes, and that a peer has just heard. Likewise.
   [[nodiscard]] std::set<std::string> list_heard_flagged_daemons() const;
 

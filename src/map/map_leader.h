@@ -52,8 +52,8 @@ class MapLeader {
   // Answers every waiting administrator. Call it when the leadership ends.
   void fail_admin_requests();
 
-  [[nodiscard]] const std::vector<std::string>& get_unverified_names() const {
-    return result_.unverified_names;
+  [[nodiscard]] const AddressVerification& get_verification() const {
+    return result_.verification;
   }
   [[nodiscard]] const Queries& get_queries() const { return result_.queries; }
   [[nodiscard]] proto::CrashQueries take_crash_queries() { return std::exchange(result_.crash_queries, {}); }

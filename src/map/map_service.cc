@@ -480,6 +480,10 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
     if (reply && request.names().empty()) {
       for (std::string& name : list_unheard_daemons()) reply->add_unheard_daemons(std::move(name));
       for (std::string& name : list_unverified_daemons()) reply->add_unverified_daemons(std::move(name));
+      if (state_->leader_) {
+        for (std::string& name : state_->select_up_daemons(state_->leader_->get_verification().locally_verified_names))
+          reply->add_locally_verified_daemons(std::move(name));
+      }
     }
     callback(std::move(reply));
   } else if (request.operation() == proto::AdminRequest::READ_EPOCH) {
@@ -551,7 +555,7 @@ std::vector<std::string> MapService::list_unheard_daemons() const {
 }
 
 std::vector<std::string> MapService::list_unverified_daemons() const {
-  return state_->leader_ ? state_->select_up_daemons(state_->leader_->get_unverified_names())
+  return state_->leader_ ? state_->select_up_daemons(state_->leader_->get_verification().unverified_names)
                          : std::vector<std::string>();
 }
 

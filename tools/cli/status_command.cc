@@ -6,6 +6,7 @@
 
 #include "cli/client_command.h"
 #include "cli/cluster_status.h"
+#include "cli/port_check.h"
 #include "common/result.h"
 
 namespace seqlink::cli {
@@ -15,7 +16,7 @@ Result<Report> run_status(const ClientContext& context, double wait_s, std::int6
                           const std::vector<std::string>& allowed_down_names) {
   const TimePoint deadline = Clock::now() + to_duration(wait_s);
   while (true) {
-    const auto status = collect_cluster_status(context.client, std::min(context.timeout, kStatusTimeout),
+    auto status = collect_cluster_status(context.client, std::min(context.timeout, kStatusTimeout),
                                                context.config.messenger.peer_addresses);
     SEQLINK_RETURN_IF_ERROR(status);
     for (const std::string& name : allowed_down_names) {
@@ -23,6 +24,7 @@ Result<Report> run_status(const ClientContext& context, double wait_s, std::int6
       return make_error(ErrorCode::invalid_argument,
                         fmt::format("--allow-down: {} is not in the member list", name));
     }
+    if (status->daemons) add_daemons_with_blocked_ports(*status->daemons);
     const bool is_ready =
         status->is_healthy(allowed_down_names) &&
         std::ranges::count(status->daemons->daemons, DaemonState::up, &DaemonInfo::state) >= min_up_count;

@@ -8,6 +8,7 @@ import time
 import pytest
 from host_network import (
     Network,
+    add_host_rule,
     assert_no_state_change,
     list_causes,
     list_states,
@@ -81,6 +82,25 @@ def check_only_daemon_whose_port_is_filtered():
     run_program(*enter_host, "nft", "delete table ip firewall")
     poll_until(lambda: run_status().returncode == 0)
     assert list_causes() == ["boot"]
+
+
+def check_port_that_a_firewall_blocks_for_other_hosts():
+    def list_unverified_daemons() -> list[str]:
+        result = subprocess.run([SEQLINK, "status", "--json", "--timeout=100"], capture_output=True, check=False)
+        daemons = json.loads(result.stdout)["daemons"]
+        return list(daemons["unverified"]) if daemons else []
+
+    network = Network(1, load_options=["--peers=0"])
+    for index in range(3):
+        network.start_daemon(index, host=0, listen_address=f"{network.format_ip(0)}:{7200 + index}")
+    run_program(SEQLINK, "status", "--wait=100", "--daemons=3")
+    add_host_rule(0, "input", "iifname eth0 tcp dport 7201 drop")
+    add_host_rule(0, "input", "iifname eth0 tcp dport 7202 reject with tcp reset")
+    poll_until(lambda: list_unverified_daemons() == ["daemon.1", "daemon.2"])
+    # This firewall may admit only clients.
+    add_host_rule(0, "input", "iifname eth0 tcp dport 7200 drop")
+    run_program(SEQLINK, "status", "--wait=100")
+    assert list_causes() == ["boot"] * 3
 
 
 SCENARIOS = {name: function for name, function in globals().items() if name.startswith("check_")}

@@ -69,13 +69,13 @@ TEST_F(FailureDetectorTest, NoDaemonIsUnverifiedUntilAllCheckTheirOwnAddresses) 
   add_daemons(2);
   statuses[0].set_checks_own_addresses(true);
   run_for(2 * kVerificationLifetime);
-  EXPECT_THAT(detector.list_unverified_daemons(), testing::IsEmpty());
+  EXPECT_THAT(detector.verify_addresses().unverified_names, testing::IsEmpty());
   statuses[1].set_checks_own_addresses(true);
   proto::AddressCheck& check = *statuses[1].add_address_checks();
   check.set_name(make_name(1));
   check.set_has_answered(true);
   EXPECT_THAT(run_for(kEvaluationInterval), testing::IsEmpty());
-  EXPECT_THAT(detector.list_unverified_daemons(), testing::ElementsAre(make_name(0)));
+  EXPECT_THAT(detector.verify_addresses().unverified_names, testing::ElementsAre(make_name(0)));
 }
 
 TEST_F(FailureDetectorTest, QueueOfADaemonExplainsOnlyTheSlowPathsOfTheSendersInIt) {
@@ -97,12 +97,12 @@ TEST_F(FailureDetectorTest, FailedCheckOutweighsTheOwnAnswerOnlyIfItLastsAndItsS
   }
   statuses[1].set_map_epoch(0);
   run_for(2 * kVerificationLifetime);
-  EXPECT_THAT(detector.list_unverified_daemons(), testing::IsEmpty());
+  EXPECT_THAT(detector.verify_addresses().unverified_names, testing::IsEmpty());
   statuses[1].set_map_epoch(1);
   run_for(kAddressQueryTime);
-  EXPECT_THAT(detector.list_unverified_daemons(), testing::IsEmpty());
+  EXPECT_THAT(detector.verify_addresses().unverified_names, testing::IsEmpty());
   run_for(kEvaluationInterval);
-  EXPECT_THAT(detector.list_unverified_daemons(), testing::ElementsAre(make_name(0)));
+  EXPECT_THAT(detector.verify_addresses().unverified_names, testing::ElementsAre(make_name(0)));
 }
 
 class NeighborAnswerTest : public FailureDetectorTest {
