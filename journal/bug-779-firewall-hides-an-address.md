@@ -1,13 +1,20 @@
 # Bug 779: a firewalled address looks healthy
 
-**Open.** It is a known issue of release 0.5.0. No daemon reaches another host in the address's network, or the cluster has one host. No code was attempted.
+**Fixed in part.** It is a known issue of release 0.5.0. No daemon reaches another host in the address's network, or the cluster has one host.
 
 **Why the cluster cannot decide it.** A firewall that admits only clients is a [supported deployment](../docs/concepts/failure-detection.md#missing-evidence). One that admits nobody gives the daemons and the monitors the same packets, until a client dials.
 
 | Option | Result |
 | --- | --- |
-| `seqlink status` dials each address that only its own daemon has reached | Rejected on paper. The administrator's host need not be in the client network, and a correct deployment would then be unhealthy permanently |
-| The same, but only if that host reaches another daemon in the network | Not built. It finds one blocked port beside open ones, but not a blocked network, and needs a new field in the daemon list |
+| `seqlink status` dials each address that only its own host has reached | Rejected on paper. The administrator's host need not be in the client network, and a correct deployment would then be unhealthy permanently |
+| The same, but a failure counts only beside an open port in that network | Rejected on paper. A firewall may admit the administrator to some racks only ([bug 37](bug-037-client-network-for-each-rack.md)) |
+| The same, but only beside an open port of that IP address | Built (`tools/cli/port_check.cc`). The daemon list has a new field for those daemons |
 | Clients report their failed dials | Not built. It is a new protocol, and a client with a wrong route could make a healthy daemon unverified |
 
-**Test.** `DetectorKnownIssueTest.ClientAddressesThatNoOtherHostReachesShow` is an expected failure.
+**Tests.** `check_port_that_a_firewall_blocks_for_other_hosts` drops one port and rejects another. With all ports blocked, it requires a healthy status.
+
+**Cost.** In such a deployment, `seqlink status` connects to each daemon that shares its IP address with another. It takes 0.3 s longer if those packets are dropped, and 1.5 s if a port is blocked.
+A firewall that admits the administrator to only some daemons of one address now makes that status fail.
+
+**Open.** All ports of an address are blocked, or the administrator has no route to it. The monitors' metrics do not show a blocked port either.
+`DetectorKnownIssueTest.ClientAddressesThatNoOtherHostReachesShow` is the expected failure.

@@ -155,7 +155,8 @@ struct DaemonList {
   std::vector<MapValue> values;              // Sorted by key.
   std::vector<std::string> removed_daemons;  // Only in a change: an administrator has removed these names.
   std::vector<BlocklistEntry> blocklist;     // Sorted by client_id.
-  // Set only by MonitorClient::list_daemons: those whose address for clients has answered only their own host for 10 s.
+  // Set only by MonitorClient::list_daemons: those whose address for clients has answered only their own host
+  // for 10 s.
   std::vector<std::string> locally_verified_daemons;
 };
 

@@ -57,9 +57,11 @@ AddressVerification FailureDetector::verify_addresses() const {
         timers.epoch != entry.state_epoch ||
         clock_ - std::max(timers.start_time, observation.report_start_time) < kVerificationLifetime;
     if (is_new || lacks_reports(observation) || names.size() == kMaxUnverifiedCount) continue;
-    if (!is_verified(timers.probe_times[0]) || (entry.client_address && !is_verified(timers.probe_times[1]))) {
+    if (!is_verified(timers.probe_times[0]) ||
+        (entry.client_address && !is_verified(timers.probe_times[1]))) {
       names.push_back(entry.name);
-    } else if (clock_ - timers.probe_times.at(entry.client_address ? 1 : 0).success_time >= kVerificationLifetime) {
+    } else if (clock_ - timers.probe_times.at(entry.client_address ? 1 : 0).success_time >=
+               kVerificationLifetime) {
       verification.locally_verified_names.push_back(entry.name);
     }
   }

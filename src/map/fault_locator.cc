@@ -78,6 +78,7 @@ class FaultSearch {
   FaultSearch(const PathGraph& graph, std::vector<ZoneCut> cuts)
       : graph_(graph), cuts_(std::move(cuts)), findings_(graph.daemons.size()) {}
 
+  void find_stable_witnesses();
   void blame_wrong_addresses();
   void blame_yielding_zones();
   void blame_suspects(Level level, std::vector<Duration>& suspect_times, Duration clock);
@@ -102,6 +103,7 @@ class FaultSearch {
   const PathGraph& graph_;
   const std::vector<ZoneCut> cuts_;
   std::vector<Finding> findings_;
+  std::vector<bool> is_stable_witness_;  // Empty unless a daemon is down and runs.
 };
 
 bool FaultSearch::is_across_cut(const DaemonNode& daemon, const Path& path) const {
@@ -274,7 +276,8 @@ void FaultSearch::blame_suspects(Level level, std::vector<Duration>& suspect_tim
     if (findings_[index].is_suspect && std::ranges::any_of(daemon.paths, is_bad))
       suspect_times[index] = clock;
     is_witness[index] = !findings_[index].is_suspect && !daemon.is_discounted &&
-                        clock - suspect_times[index] >= kWitnessHoldTime;
+                        clock - suspect_times[index] >= kWitnessHoldTime &&
+                        (is_stable_witness_.empty() || is_stable_witness_[index]);
     if (is_witness[index]) has_witness[daemon.host] = true;
   }
 
@@ -290,27 +293,32 @@ void FaultSearch::blame_suspects(Level level, std::vector<Duration>& suspect_tim
   record_blames(std::move(blames));
 }
 
-// A mark-down takes paths out of the search, which can make its own witnesses suspects. So a daemon also is a
-// witness if it would be one with those paths.
-std::vector<bool> FaultSearch::find_witnesses_against_down_daemons() const {
-  std::vector<bool> is_witness(graph_.daemons.size());
-  for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index)
-    is_witness[index] = !findings_[index].is_suspect;
+// A mark-down takes paths out of the search. That can make its own witnesses suspects, and the rest of a
+// cut-off group witnesses. This cover includes those paths, so no mark-down changes it.
+void FaultSearch::find_stable_witnesses() {
   const auto is_running_down = [](const DaemonNode& daemon) { return daemon.is_heard && !daemon.is_up(); };
-  if (std::ranges::none_of(graph_.daemons, is_running_down)) return is_witness;
+  if (std::ranges::none_of(graph_.daemons, is_running_down)) return;
+  is_stable_witness_.resize(graph_.daemons.size());
   for (const Level level : {Level::daemon, Level::host}) {
     const std::vector<bool> is_covered =
         find_vertex_cover(list_neighbors(level, [this](DaemonIndex index, const Path& path) {
           const DaemonNode& daemon = graph_.daemons[index];
           const DaemonNode& peer = graph_.daemons[path.peer];
           return path.has_flag(kImpairedFlags) && daemon.is_heard && peer.is_heard &&
-                 daemon.host != peer.host;
+                 daemon.host != peer.host && !is_across_cut(daemon, path);
         }));
     for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
-      if (graph_.daemons[index].is_active() && !findings_[index].blame &&
-          !is_covered[get_vertex(level, index)])
-        is_witness[index] = true;
+      if (graph_.daemons[index].is_active() && !is_covered[get_vertex(level, index)])
+        is_stable_witness_[index] = true;
     }
+  }
+}
+
+std::vector<bool> FaultSearch::find_witnesses_against_down_daemons() const {
+  std::vector<bool> is_witness(graph_.daemons.size());
+  for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
+    is_witness[index] = !findings_[index].is_suspect ||
+                        (!is_stable_witness_.empty() && is_stable_witness_[index] && !findings_[index].blame);
   }
   return is_witness;
 }
@@ -366,6 +374,7 @@ std::vector<ZoneCut> FaultLocator::find_zone_cuts(const PathGraph& graph, Durati
 
 std::vector<Finding> FaultLocator::locate_faults(const PathGraph& graph, Duration clock) {
   FaultSearch search(graph, find_zone_cuts(graph, clock));
+  search.find_stable_witnesses();
   search.blame_wrong_addresses();
   search.blame_yielding_zones();
   for (const Level level : {Level::daemon, Level::host})

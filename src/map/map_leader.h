@@ -52,9 +52,7 @@ class MapLeader {
   // Answers every waiting administrator. Call it when the leadership ends.
   void fail_admin_requests();
 
-  [[nodiscard]] const AddressVerification& get_verification() const {
-    return result_.verification;
-  }
+  [[nodiscard]] const AddressVerification& get_verification() const { return result_.verification; }
   [[nodiscard]] const Queries& get_queries() const { return result_.queries; }
   [[nodiscard]] proto::CrashQueries take_crash_queries() { return std::exchange(result_.crash_queries, {}); }
   [[nodiscard]] UnresponsiveDetector& get_unresponsive_detector() { return unresponsive_detector_; }

@@ -225,7 +225,8 @@ Result<DaemonList> decode_admin_reply(const proto::AdminReply& reply) {
       .unverified_daemons = {reply.unverified_daemons().begin(), reply.unverified_daemons().end()},
       .values = std::move(*values),
       .blocklist = std::move(*blocklist),
-      .locally_verified_daemons = {reply.locally_verified_daemons().begin(), reply.locally_verified_daemons().end()}};
+      .locally_verified_daemons = {reply.locally_verified_daemons().begin(),
+                                   reply.locally_verified_daemons().end()}};
   for (const std::string& encoded : reply.records()) {
     auto entry = decode_record(encoded);
     SEQLINK_RETURN_IF_ERROR(entry);

@@ -481,7 +481,8 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
       for (std::string& name : list_unheard_daemons()) reply->add_unheard_daemons(std::move(name));
       for (std::string& name : list_unverified_daemons()) reply->add_unverified_daemons(std::move(name));
       if (state_->leader_) {
-        for (std::string& name : state_->select_up_daemons(state_->leader_->get_verification().locally_verified_names))
+        for (std::string& name :
+             state_->select_up_daemons(state_->leader_->get_verification().locally_verified_names))
           reply->add_locally_verified_daemons(std::move(name));
       }
     }

@@ -28,9 +28,11 @@ struct Target {
   bool is_reached = false;
 };
 
-// Sorted by IP address. A loopback address passes no firewall, and a single port has none to be compared with.
+// Sorted by IP address. A loopback address passes no firewall, and a single port has none to be compared
+// with.
 std::vector<Target> list_targets(const DaemonList& list) {
-  const std::set<std::string_view> names(list.locally_verified_daemons.begin(), list.locally_verified_daemons.end());
+  const std::set<std::string_view> names(list.locally_verified_daemons.begin(),
+                                         list.locally_verified_daemons.end());
   std::map<std::string, std::vector<Target>> targets_by_ip;
   for (const DaemonInfo& daemon : list.daemons) {
     const Address address = daemon.client_address.value_or(daemon.address);

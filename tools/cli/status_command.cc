@@ -17,7 +17,7 @@ Result<Report> run_status(const ClientContext& context, double wait_s, std::int6
   const TimePoint deadline = Clock::now() + to_duration(wait_s);
   while (true) {
     auto status = collect_cluster_status(context.client, std::min(context.timeout, kStatusTimeout),
-                                               context.config.messenger.peer_addresses);
+                                         context.config.messenger.peer_addresses);
     SEQLINK_RETURN_IF_ERROR(status);
     for (const std::string& name : allowed_down_names) {
       if (!status->members || status->members->find_member(name) != nullptr) continue;

@@ -86,7 +86,9 @@ def check_only_daemon_whose_port_is_filtered():
 
 def check_port_that_a_firewall_blocks_for_other_hosts():
     def list_unverified_daemons() -> list[str]:
-        result = subprocess.run([SEQLINK, "status", "--json", "--timeout=100"], capture_output=True, check=False)
+        result = subprocess.run(
+            [SEQLINK, "status", "--json", "--timeout=100"], capture_output=True, check=False
+        )
         daemons = json.loads(result.stdout)["daemons"]
         return list(daemons["unverified"]) if daemons else []
 

@@ -12,6 +12,7 @@
 // is.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -323,6 +324,9 @@ TEST(ConstantCutTest, FlagsOfAZoneOutlastTheSuspicionOfAnotherLink) {
   for (const std::uint64_t seed : {200224, 200680}) EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
 }
 
+// The daemons that are still up on the smaller side each have bad paths to only one host.
+TEST(ConstantCutTest, RestOfACutOffGroupIsNoWitness) { EXPECT_EQ(replay_seed(410595), std::nullopt); }
+
 // The cut runs through a zone. Its daemons that are already down are no witnesses against another zone.
 TEST(ConstantCutTest, CutThroughAZoneMarksDownOnlyItsSmallerSide) {
   EXPECT_EQ(replay_seed(62143, 24), std::nullopt);
@@ -333,6 +337,11 @@ TEST(ConstantCutTest, ChangeOfTheLeaderFlagsNoDaemonWhoseCutPathsCauseNoStall) {
   EXPECT_EQ(replay_seed(60675, 24), std::nullopt);
   for (const std::uint64_t seed : {105273, 107111, 110293})
     EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
+}
+
+// See journal/bug-833-zone-and-hosts-both-blamed.md.
+TEST(ConstantCutKnownIssueTest, CutThroughAZoneWithFewSessionsFlagsNoOtherZone) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(413780), std::nullopt), "4 of 9 daemons are unavailable");
 }
 
 // Each host has one daemon.
