@@ -275,9 +275,13 @@ void FaultSearch::blame_suspects(Level level, std::vector<Duration>& suspect_tim
     const auto is_bad = [&](const Path& path) { return is_unexplained(index, path, kBadFlags); };
     if (findings_[index].is_suspect && std::ranges::any_of(daemon.paths, is_bad))
       suspect_times[index] = clock;
+    // The cover of find_stable_witnesses holds both sides of a cut between equal zones.
+    const bool has_cut_path = !cuts_.empty() && std::ranges::any_of(daemon.paths, [&](const Path& path) {
+      return path.has_flag(kImpairedFlags) && is_across_cut(daemon, path);
+    });
     is_witness[index] = !findings_[index].is_suspect && !daemon.is_discounted &&
                         clock - suspect_times[index] >= kWitnessHoldTime &&
-                        (is_stable_witness_.empty() || is_stable_witness_[index]);
+                        (is_stable_witness_.empty() || is_stable_witness_[index] || has_cut_path);
     if (is_witness[index]) has_witness[daemon.host] = true;
   }
 
@@ -305,7 +309,7 @@ void FaultSearch::find_stable_witnesses() {
           const DaemonNode& daemon = graph_.daemons[index];
           const DaemonNode& peer = graph_.daemons[path.peer];
           return path.has_flag(kImpairedFlags) && daemon.is_heard && peer.is_heard &&
-                 daemon.host != peer.host && !is_across_cut(daemon, path);
+                 daemon.host != peer.host;
         }));
     for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
       if (graph_.daemons[index].is_active() && !is_covered[get_vertex(level, index)])

@@ -43,7 +43,7 @@ class UnresponsiveDetector {
  public:
   // `map` must outlive it.
   UnresponsiveDetector(const DaemonMap& map, std::uint64_t term, TimePoint now)
-      : map_(map), term_(term), last_evaluation_time_(now) {}
+      : map_(map), term_(term), first_epoch_(map.get_epoch()), last_evaluation_time_(now) {}
 
   // Both ignore any process but the one in the map.
   void record_status(std::shared_ptr<const proto::DaemonStatus> status);
@@ -172,6 +172,7 @@ class UnresponsiveDetector {
 
   const DaemonMap& map_;
   const std::uint64_t term_;
+  const MapEpoch first_epoch_;
   TimePoint last_evaluation_time_;
   Duration clock_{};  // Does not advance while this monitor is paused.
   Duration periodic_check_time_{};

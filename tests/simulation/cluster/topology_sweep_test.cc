@@ -327,6 +327,13 @@ TEST(ConstantCutTest, FlagsOfAZoneOutlastTheSuspicionOfAnotherLink) {
 // The daemons that are still up on the smaller side each have bad paths to only one host.
 TEST(ConstantCutTest, RestOfACutOffGroupIsNoWitness) { EXPECT_EQ(replay_seed(410595), std::nullopt); }
 
+TEST(ConstantCutTest, MarkDownsOutlastTheZoneCutsThatTheyReveal) { EXPECT_EQ(replay_seed(603331, 24), std::nullopt); }
+
+// The first report to the new leader is of a flagged daemon that has no session across the cut.
+TEST(ConstantCutTest, NewLeaderCollectsReportsBeforeItEndsTheFlagsOfAZone) {
+  EXPECT_EQ(replay_seed(600478, 24), std::nullopt);
+}
+
 // The cut runs through a zone. Its daemons that are already down are no witnesses against another zone.
 TEST(ConstantCutTest, CutThroughAZoneMarksDownOnlyItsSmallerSide) {
   EXPECT_EQ(replay_seed(62143, 24), std::nullopt);

@@ -348,6 +348,16 @@ TEST_P(ZoneLinkTest, CutThatIncludesTheMonitorsFlagsNoDaemonOfTheLargerZone) {
   EXPECT_THAT(list_down_daemons(), ElementsAre(10, 11, 12, 13, 14));
 }
 
+TEST_P(ZoneLinkTest, KeptOneOfTwoEqualZonesIsAWitnessAgainstAnotherHost) {
+  start_cluster({.host_count = 12, .daemons_per_host = 1, .hosts_per_zone = 4});
+  world->run_for(map::kWitnessHoldTime);
+  world->cut_host_groups_apart({0, 1, 2, 3}, {4, 5, 6, 7}, 1min);
+  world->run_for(25s);
+  ASSERT_THAT(list_down_daemons(), ElementsAre(4, 5, 6, 7));
+  world->add_host_fault({.host_index = 8, .other_hosts = {0, 1, 2, 3}}, 30s);
+  EXPECT_TRUE(wait_until_state(8, DaemonState::down));
+}
+
 TEST_P(ZoneLinkTest, OneZoneYieldsIfNearlyAllPeersAreAcrossTheLink) {
   create_world({.host_count = 8, .daemons_per_host = 2, .hosts_per_zone = 4});
   for (const std::size_t index : make_indexes(2 * kZoneSize)) {
