@@ -27,7 +27,7 @@ A grid of 36 simulations has 6 or 10 readers at 2 or 8 MiB/s, with 8 to 40 reads
 | Version | Runs above 5 s | Longest |
 | --- | ---: | ---: |
 | Before | 12 | 17.7 s |
-| Unanswered requests count | 9 | 17.7 s |
+| Unanswered requests count | 8 | 17.7 s |
 | And a thread waits whenever the watermark is full (not kept: beside readers that keep up, writes waited up to 0.6 s longer) | 2 | 7.0 s |
 | And a thread waits if it is full without the draining backlogs | 4 | 7.4 s |
 

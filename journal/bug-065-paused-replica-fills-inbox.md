@@ -44,7 +44,9 @@ only while a sender waits for the inbox, and only if their sources hold more tha
 **Tests.** `HungReplicaTest`, and `StuckInboxTest.FewSmallCallsToAReplicaWhoseWorkersHangEnd`. With 20 clients that write to the hung replica, a healthy write waits at most 1.55 s. Its call has no timeout, so before it waited until the hang ended.
 The simulator's check of the cause of `outcome_unknown` follows the new timeout.
 
-**Cost.** If a replica that was prompt stalls for over 1.5 s while its requests fill the inbox, those calls end with `outcome_unknown`. Its next such stall ends none.
+**Cost.** If a replica that was prompt stalls for over 1.5 s while its requests fill the inbox, those calls end with `outcome_unknown`. A stall is remembered for up to four times its length, so one of 2 s in every 10 s ends calls each time. The simulator checks the 1.5 s and the calls' ages, and scripted tests the longer timeout.
+
+The first version caused [bug 832](bug-832-long-poll-ends-healthy-calls.md).
 
 **Open: the first gap is 1.5 s, not 1 s.** Twenty requests precede the healthy one, and the inbox holds twelve, so some call must end before it is admitted. Until 1 s has passed, the primary has seen the same as in
 `PausedReplicasTest.CallsToAReplicaThatAnswersOnceASecondGetTheirReplies`, where no call may end. After a recent stall of 3 s, the gap was 4.8 s. A new session with the replica starts a new timer.

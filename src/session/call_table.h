@@ -67,9 +67,10 @@ class CallTable {
     return stall_timers_ ? &(*stall_timers_)[channel] : nullptr;
   }
 
-  // Returns the calls on `channel` whose sources block an inbox, if those hold over `min_bytes` together. The
-  // caller ends them.
-  [[nodiscard]] std::vector<CallId> take_blocking_calls(Channel channel, std::size_t min_bytes) {
+  // Returns the calls on `channel` that started until `latest_start_time`, and whose sources block an inbox,
+  // if those hold over `min_bytes` together. The caller ends them.
+  [[nodiscard]] std::vector<CallId> take_blocking_calls(Channel channel, std::size_t min_bytes = 0,
+                                                        TimePoint latest_start_time = TimePoint::max()) {
     std::vector<CallId> ids;
     if (!source_channels_[channel] || !source_inboxes_.is_blocked()) return ids;
     std::size_t total_bytes = 0;
@@ -77,7 +78,8 @@ class CallTable {
     for (std::size_t index = 0; index < calls_.size(); ++index) {
       const Call& call = calls_[index];
       if (call.channel != channel || call.source.expired()) continue;
-      const std::size_t bytes = flow::get_blocking_bytes(call.source);
+      const std::size_t bytes =
+          call.start_time <= latest_start_time ? flow::get_blocking_bytes(call.source) : 0;
       if (bytes > 0) ids.push_back(call.id);
       has_other_source |= bytes == 0;
       total_bytes += bytes;

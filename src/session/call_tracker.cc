@@ -87,6 +87,22 @@ bool is_backlog_excessive(const SessionState& session, const Message& message, O
   return settings.inbox_budget->get_used_bytes() > inbox_bytes;
 }
 
+void update_stall_timer(CallStallTimer& timer, ChannelState& channel, bool has_sources, Duration elapsed,
+                        TimePoint now) {
+  const flow::MemoryAccount& account = channel.sender.get_account();
+  // A stall outlasts the end of its calls, so that their retries need no timeout of their own.
+  const bool is_waiting = has_sources || timer.get_stall_time() != Duration::zero();
+  const bool is_transmitting = account.is_borrowing() && !account.is_stalling();
+  if (!is_waiting || account.get_used_bytes() == 0 ||
+      channel.sender.get_quota().get_release_time(now) == now) {
+    timer.end_stall(elapsed);
+  } else if (!is_transmitting) {
+    timer.add_stall_time(elapsed);
+  }
+  // A delayed ack would look like a stall.
+  if (timer.get_stall_time() >= flow::kStallTimeout) channel.sender.request_confirmation();
+}
+
 }  // namespace
 
 inline SendResult CallTracker::accept_message(SessionState& session, const Message& message) {
@@ -348,35 +364,23 @@ void CallTracker::update_stuck_calls(SessionState& session, Channel channel) {
   }
 }
 
-bool CallTracker::update_stall_timer(ChannelState& channel, Duration elapsed, TimePoint now) {
-  CallTable& calls = context_.session->calls;
-  CallStallTimer* timer = calls.find_stall_timer(channel.index);
-  if (timer == nullptr) return false;
-  const flow::MemoryAccount& account = channel.sender.get_account();
-  // A stall outlasts the end of its calls, so that their retries need no timeout of their own.
-  const bool is_waiting = calls.has_sources(channel.index) || timer->get_stall_time() != Duration::zero();
-  const bool is_transmitting = account.is_borrowing() && !account.is_stalling();
-  if (!is_waiting || account.get_used_bytes() == 0 ||
-      channel.sender.get_quota().get_release_time(now) == now) {
-    timer->end_stall(elapsed);
-  } else if (!is_transmitting) {
-    timer->add_stall_time(elapsed);
-  }
-  // A delayed ack would look like a stall.
-  if (timer->get_stall_time() >= flow::kStallTimeout) channel.sender.request_confirmation();
-  return timer->has_expired();
-}
-
 // An accepted request cannot be taken back. But the end of its call lets the application release the source.
 void CallTracker::end_blocking_calls(ChannelState& channel, Duration unanswered_time, Duration elapsed,
                                      TimePoint now) {
-  const bool has_hung = update_stall_timer(channel, elapsed, now);
-  const bool has_stopped =
-      std::max(unanswered_time, channel.sender.get_quota().get_paused_time()) >= flow::kStuckTimeout;
-  if (!has_stopped && !has_hung) return;
-  // A peer that runs may still answer, so its calls continue if their end would free next to nothing.
-  const std::size_t min_bytes = has_stopped ? 0 : context_.settings.inbox_budget->get_standing_bytes(0);
-  for (const CallId id : context_.session->calls.take_blocking_calls(channel.index, min_bytes)) {
+  CallTable& calls = context_.session->calls;
+  CallStallTimer* timer = calls.find_stall_timer(channel.index);
+  if (timer == nullptr) return;
+  update_stall_timer(*timer, channel, calls.has_sources(channel.index), elapsed, now);
+  std::vector<CallId> ids;
+  if (std::max(unanswered_time, channel.sender.get_quota().get_paused_time()) >= flow::kStuckTimeout) {
+    ids = calls.take_blocking_calls(channel.index);
+  } else if (timer->has_expired()) {
+    // A peer that runs may still answer, so its calls continue if their end would free next to nothing.
+    ids = calls.take_blocking_calls(channel.index, context_.settings.inbox_budget->get_standing_bytes(0),
+                                    timer->get_latest_start_time(now));
+    timer->record_ended_calls(ids.size());
+  }
+  for (const CallId id : ids) {
     if (!withdraw_call(*context_.session, id, ErrorCode::unavailable))
       end_call(*context_.session, id, ErrorCode::outcome_unknown);
   }

@@ -60,8 +60,6 @@ class CallTracker {
   [[nodiscard]] bool try_accept_deferred_messages(SessionState& session, Channel channel);
   [[nodiscard]] SendResult send_behind_deferrals(SessionState& session, const Message& message);
   void update_stuck_calls(SessionState& session, Channel channel);
-  // Returns whether the channel's CallStallTimer has expired.
-  [[nodiscard]] bool update_stall_timer(ChannelState& channel, Duration elapsed, TimePoint now);
 
   PeerContext& context_;
   FlowController& flow_;

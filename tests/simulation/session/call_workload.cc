@@ -53,6 +53,7 @@ void CallWorkload::start_call(SessionRecord& session, std::size_t payload_bytes,
       timeout == Duration::max() ? TimePoint::max() : world.scheduler.get_time() + timeout;
   Message request =
       make_message(session, source ? kReplication : kClientRequest, payload_bytes, replica_count);
+  request.call_tag.start_time = world.scheduler.get_time();
   CallCallback callback = CallToken{calls_.size()};
   const DeferralHolds holds = source ? begin_holds(source) : DeferralHolds();
   Expected<CallId, ErrorCode> id;
@@ -146,6 +147,13 @@ void CallWorkload::handle_failure(SessionRecord& session, const FailedCall& fail
                               failure.is_never_sent);
   const Call& call = end_call(failure.callback, failure.id);
   const bool is_source_reset = call.source && call.source->session->reset_reason;
+  // A peer that runs gets 1.5 s for each call, until two have had that time without a later confirmation.
+  std::array<TimePoint, 2>& overdue_times = overdue_call_times_[session.id];
+  const TimePoint now = world.scheduler.get_time();
+  const bool is_overdue = call.source && now - call.started_at >= 1500ms;
+  const bool may_end_early = is_overdue || overdue_times[0] > session.streams[kReplication].confirmed_at ||
+                             get_link(session).stopped_inbox_at[kReplication] >= call.started_at;
+  if (is_overdue) overdue_times = {overdue_times[1], now};
   bool has_cause = failure.error == ErrorCode::cancelled &&
                    (call.is_cancelled || (is_source_reset && failure.is_never_sent));
   if (!call.is_cancelled) {
@@ -154,7 +162,7 @@ void CallWorkload::handle_failure(SessionRecord& session, const FailedCall& fail
                  failure.error == (session.reset_reason == ResetReason::fenced ? ErrorCode::fenced
                                                                                : ErrorCode::session_reset);
     has_cause |= failure.error == ErrorCode::outcome_unknown && call.source && !failure.is_never_sent &&
-                 get_link(session).blocked_inbox_at[kReplication] >= call.started_at;
+                 may_end_early && get_link(session).blocked_inbox_at[kReplication] >= call.started_at;
     const TimePoint shortage_at =
         std::max({process_.memory_short_at, get_link(session).large_backlog_at[kReplication],
                   get_link(session).blocked_inbox_at[kReplication]});

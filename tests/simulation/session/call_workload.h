@@ -121,6 +121,8 @@ class CallWorkload {
   bool is_worker_scheduled_ = false;
   bool is_worker_waiting_ = false;                       // Its last reply got would_block.
   std::map<std::uint32_t, TimePoint> worker_wait_ends_;  // By session id.
+  // By session id: when the last two forwards failed that were at least 1.5 s old.
+  std::map<std::uint32_t, std::array<TimePoint, 2>> overdue_call_times_;
   std::size_t scripted_hold_count_ = 0;
 };
 

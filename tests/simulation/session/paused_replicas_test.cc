@@ -139,6 +139,33 @@ TEST_F(PausedReplicasTest, IdleReplicasThatPauseTogetherCostOneTimeout) {
   simulation_->finish_run();
 }
 
+// The first client's first write is a long poll, so its replica confirms nothing for seconds. The parameter
+// is the size of that request.
+class LongPollTest : public PausedReplicasTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(LongPollTest, LaterCallToThatReplicaGetsItsReplyWhilePausedOnesFillTheInbox) {
+  start_cluster(/*paused_count=*/20, /*send_limit_factor=*/1);
+  get_primary().application.get_calls().forward_bytes = 0;
+  CallWorkload& replica_calls = simulation_->get_process(1).application.get_calls();
+  replica_calls.hold_requests(1);
+  replica_calls.worker_time = 1200ms;
+  send_write(0, GetParam());
+  simulation_->run_for(5s);
+  const std::size_t reply_count = get_calls(0).get_reply_count();
+  send_write(0, kPayloadBytes / 16);
+  simulation_->run_for(10ms);
+  for (std::size_t index = 1; index < options_.client_count; ++index) {
+    simulation_->stop_process(1 + index, StopKind::pause);
+    send_write(index);
+  }
+  simulation_->run_for(3s);
+  EXPECT_GT(simulation_->get_statistics().rejected_calls, 0U);
+  EXPECT_EQ(get_calls(0).get_reply_count(), reply_count + 1);
+  simulation_->finish_run();
+}
+
+INSTANTIATE_TEST_SUITE_P(RequestBytes, LongPollTest, testing::Values(0U, 4096U));
+
 // The third daemon answers probes and takes its messages. Every client but the first writes to it.
 class HungReplicaTest : public PausedReplicasTest {
  protected:
@@ -184,7 +211,7 @@ TEST_F(HungReplicaTest, ReplicaWhoseWorkersHangDoesNotStopAHealthyWrite) {
 
 TEST_F(HungReplicaTest, HealthyWritesWaitOneCallTimeoutFromTheStartOfTheHang) {
   get_replica_calls().hold_requests(SIZE_MAX);
-  EXPECT_LE(measure_healthy_writes(15s) / 1ms, (CallStallTimer::kMinTimeout + 100ms) / 1ms);
+  EXPECT_LE(measure_healthy_writes(15s) / 1ms, 1600);
   get_replica_calls().hold_requests(0);
   simulation_->finish_run();
 }

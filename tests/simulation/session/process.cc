@@ -618,8 +618,10 @@ void Process::record_stall(Link& link) {
                                link.peer.get_status(*session, now).silence >= kMinStuckDuration ||
                                (link.ready_channels >> channel & 1U) == 0;
       if (now - std::max(link.first_session_at, session->streams[channel].confirmed_at) >=
-          (has_stopped ? kMinStuckDuration : 1250ms))
+          (has_stopped ? kMinStuckDuration : 1250ms)) {
         link.blocked_inbox_at[channel] = now;
+        if (has_stopped) link.stopped_inbox_at[channel] = now;
+      }
     }
     if (state != nullptr &&
         state->sender.get_account().get_deferred_bytes() > send_budget.get_limit_bytes() / 32)

@@ -83,6 +83,8 @@ class Link final : public PeerHost, public LinkRecord {
   std::array<TimePoint, kChannelCount> waiting_since{};
   // The last step at which each channel was stuck while a sender waited for the inbox.
   std::array<TimePoint, kChannelCount> blocked_inbox_at{};
+  // The same for a peer that did not run, or had paused the channel.
+  std::array<TimePoint, kChannelCount> stopped_inbox_at{};
   // The last step at which each channel had deferred over 1/32 of the send limit.
   std::array<TimePoint, kChannelCount> large_backlog_at{};
   bool awaits_map_epoch = false;
