@@ -53,15 +53,17 @@ bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t eve
   connection.is_receiving_bulk = false;
   if (connection.is_closed) return false;
   prefetch_object(peer_.get_current_session());
+  const bool is_paced = shard_.is_holding_output() && peer_.has_paced_messages();
   if ((events & ~std::uint32_t{EPOLLOUT}) != 0) receive_frames(connection);
   if ((events & EPOLLOUT) != 0 && !connection.is_closed) {
     wait_for_running_send();
     if (connection.connection.has_unsent_bytes()) connection.connection.send_unsent_bytes();
     set_polling_write(connection, connection.connection.has_unsent_bytes());
   }
-  // A bulk transfer continues after each poll, and must not wait for a hold each time.
+  // A bulk transfer continues after each poll, and a paced backlog after each grant. Neither must wait for a
+  // hold each time.
   if (shard_.is_holding_output() &&
-      ((events & EPOLLOUT) != 0 || connection.is_receiving_bulk || peer_.has_liveness_output()))
+      ((events & EPOLLOUT) != 0 || connection.is_receiving_bulk || is_paced || peer_.has_liveness_output()))
     write_records(Writer::loop);
   queue_transmit(shard_);
   queue_events();
@@ -101,7 +103,9 @@ void PeerLink::handle_wakeup(TimePoint now) {
   const PeerLock lock(mutex_);
   if (active_ != nullptr && peer_.is_probe_timer_expired()) receive_frames(*active_);
   peer_.handle_wakeup(now);
-  if (shard_.is_holding_output() && peer_.has_liveness_output()) write_records(Writer::loop);
+  // A replay's budget follows the measured rate, which holds would keep from growing.
+  if (shard_.is_holding_output() && (peer_.has_liveness_output() || peer_.has_paced_messages()))
+    write_records(Writer::loop);
   queue_transmit(shard_);
   queue_events();
 }

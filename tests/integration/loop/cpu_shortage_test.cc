@@ -10,6 +10,9 @@
 namespace {
 
 thread_local std::uint64_t send_count = 0;
+// The record of a message with this payload has been written.
+constexpr std::size_t kMarkerPayloadBytes = 3000;
+std::atomic<bool> is_marker_written = false;
 // Each reading of a thread's statistics shows one more wait, which has taken 5 ms while this is set.
 std::atomic<bool> is_short_of_cpu = false;
 std::atomic<std::int64_t> wait_count = 0;
@@ -21,6 +24,7 @@ ssize_t send_now(int socket, const void* buffer, size_t size, int flags) asm("__
 ssize_t count_and_send(int socket, const void* buffer, size_t size, int flags) asm("__wrap_send");
 ssize_t count_and_send(int socket, const void* buffer, size_t size, int flags) {
   ++send_count;
+  if (size >= kMarkerPayloadBytes && size < 2 * kMarkerPayloadBytes) is_marker_written = true;
   return send_now(socket, buffer, size, flags);
 }
 
@@ -101,6 +105,46 @@ TEST_F(CpuShortageTest, HeldMessagesLeaveWhileAHandlerBlocks) {
   expect_deliveries();
   gate.open();
   node->shutdown();
+}
+
+// Bug 806. The backlog needs a grant of credit for every few messages.
+TEST_F(CpuShortageTest, BacklogUsesSeveralGrantsOfCreditWithinOneHold) {
+  if (count_usable_cpus() < 2) GTEST_SKIP() << "I/O threads need a second CPU";
+  constexpr std::size_t kInboxBytes = 1 << 20;
+  constexpr std::size_t kPayloadBytes = 32 << 10;
+  constexpr std::size_t kMessagesPerInbox = kInboxBytes / kPayloadBytes;
+  const TestNode node(make_config(0));
+  connect_peers(node);
+  std::atomic<std::size_t> handled_count = 0;
+  MessengerConfig config = make_limited_config(peers.size() + 1, kInboxBytes);
+  config.max_message_bytes = 2 * kPayloadBytes;
+  const auto receiver =
+      Messenger::create(config, {.on_message = [&](Delivery&) { ++handled_count; }}).value();
+  const Session session = node.connect_to(receiver->get_name(), receiver->get_listen_address());
+  const Message message = make_message(0, kPayloadBytes);
+  is_short_of_cpu = true;
+
+  // Whether a whole inbox passes while a marker for another peer is held.
+  const auto overtakes_marker = [&] {
+    while (session.get_status().queued_messages < 4 * kMessagesPerInbox && session.send(message)) continue;
+    is_marker_written = false;
+    if (!sessions[0].send(make_message(0, kMarkerPayloadBytes))) return false;
+    const std::size_t initial_count = handled_count;
+    std::size_t count = 0;
+    for (std::size_t next_count = initial_count; !is_marker_written; next_count = handled_count) {
+      count = next_count - initial_count;
+      // These keep the hold from ending early.
+      std::ignore = sessions[1 + sent_count++ % (sessions.size() - 1)].send(make_message(0));
+      std::this_thread::sleep_for(100us);
+    }
+    return count >= kMessagesPerInbox;
+  };
+  // The thread that writes the marker can be preempted, so one case proves nothing.
+  constexpr int kMinCaseCount = 10;
+  int case_count = 0;
+  for (const TimePoint deadline = Clock::now() + 60s; case_count < kMinCaseCount && Clock::now() < deadline;)
+    case_count += overtakes_marker() ? 1 : 0;
+  EXPECT_EQ(case_count, kMinCaseCount);
 }
 
 TEST_F(CpuShortageTest, WaitForACpuDoesNotEndAPeersTurn) {
