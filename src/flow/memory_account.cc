@@ -156,10 +156,16 @@ std::size_t MemoryAccount::get_credit_window() const {
   return std::max(budget_.get_large_window(), budget_.get_small_window() / 8);
 }
 
-std::size_t MemoryAccount::get_tenant_credit_room() const {
+// Streams have a second allowance of the same size, which the unused credit of other sessions cannot take.
+// Each holds at most `stream_factor` times what is free, so that a further stream gets some.
+std::size_t MemoryAccount::get_tenant_credit_room(std::size_t stream_factor) const {
   if (tenant_ == nullptr || budget_.kind_ != BudgetKind::inbox) return SIZE_MAX;
-  return subtract_saturating(tenant_->quota.get_max_request_bytes(),
-                             budget_.get_memory(*tenant_).channel_borrowed_bytes[channel_]);
+  const std::size_t limit_bytes = tenant_->quota.get_max_request_bytes();
+  if (limit_bytes >= budget_.limit_bytes_) return SIZE_MAX;
+  const std::size_t borrowed_bytes = budget_.get_memory(*tenant_).channel_borrowed_bytes[channel_];
+  if (!is_stream_) return subtract_saturating(limit_bytes, borrowed_bytes);
+  const std::size_t free_bytes = subtract_saturating(2 * limit_bytes, borrowed_bytes);
+  return subtract_saturating(stream_factor * free_bytes, loan_.borrowed_bytes) / (stream_factor + 1);
 }
 
 bool MemoryAccount::try_grow_by(std::size_t bytes, bool is_ready) {
@@ -188,7 +194,7 @@ void MemoryAccount::grow_partially(std::size_t capacity) {
   if (!budget_.is_contended(channel_) && budget_.is_within_tenant_share(tenant_, channel_)) {
     bytes = std::min({subtract_saturating(capacity, get_capacity()), budget_.get_active_room(channel_),
                       subtract_saturating(get_credit_window(), get_unexempt_bytes()) / 2,
-                      get_tenant_credit_room()});
+                      get_tenant_credit_room(/*stream_factor=*/1)});
   }
   bytes = std::max(bytes, subtract_saturating(standing_bytes, get_capacity()));
   set_pool_bytes(loan_.pool_bytes + std::min(bytes, budget_.get_free_bytes(0, true)));
@@ -211,9 +217,9 @@ bool MemoryAccount::try_keep_capacity() {
   const MutexLock lock(budget_.mutex_);
   set_pool_bytes(loan_.pool_bytes);
   budget_.serve_waiters();
-  // The factor is hysteresis: a window's own bytes lower the large window.
+  // The factors are hysteresis: a window's own bytes lower the large window.
   return !budget_.is_contended(channel_) && get_unexempt_bytes() <= 2 * get_credit_window() &&
-         budget_.get_active_room(channel_) > 0 && get_tenant_credit_room() > 0;
+         budget_.get_active_room(channel_) > 0 && get_tenant_credit_room(/*stream_factor=*/3) > 0;
 }
 
 bool MemoryAccount::should_queue(std::size_t bytes) const {

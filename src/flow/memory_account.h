@@ -47,6 +47,8 @@ class MemoryAccount {
   [[nodiscard]] bool try_grow_by(std::size_t bytes, bool is_ready);
   // Meanwhile only the watermark limits try_grow_by. The deferred messages use their memory already.
   void set_flushing_backlog(bool is_flushing) { is_flushing_backlog_ = is_flushing; }
+  // For an inbox: whether the sender had several messages when it last asked for credit.
+  void set_stream(bool is_stream) { is_stream_ = is_stream; }
   // Raises the capacity to the standing bytes, and toward `capacity`, with memory that no message needs.
   void grow_partially(std::size_t capacity);
   // Lowers the capacity to `capacity`. Until it is closed, the account keeps its guaranteed share.
@@ -139,7 +141,8 @@ class MemoryAccount {
   [[nodiscard]] std::size_t get_credit_window() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   // The same for all accounts of the tenant on this channel. Credit admits messages of any kind, so they can
   // pass its limits.
-  [[nodiscard]] std::size_t get_tenant_credit_room() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
+  [[nodiscard]] std::size_t get_tenant_credit_room(std::size_t stream_factor) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(budget_.mutex_);
   void set_activity(Activity activity);
   void set_backlog(std::size_t bytes, Backlog::State state, bool adds_call_reply = false);
   void update_backlog_state(const PeerCondition& peer, Duration elapsed);
@@ -159,6 +162,7 @@ class MemoryAccount {
   bool is_blocked_ = false;  // It counts in the budget's InboxPressure.
   bool had_waiting_sender_ = false;
   bool is_flushing_backlog_ = false;
+  bool is_stream_ = false;
   bool is_closed_ = false;
   Duration stall_time_{};
   std::size_t needed_bytes_ = 0;   // The capacity that present and announced messages need.

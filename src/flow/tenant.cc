@@ -1,5 +1,7 @@
 #include "flow/tenant.h"
 
+#include <algorithm>
+
 namespace seqlink::flow {
 
 std::shared_ptr<Tenant> TenantRegistry::acquire_tenant(std::string_view name) {
@@ -41,9 +43,12 @@ TenantLimits TenantRegistry::find_limits(std::string_view name) const {
 }
 
 void TenantRegistry::apply_limits(Tenant& tenant) const {
-  const TenantLimits limits = find_limits(tenant.name);
+  TenantLimits limits = find_limits(tenant.name);
   tenant.weight = limits.weight;
   tenant.quota.set_limits(limits);
+  // A low max_requests is meant for the workers, and must not serialize the tenant's transfers.
+  constexpr std::uint64_t kMinTransferCount = 16;
+  if (limits.max_requests > 0) limits.max_requests = std::max(limits.max_requests, kMinTransferCount);
   tenant.credit_quota.set_limits(limits);
 }
 

@@ -38,7 +38,7 @@ struct Tenant {
   const std::string name;
   std::atomic<std::uint32_t> weight = 1;
   TenantQuota quota;
-  // The same limits for the announced plain messages, from their credit until `quota` counts them. With one
+  // The limits for the announced plain messages, from their credit until `quota` counts them. With one
   // count for both, a message that waits for memory could hold what the messages in that memory wait for.
   TenantQuota credit_quota;
   std::array<TenantMemory, 2> memory;  // For each BudgetKind.

@@ -55,14 +55,26 @@ TenantQuota::Limit TenantQuota::try_charge_request(Channel channel, std::size_t 
     return limit;
   }
   if (position != usage.waiters.end()) usage.waiters.erase(position);
+  add_request(channel, bytes, charge);
+  wake_waiter(usage);
+  return Limit::none;
+}
+
+TenantQuota::Charge TenantQuota::charge_request(Channel channel, std::size_t bytes) {
+  Charge charge;
+  const MutexLock lock(mutex_);
+  add_request(channel, bytes, charge);
+  return charge;
+}
+
+void TenantQuota::add_request(Channel channel, std::size_t bytes, Charge& charge) {
+  Usage& usage = usages_[channel];
   usage.unused_since = TimePoint::max();
   ++usage.request_count;
   usage.request_bytes += bytes;
   charge.quota_ = this;
   charge.bytes_ = static_cast<std::uint32_t>(bytes);
   charge.channel_ = channel;
-  wake_waiter(usage);
-  return Limit::none;
 }
 
 void TenantQuota::handle_tick(Channel channel, TimePoint now) {

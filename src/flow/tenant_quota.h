@@ -41,6 +41,8 @@ class TenantQuota {
   // the wakeup for further room can go to such a one.
   [[nodiscard]] Limit try_charge_request(Channel channel, std::size_t bytes, WakeupHandler* waiter,
                                          Charge& charge);
+  // Whatever the limits.
+  [[nodiscard]] Charge charge_request(Channel channel, std::size_t bytes);
   // Called at the ticks of each waiter. If the reserved room has stayed unused, the waiters that do not retry
   // lose their reservations until they do.
   void handle_tick(Channel channel, TimePoint now);
@@ -75,6 +77,7 @@ class TenantQuota {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Wakes at most one, whose retry wakes the next if room remains.
   void wake_waiter(Usage& usage) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void add_request(Channel channel, std::size_t bytes, Charge& charge) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void release_request(Channel channel, std::size_t bytes);
 
   std::atomic<bool> is_limited_ = false;

@@ -21,6 +21,7 @@ class CreditCharge {
   // tenant's other sessions waiting, so it holds nothing.
   [[nodiscard]] bool try_charge_message(std::size_t cost, bool is_ready) {
     granted_time_ = {};
+    has_expired_ = false;
     if (!is_ready) {
       cancel_wait();
       charge_ = {};
@@ -35,15 +36,19 @@ class CreditCharge {
     if (std::exchange(is_waiting_, false)) quota_.cancel_wait(channel_, handler_);
   }
   [[nodiscard]] bool is_counted() const { return charge_.is_counted(); }
-  // The message has arrived.
-  [[nodiscard]] flow::TenantQuota::Charge take_charge() { return std::move(charge_); }
+  // The message has arrived. One whose charge has expired counts again, even above the limits.
+  [[nodiscard]] flow::TenantQuota::Charge take_charge(std::size_t bytes) {
+    return has_expired_ ? quota_.charge_request(channel_, bytes) : std::move(charge_);
+  }
 
-  // `stall_time` is that of the channel's inbox. A message that has its credit and does not arrive stops
-  // counting.
-  void handle_tick(bool has_credit, Duration stall_time, Duration elapsed, TimePoint now) {
+  // A slow or stopped sender must not delay its tenant's other sessions, so a transfer counts only briefly.
+  void handle_tick(bool has_credit, Duration elapsed, TimePoint now) {
     if (is_waiting_) quota_.handle_tick(channel_, now);
-    if (has_credit) granted_time_ += elapsed;
-    if (granted_time_ > flow::kStallTimeout && stall_time >= flow::kStallTimeout) charge_ = {};
+    if (!has_credit || !charge_.is_counted()) return;
+    granted_time_ += elapsed;
+    if (granted_time_ <= flow::kProbeTimeout) return;
+    charge_ = {};
+    has_expired_ = true;
   }
 
  private:
@@ -53,6 +58,7 @@ class CreditCharge {
   Duration granted_time_{};
   const Channel channel_;
   bool is_waiting_ = false;
+  bool has_expired_ = false;
 };
 
 }  // namespace seqlink::session

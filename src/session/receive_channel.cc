@@ -137,7 +137,8 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadl
 inline void ReceiveChannel::add_entry(Entry&& entry) {
   const std::size_t payload_bytes = entry.message.payload.size();
   if (credit_charge_) [[unlikely]]
-    entry.verdict.charge = std::exchange(credit_charge_, nullptr)->take_charge();
+    entry.verdict.charge =
+        std::exchange(credit_charge_, nullptr)->take_charge(payload_bytes + entry.message.metadata.size());
   entries_.push_back(std::move(entry));
   flow::Tenant* tenant = account_.get_tenant();
   if (tenant == nullptr) return;
@@ -209,6 +210,7 @@ void ReceiveChannel::handle_credit_request(const wire::CreditRequest& request,
   announced_cost_ = static_cast<std::uint32_t>(request.needed_bytes);
   needed_bytes_ = announced_cost_ > granted_bytes_ ? announced_cost_ : 0;
   if (account_.get_used_bytes() == 0) account_.record_progress();
+  account_.set_stream(request.backlog_bytes / 2 > request.needed_bytes);
   serve_credit_request(peer);
   if (is_waiting_for_tenant() || (needed_bytes_ > 0 && is_credit_withheld())) return;
   // Credit that is too small for the message would only keep memory from other senders.
@@ -301,8 +303,7 @@ void ReceiveChannel::handle_tick(const flow::PeerCondition& peer, Duration elaps
   if (needed_bytes_ > 0 && account_.get_used_bytes() == 0 && peer.is_responsive()) account_.record_progress();
   account_.handle_tick(peer, needed_bytes_ > 0, entries_.empty() && !partial_ && !is_paused_, elapsed, now);
   if (is_waiting_for_tenant()) account_.get_tenant()->quota.handle_tick(account_.get_channel(), now);
-  if (credit_charge_)
-    credit_charge_->handle_tick(needed_bytes_ == 0, account_.get_stall_time(), elapsed, now);
+  if (credit_charge_) credit_charge_->handle_tick(needed_bytes_ == 0, elapsed, now);
   const bool is_ready = !is_paused_ && !is_credit_withheld() && peer.is_responsive();
   account_.update_blocked(is_ready ? get_max_padded_cost(needed_bytes_) : 0);
 }

@@ -17,6 +17,7 @@ class TenantTurnQueueTest : public testing::Test {
     TenantShare share;
     Duration turn_time = 1ms;
     bool has_backlog = true;  // Otherwise its next request arrives after each turn.
+    bool has_more_requests = true;
     Duration* used_time = nullptr;
   };
 
@@ -30,11 +31,12 @@ class TenantTurnQueueTest : public testing::Test {
       FakeSession session;
       queue_.run_next_turn([&](const auto& turn) {
         session = turn.session;
-        if (session.has_backlog) queue_.push_turn(session.share, {session, /*is_backlog=*/true});
+        if (session.has_backlog && session.has_more_requests)
+          queue_.push_turn(session.share, {session, /*is_backlog=*/true});
         return session.turn_time;
       });
       *session.used_time += session.turn_time;
-      if (!session.has_backlog) queue_.push_turn(session.share, {session});
+      if (!session.has_backlog && session.has_more_requests) queue_.push_turn(session.share, {session});
     }
   }
 
@@ -75,6 +77,39 @@ TEST_F(TenantTurnQueueTest, SessionWithoutABacklogPrecedesTheBacklogsOfItsTenant
   queue_.push_turn(share, {{.share = share, .used_time = &first_time_}});
   run_turns(1);
   EXPECT_EQ(first_time_, 1ms);
+}
+
+// Bug 830.
+TEST_F(TenantTurnQueueTest, SessionsOfALightTenantWaitForNoRoundOfBusyOnes) {
+  for (int index = 0; index < 100; ++index)
+    add_tenant(2, {.has_backlog = index % 2 == 0, .used_time = &other_time_});
+  const TenantShare share{&tenants_.emplace_back("light")};
+  for (int burst_count = 1; burst_count <= 20; ++burst_count) {
+    run_turns(2000);
+    for (int index = 0; index < 4; ++index)
+      queue_.push_turn(share, {{.share = share, .has_more_requests = false, .used_time = &first_time_}});
+    run_turns(6);
+    ASSERT_EQ(first_time_, burst_count * 4ms);
+  }
+}
+
+// Bug 830.
+TEST_F(TenantTurnQueueTest, LightSessionOfABusyTenantWaitsForNoRound) {
+  for (int index = 0; index < 100; ++index) add_tenant(1, {.used_time = &other_time_});
+  const TenantShare share{&tenants_.back()};
+  for (int request_count = 1; request_count <= 20; ++request_count) {
+    run_turns(333);
+    queue_.push_turn(share, {{.share = share, .has_more_requests = false, .used_time = &first_time_}});
+    run_turns(1);
+    ASSERT_EQ(first_time_, request_count * 1ms);
+  }
+}
+
+TEST_F(TenantTurnQueueTest, ManySessionsWithoutABacklogGetOneShare) {
+  add_tenant(1, {.used_time = &first_time_});
+  add_tenant(200, {.has_backlog = false, .used_time = &other_time_});
+  run_turns(10'000);
+  EXPECT_NEAR(get_first_share(), 0.5, 0.01);
 }
 
 TEST_F(TenantTurnQueueTest, StalledTurnCostsItsTenantABoundedWait) {
