@@ -19,6 +19,10 @@ every incarnation. That includes a backup from just before it, which the old for
 No formula covers both. A restore has only the backup and the clock, so any fixed multiple fails at one more history. And the same backup can be restored, recovered by release 0.3.0, and restored again at any later
 time. The floor would have to rise by 2^48 between any two times, which 2^53 allows 32 times.
 
+**A higher multiple was built, and fails elsewhere.** With 16, a restore exceeds 16 histories of release 0.3.0, and no later one can follow, because 0.3.0 reads no disk or backup of this release. But 0.4.0 and 0.5.0 still use 8.
+The prototype restored a backup of 0.4.0 with the incarnation 6.3e15. Release 0.5.0 then restored the same backup with 4.05e15, as an operator does who abandons an upgrade. With 8, the two were in order.
+So any multiple above 8 lowers the incarnations in that case, and 8 lowers them after a ninth history. It was not landed.
+
 **Tests.** `MapStoreTest.IncarnationFloorFollowsTheClockThroughEarlierHistories`, `RestoredFloorExceedsThoseOfEightHistoriesOfAnEarlierRelease` and
 `KnownIssueRestoredFloorExceedsThatOfANinthHistoryOfAnEarlierRelease`.
 

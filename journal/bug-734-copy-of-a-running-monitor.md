@@ -15,3 +15,19 @@ A rename need not be synced, because a start could accept either name. In three 
 That was not built either. It would keep only the log's end: the copy also overwrites the superblock and RocksDB's manifest, so the entries that were trimmed since the copy would still be lost.
 
 **Test.** `test_copy_of_a_running_monitor_changes_nothing_after_its_kill` stays the expected failure.
+
+## The attempt that was built
+
+A prototype renamed the whole volume before the only voter confirmed each write, and opened its files through `/proc/self/fd`. That also protects the superblock and the manifest.
+
+| Case, with one monitor | Today | Prototype |
+| --- | --- | --- |
+| A confirmed write survives a kill and `cp -a` of an earlier copy onto the directory | 0 of 3 | 3 of 3 |
+| It survives if the volume is deleted first, as by `rsync --delete` | Not run | 0 of 3 |
+| `cp -a` of the directory fails beside one writer | 0 of 30 | 24 of 30 |
+| That copy lacks a key that was confirmed before it started | 0 of 30 | 14 of 30 |
+
+So it trades one loss for another. An operator who copies a running monitor does so for a backup, and half of those backups would be empty. It was not landed.
+
+**No fix within the directory is possible.** A copier lists a path, and then opens it. If the file with the next confirmed write keeps that path, the copy overwrites it later. If it does not, the copy can miss the file.
+Only a second, complete copy of the data under other paths avoids both, and it must be outside the directory to survive `rsync --delete`. That is a second monitor.

@@ -18,10 +18,14 @@ A revocation among those is then in that monitor's store, and is passed on.
 No rule on today's messages removes the first part. The uninformed monitor receives the same bytes whether a revoked monitor reports a valid one, or a valid one reports a revoked one, and in the second case it must refuse that peer.
 Ending a report when its sender falls silent would spare the restart, but would readmit a revoked monitor whenever the valid one fails. It was rejected on paper.
 
+No rule removes the second part either. The test of it forges nothing: an unchanged leader commits a revocation with one follower, while only the third monitor knows that the leader's key is revoked.
+Delete that one line of the setup, and the follower receives the same messages in a run where it must apply the entry and pass it on. A signature of the administrator would not help: a revoked leader can also append
+grants, values and member lists, and the follower's log then wins the next election. Only entries that a quorum has signed would stop that, which is Byzantine consensus. Short lifetimes of certificates bound the risk.
+
 ## Test
 
 `LostRevocationTest.RevokedMonitorRevokesNobodyThroughAnIsolatedMonitor`, which was an expected failure. It now commits the monitor's revocation first, which its comment had only assumed.
-`RevokedMonitorKnownIssueTest` has the first open part.
+`RevokedMonitorKnownIssueTest` has both open parts.
 
 ## Cost
 

@@ -48,9 +48,8 @@ not complete. If a log has several holes, the entries between them are only arch
 
 - **An archive was deleted with the last copy of a write** (seed 252, bug 222). Both superblocks were lost, and a crash had left an empty new log beside the old one. The archive of both was described by the log with
   the higher number, so it looked empty. The most recent log now counts, and each database of an archive is judged by itself before the deletion.
-- **The repair is not complete** (seed 48, bug 223, open). The only intact store is behind its own log, and the missing entry is only in logs whose stores have a damaged record. Those stores are ahead, so they accept no
-  earlier one, and a monitor takes no entry below its own base. Nothing is lost: after `reinstate`, which the status advises, the monitor abstains and copies the entries. `DamagedLogKnownIssueTest` shows both halves, and
-  the simulator does not require an automatic repair in this case.
+- **The repair is not complete** (seed 48, bug 223). The only intact store is behind its own log, and the missing entry is only in logs whose stores have a damaged record. Those stores are ahead, so they accept no
+  earlier one, and a monitor takes no entry below its own base. It was [fixed later](bug-838-only-intact-store-lacks-an-entry.md).
 
 ## A write that first meets the damage of every store
 

@@ -203,6 +203,11 @@ class RaftReplica final : public Replica {
     if (auto* recovery = std::get_if<Recovery>(&role_)) recovery->restart_probing();
   }
 
+  void fetch_entries(MonitorId provider, Position previous) override {
+    fetch_round_ = state_.allocate_round();
+    state_.send_now(provider, {.type = MessageType::copy, .round = *fetch_round_, .position = previous});
+  }
+
   void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) override {
     retention_.retain_for_host(index, extra_bytes);
   }
@@ -581,6 +586,10 @@ class RaftReplica final : public Replica {
         return;
       case MessageType::copy_reply:
         if (recovery != nullptr) recovery->handle_copy_reply(sender, message);
+        if (message.round == fetch_round_) {
+          fetch_round_.reset();
+          state_.ready.fetched_entries = message.entries;
+        }
         return;
       default:
         return;
@@ -694,6 +703,7 @@ class RaftReplica final : public Replica {
   TimePoint host_time_;
   bool is_fenced_ = false;
   std::optional<Fork> excluding_fork_;
+  std::optional<std::uint64_t> fetch_round_;
 
   std::optional<MonitorId> leader_;
   RunId leader_run_id_{};

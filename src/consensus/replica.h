@@ -77,6 +77,7 @@ struct Ready {
   std::optional<ConfirmedReads> confirmed_reads;
   // Copy a store, then call finish_sync. No entry is returned as committed before that call.
   std::optional<SyncRequest> sync_request;
+  std::vector<Entry> fetched_entries;  // For the last call of fetch_entries. They may be uncommitted.
 };
 
 // The operator's command: starts a history from the most recent log among `monitors`, once it has fenced all
@@ -165,6 +166,8 @@ class Replica {
   // Ends either kind of sync. `store` describes the live store, which must be durable if it was
   // replaced. If no peer provides a store, pass the old one: the replica then reconsiders.
   virtual void finish_sync(const AppliedState& store, TimePoint now) = 0;
+  // Asks `provider` for the entries after `previous`. It may not answer. This log does not change.
+  virtual void fetch_entries(MonitorId provider, Position previous) = 0;
   // Until the next call, keeps the log after `index`, up to max_retained_log_bytes + `extra_bytes`.
   virtual void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) = 0;
   // Trims through `index` despite any retention, as far as the durable store and log allow.

@@ -37,6 +37,7 @@ seqlink_add_library(monitor_core
     repair/disk_verifier.cc
     repair/live_databases.cc
     repair/log_repair.cc
+    repair/store_completer.cc
     repair/store_copier.cc
     service/change_reader.cc
     service/client_service.cc

@@ -366,6 +366,8 @@ void Node::flush() {
     if (ready->confirmed_reads) client_service_->handle_confirmed_reads(*ready->confirmed_reads);
     client_service_->start_reads();
     if (ready->sync_request) start_sync(*ready->sync_request);
+    if (!ready->fetched_entries.empty())
+      disk_repair_.handle_fetched_entries(*replica_, std::move(ready->fetched_entries));
     map_service_.handle_tick(environment_.get_time());
   } while (has_new_proposal_);
 }

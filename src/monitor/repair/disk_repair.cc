@@ -51,6 +51,9 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
   repair_store(replica, progress);
   repair_log(replica, progress);
   const consensus::ReplicaStatus status = replica.get_status();
+  completer_.handle_tick(replica, damaged_peers_);
+  if (should_fetch_entries(status))
+    completer_.search_provider(replica, damaged_peers_, progress.state.applied);
   // A peer that offers an intact store may not have verified it yet.
   may_be_only_source_ = !status.leader && replica.get_membership().members.size() > 1;
   is_verified_as_source_ &= may_be_only_source_;
@@ -86,6 +89,21 @@ void DiskRepair::handle_announcement(consensus::MonitorId sender, const proto::A
   if (!announcement.can_provide()) return;
   offers_[sender] = {decode_store_state(announcement.state()).applied, announcement.damage_id() != 0,
                      environment_.get_time() + kOfferLifetime};
+}
+
+bool DiskRepair::should_fetch_entries(const consensus::ReplicaStatus& status) const {
+  return is_store_behind_log() && store_step_ == StoreStep::idle && !verifier_.get_damage().store &&
+         !can_rebuild_store_ && !status.is_syncing && !choose_provider(status, status.base.index);
+}
+
+void DiskRepair::handle_fetched_entries(const consensus::Replica& replica,
+                                        std::vector<consensus::Entry> entries) {
+  if (completer_.is_running()) return completer_.handle_entries(std::move(entries));
+  const consensus::ReplicaStatus status = replica.get_status();
+  if (!should_fetch_entries(status)) return;
+  store_step_ = StoreStep::copying;
+  pause_time_ = environment_.get_time();
+  completer_.start_completion(std::move(entries), status.base);
 }
 
 void DiskRepair::handle_failed_transfer(const Error& error) {

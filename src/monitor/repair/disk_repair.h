@@ -6,6 +6,7 @@
 // peer. Applying pauses, so
 //   that the new store is at or above every entry that the old one received. The old one stays live until the
 //   new one is durable, so any number of monitors may do this at once. The switch is that of a sync.
+// - If no peer can provide a store, an intact one that is behind its log fetches its missing entries.
 // - A log is trimmed past its damaged files, once an intact store holds their entries.
 // - An archive is deleted once the repaired disk is verified, and has caught up in the same history.
 #pragma once
@@ -15,6 +16,7 @@
 
 #include "monitor/repair/checkpoint_writer.h"
 #include "monitor/repair/disk_verifier.h"
+#include "monitor/repair/store_completer.h"
 #include "monitor/sync/sync_requester.h"
 
 namespace seqlink::monitor {
@@ -49,10 +51,14 @@ class DiskRepair final : CheckpointHost {
         environment_(environment),
         host_(host),
         verifier_(verification_interval, volume, environment),
-        checkpoints_(config, volume, environment, *this) {}
+        checkpoints_(config, volume, environment, *this),
+        completer_(volume, environment, [this](std::optional<SyncedStore> store) {
+          store ? host_.complete_sync(std::move(store)) : finish_store_replacement(false);
+        }) {}
 
   void handle_tick(consensus::Replica& replica, const StoreProgress& progress);
   void handle_announcement(consensus::MonitorId sender, const proto::Announcement& announcement);
+  void handle_fetched_entries(const consensus::Replica& replica, std::vector<consensus::Entry> entries);
   void handle_failed_read(const Error& error) { verifier_.handle_failed_read(error); }
   void handle_failed_transfer(const Error& error);
   void handle_failed_apply(const Error& error);
@@ -119,6 +125,7 @@ class DiskRepair final : CheckpointHost {
   void handle_failed_checkpoint() override { verifier_.repeat_verification(); }
   void handle_checkpoint_storage_error(const Error& error) override { host_.handle_storage_error(error); }
   void repair_store(const consensus::Replica& replica, const StoreProgress& progress);
+  [[nodiscard]] bool should_fetch_entries(const consensus::ReplicaStatus& status) const;
   [[nodiscard]] bool should_replace_store(const consensus::Replica& replica,
                                           consensus::LogIndex minimum_index);
   [[nodiscard]] std::optional<consensus::LogIndex> get_rebuild_limit() const;
@@ -133,6 +140,7 @@ class DiskRepair final : CheckpointHost {
   DiskRepairHost& host_;
   DiskVerifier verifier_;
   CheckpointWriter checkpoints_;
+  StoreCompleter completer_;
   std::map<consensus::MonitorId, Offer> offers_;  // Of the peers that can provide their stores.
   std::set<consensus::MonitorId> damaged_peers_;
   std::string loss_ = volume_.get_superblock().loss();

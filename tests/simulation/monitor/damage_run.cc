@@ -161,8 +161,6 @@ class DamageRun {
       const bool has_latent_damage = condition.damaged_value.has_value();
       LogIndex store_index;
       for (const DiskCondition& other : conditions_) {
-        // A known issue: see DamagedLogKnownIssueTest.
-        if (has_latent_damage && other.store_index < other.log_start_index) continue;
         store_index = std::max(store_index, other.store_index.value_or(LogIndex{}));
       }
       return condition.log_start_index && *condition.log_start_index <= store_index &&

@@ -1,4 +1,5 @@
 // Revocations that the log lacks, as after a forced recovery or a restore.
+#include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 
 #include "client/membership.pb.h"
@@ -154,6 +155,17 @@ TEST_F(LostRevocationTest, RevokedAdministratorRevokesNobodyThroughAnIsolatedMon
   client::proto::Response response;
   while (response.request_number() != 2) response = cluster.wait_for_response();
   EXPECT_EQ(response.code(), client::proto::OK) << response.error_message();
+}
+
+TEST(RevocationListKnownIssueTest, KeyIsRevokedAfterThousandsOfEarlierOnes) {
+  client::proto::AccessPolicy policy;
+  client::proto::ChangeAccess change;
+  for (int number = 0; number <= 16'000; ++number) {
+    if (number > 0) *policy.add_revocations() = change.revoke_certificate();
+    change.mutable_revoke_certificate()->set_key_fingerprint(fmt::format("{:064x}", number));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(apply_access_change(policy, change, 1).has_value()),
+                          "apply_access_change");
 }
 
 // Monitors 0 and 1 have empty disks. No message of monitor 0 arrives, as before its first dial.

@@ -625,7 +625,7 @@ TEST(DamagedLogTest, LogsWithDifferentHolesCompleteEachOther) {
 }
 
 // The intact store needs one entry, which only the logs beside the damaged stores hold.
-TEST(DamagedLogKnownIssueTest, OnlyIntactStoreTakesItsMissingEntryFromAPeer) {
+TEST(DamagedLogTest, OnlyIntactStoreTakesItsMissingEntryFromAPeer) {
   NodeCluster cluster(3, verify_often);
   write_past_retained_log(cluster);
   cluster.stalled_lanes = {{0, Lane::maintenance}};
@@ -637,13 +637,7 @@ TEST(DamagedLogKnownIssueTest, OnlyIntactStoreTakesItsMissingEntryFromAPeer) {
   cluster.start_monitor(0);
   cluster.stalled_lanes.clear();
   cluster.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reports_damage(cluster, 0)), "reports_damage");
-
-  // As `seqlink-monitor reinstate` does.
-  cluster.stop_monitor(0);
-  require_value(Volume::open(cluster.get_disk(0), std::nullopt, OpenMode::read_write,
-                             {.may_leave_store_behind = false}));
-  cluster.start_monitor(0);
+  EXPECT_FALSE(reports_damage(cluster, 0));
   for (const std::size_t id : {0, 1, 2}) wait_for_repair(cluster, id);
   EXPECT_EQ(cluster.execute_request(cluster.wait_for_leader(), make_get(1, "key302")).entries_size(), 1);
 }
