@@ -56,3 +56,8 @@ not complete. If a log has several holes, the entries between them are only arch
 This remains open ([bug 148](bug-148-majority-quarantines-itself.md)), for trimmed logs. `reinstate` now ends the outage: it keeps the entries before that write, in a new history. Two more options were rejected on paper. Letting the monitors agree that the entry fails is unsafe, because a stale disk with an intact
 block can return and apply it. Applying it with an unknown result needs no agreement, but makes the digest, the retry record and the watches' history unknown too. A check on another thread before each proposal was not built.
 It would not cover changes of the map.
+
+## A disk without superblocks chose its damaged store
+
+Seed 9307542 of `damage` lost both superblocks while an archived store and its replacement had the same position. The start made the damaged one live and archived the other, so a forced recovery gave up writes that the archive held.
+It now prefers the later database. `StoreRepairTest.DiskWithoutSuperblocksPrefersTheReplacementOfADamagedStore` covers that.

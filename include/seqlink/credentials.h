@@ -48,7 +48,7 @@ struct CertificateValidity {
 [[nodiscard]] Result<std::vector<CertificateInfo>> describe_certificates(std::string_view pem);
 
 // A credentials directory holds ca.crt and, for each name, NAME.crt and NAME.key. The directory that
-// issues certificates also holds ca.key. The save functions create it, and write keys with mode 0600.
+// issues certificates also holds ca.key. The save functions create it, and give new keys the mode 0600.
 [[nodiscard]] Result<void> save_certificate_authority(const std::filesystem::path& directory,
                                                       const CertificateAuthority& authority);
 [[nodiscard]] Result<CertificateAuthority> load_certificate_authority(const std::filesystem::path& directory);

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/limits.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -23,18 +25,37 @@ namespace {
 constexpr std::size_t kMaxUnsyncedBytes = std::size_t{64} << 20;
 
 // Also gives `file` the owner of `path`.
+constexpr const char* kAclAttribute = "system.posix_acl_access";
+
 struct Permissions {
   mode_t mode = 0;
-  std::optional<gid_t> group;  // If set, the umask does not apply.
+  std::optional<gid_t> group;  // If set, neither the umask nor the directory's default ACL applies.
+  std::string acl;             // Empty if there is none.
 
   [[nodiscard]] mode_t get_initial_mode() const { return group ? 0600 : mode; }
 };
 
+Result<std::string> read_acl(const std::filesystem::path& path) {
+  std::string acl(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = ::getxattr(path.c_str(), kAclAttribute, acl.data(), acl.size());
+  if (size < 0 && errno != ENODATA && errno != ENOTSUP)
+    return make_system_error("read the ACL of " + path.string());
+  acl.resize(size < 0 ? 0 : static_cast<std::size_t>(size));
+  return acl;
+}
+
+// Returns false if the group's bits of the mode would give access to other users than before. With an ACL,
+// those bits are its mask.
+bool set_group_access(const FileDescriptor& file, gid_t group, const std::string& acl) {
+  if (::fchown(file.get(), static_cast<uid_t>(-1), group) != 0) return false;
+  if (!acl.empty()) return ::fsetxattr(file.get(), kAclAttribute, acl.data(), acl.size(), 0) == 0;
+  return ::fremovexattr(file.get(), kAclAttribute) == 0 || errno == ENODATA || errno == ENOTSUP;
+}
+
 Result<void> write_replacement(const FileDescriptor& file, const std::filesystem::path& path,
-                               const ContentWriter& write_contents, Permissions permissions) {
+                               const ContentWriter& write_contents, const Permissions& permissions) {
   if (permissions.group) {
-    // A user cannot give a file to a group of which it is no member. No other group may get that access.
-    const bool has_group = ::fchown(file.get(), static_cast<uid_t>(-1), *permissions.group) == 0;
+    const bool has_group = set_group_access(file, *permissions.group, permissions.acl);
     if (::fchmod(file.get(), has_group ? permissions.mode : permissions.mode & ~mode_t{S_IRWXG}) != 0)
       return make_system_error("chmod " + path.string());
   }
@@ -84,7 +105,7 @@ bool remove_abandoned_link(const std::string& link_path) {
 // if the file system has no O_TMPFILE, or /proc is not mounted.
 Result<bool> replace_with_unnamed_file(const std::filesystem::path& directory,
                                        const std::filesystem::path& path, const ContentWriter& write_contents,
-                                       Permissions permissions) {
+                                       const Permissions& permissions) {
   const FileDescriptor file(
       ::open(directory.c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, permissions.get_initial_mode()));
   if (!file || ::flock(file.get(), LOCK_EX) != 0) return false;
@@ -103,7 +124,7 @@ Result<bool> replace_with_unnamed_file(const std::filesystem::path& directory,
 }
 
 Result<void> replace_with_named_file(const std::filesystem::path& path, const ContentWriter& write_contents,
-                                     Permissions permissions) {
+                                     const Permissions& permissions) {
   // Concurrent writers must not share a file, or one would rename what another is still writing.
   const std::string temporary_path = fmt::format("{}.{}-{:x}.tmp", path.string(), ::gettid(),
                                                  std::chrono::system_clock::now().time_since_epoch().count());
@@ -121,7 +142,7 @@ std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
 }
 
 Result<void> replace_file(const std::filesystem::path& path, const ContentWriter& write_contents,
-                          Permissions permissions) {
+                          const Permissions& permissions) {
   const std::filesystem::path directory = get_parent_directory(path);
   SEQLINK_RETURN_IF_ERROR(create_directories_durably(directory));
   const Result<bool> is_replaced = replace_with_unnamed_file(directory, path, write_contents, permissions);
@@ -169,20 +190,21 @@ Result<void> stream_file_atomically(const std::filesystem::path& path, const Con
 }
 
 Result<void> rewrite_user_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
-  struct stat link{};
-  if (::lstat(path.c_str(), &link) != 0) return write_file_atomically(path, contents, mode);
   const Result<std::filesystem::path> target_path = resolve_output_path(path);
-  SEQLINK_RETURN_IF_ERROR(target_path);
+  struct stat link{};
   struct stat target{};
-  if (::stat(target_path->c_str(), &target) != 0) return make_system_error("stat " + target_path->string());
-  // Otherwise a process could have root overwrite any file, through a link in its own directory.
-  if (link.st_uid != target.st_uid && link.st_uid != 0 && link.st_uid != ::geteuid()) {
-    return make_error(ErrorCode::permission_denied,
-                      fmt::format("the link {} belongs to user {}, and its target {} to user {}",
-                                  path.string(), link.st_uid, target_path->string(), target.st_uid));
-  }
-  return replace_file(*target_path, [&](const ByteSink& write_bytes) { return write_bytes(contents); },
-                      {target.st_mode & (S_IRWXU | S_IRWXG | (mode & S_IRWXO)), target.st_gid});
+  if (!target_path || ::lstat(path.c_str(), &link) != 0 || ::stat(target_path->c_str(), &target) != 0)
+    return write_file_atomically(path, contents, mode);
+  // A process could otherwise have root overwrite any file, through a link in its own directory.
+  const bool is_trusted = link.st_uid == target.st_uid || (link.st_uid == 0 && ::geteuid() == 0);
+  if (!is_trusted || ::faccessat(AT_FDCWD, get_parent_directory(*target_path).c_str(), W_OK, AT_EACCESS) != 0)
+    return write_file_atomically(path, contents, mode);
+  if ((target.st_mode & S_IRWXO) != 0 && (mode & S_IRWXO) == 0)
+    return write_file_atomically(*target_path, contents, mode);
+  return read_acl(*target_path).and_then([&](std::string acl) {
+    return replace_file(*target_path, [&](const ByteSink& write_bytes) { return write_bytes(contents); },
+                        {target.st_mode & ACCESSPERMS, target.st_gid, std::move(acl)});
+  });
 }
 
 Result<std::filesystem::path> resolve_output_path(const std::filesystem::path& path) {

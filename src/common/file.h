@@ -68,8 +68,8 @@ using ContentWriter = std::function<Result<void>(const ByteSink&)>;
 [[nodiscard]] Result<std::filesystem::path> resolve_output_path(const std::filesystem::path& path);
 
 // Like write_file_atomically, for a file that an operator manages. It writes to the target of a symbolic
-// link. An existing file keeps its group and mode, except for the access of other users that `mode` lacks.
-// Errors: those of resolve_output_path, and permission_denied if a user's link names another user's file.
+// link. It replaces the link instead if that names no file, another user's, or one in a read-only directory.
+// An existing file keeps its group, mode and ACL, unless all users have access and `mode` gives them none.
 [[nodiscard]] Result<void> rewrite_user_file(const std::filesystem::path& path, std::string_view contents,
                                              mode_t mode = 0644);
 

@@ -144,7 +144,9 @@ Result<ReadableDatabases> find_readable_databases(Disk& disk, std::vector<Databa
     if (log.error().code != ErrorCode::corrupt_data) return tl::make_unexpected(log.error());
     const Result<consensus::AppliedState> store = read_closed_store(disk, id);
     if (!store && store.error().code != ErrorCode::corrupt_data) return tl::make_unexpected(store.error());
-    if (store && store->position > readable.store.value_or(consensus::AppliedState{}).position) {
+    // Of two stores at one position, the later may have replaced the other for its damage.
+    if (store && store->position != consensus::Position{} &&
+        store->position >= readable.store.value_or(consensus::AppliedState{}).position) {
       readable.store_id = id;
       readable.store = *store;
     }

@@ -16,13 +16,11 @@ constexpr std::uint64_t kChunkBytes = std::uint64_t{8} << 20;
 constexpr Duration kRetryInterval = std::chrono::minutes(1);
 // Until the next checkpoint, the log, the store and its uncompacted files each grow by one interval.
 constexpr std::uint64_t kReservedIntervalCount = 3;
+constexpr Duration kMeasurementInterval = std::chrono::milliseconds(200);
 
-Result<void> check_free_space(const Volume& volume, std::uint64_t required_bytes) {
-  const Result<std::uint64_t> available_bytes = volume.get_available_bytes();
-  SEQLINK_RETURN_IF_ERROR(available_bytes);
-  if (*available_bytes >= required_bytes) return {};
-  return make_error(ErrorCode::io_error, fmt::format("it needs {} bytes of free space, and the disk has {}",
-                                                     required_bytes, *available_bytes));
+Error make_space_error(std::uint64_t required_bytes, std::uint64_t available_bytes) {
+  return {ErrorCode::io_error, fmt::format("it needs {} bytes of free space, and the disk has {}",
+                                           required_bytes, available_bytes)};
 }
 
 }  // namespace
@@ -57,6 +55,7 @@ class CheckpointWriter::Attempt {
   }
 
   [[nodiscard]] consensus::Position get_position() const { return state_.applied; }
+  [[nodiscard]] std::uint64_t get_byte_count() const { return state_.digest.byte_count; }
 
  private:
   Result<void> create_target() {
@@ -77,13 +76,25 @@ class CheckpointWriter::Attempt {
 
 CheckpointWriter::CheckpointWriter(const consensus::Config& config, Volume& volume, Environment& environment,
                                    CheckpointHost& host)
-    : retained_log_bytes_(config.retained_log_bytes),
+    : own_id_(config.id),
+      retained_log_bytes_(config.retained_log_bytes),
       max_retained_log_bytes_(config.max_retained_log_bytes),
       volume_(volume),
       environment_(environment),
       host_(host) {
-  if (const proto::Superblock superblock = volume.get_superblock(); superblock.has_checkpoint())
-    position_ = {{superblock.checkpoint().term()}, {superblock.checkpoint().index()}};
+  const proto::Checkpoint checkpoint = volume.get_superblock().checkpoint();
+  if (checkpoint.database() != 0) position_ = {{checkpoint.term()}, {checkpoint.index()}};
+  byte_count_ = checkpoint.byte_count();
+}
+
+// A learner may not have its copy yet.
+bool CheckpointWriter::is_only_voter(const consensus::Replica& replica) const {
+  return replica.get_membership().count_voters() == 1 && replica.get_membership().has_voter(own_id_);
+}
+
+bool CheckpointWriter::can_rebuild_store(const consensus::Replica& replica, const StoreState& store) const {
+  // The files of a store exceed its records.
+  return is_usable(replica) && available_bytes_ > std::max(byte_count_, store.digest.byte_count) / 4 * 5;
 }
 
 bool CheckpointWriter::is_usable(const consensus::Replica& replica) const {
@@ -92,7 +103,7 @@ bool CheckpointWriter::is_usable(const consensus::Replica& replica) const {
 
 std::optional<consensus::LogIndex> CheckpointWriter::get_needed_index(
     const consensus::Replica& replica) const {
-  if (replica.get_membership().members.size() != 1 || has_failed_) return std::nullopt;
+  if (!is_only_voter(replica) || has_failed_) return std::nullopt;
   return is_usable(replica) ? position_->index : consensus::LogIndex{};
 }
 
@@ -101,34 +112,51 @@ std::uint64_t CheckpointWriter::compute_interval_bytes(const StoreState& store) 
   return std::max(retained_log_bytes_, std::min(store.digest.byte_count, max_retained_log_bytes_) / 2);
 }
 
-void CheckpointWriter::advance_checkpoint(const consensus::Replica& replica, const StoreState& store) {
+void CheckpointWriter::measure_free_space() {
+  if (environment_.get_time() < next_measurement_time_) return;
+  next_measurement_time_ = TimePoint::max();
+  environment_.run_task(
+      Lane::provide, [&volume = volume_] { return volume.get_available_bytes(); },
+      [this](const Result<std::uint64_t>& byte_count) {
+        next_measurement_time_ = environment_.get_time() + kMeasurementInterval;
+        if (byte_count) available_bytes_ = *byte_count;
+      });
+}
+
+void CheckpointWriter::handle_tick(const consensus::Replica& replica, const StoreState& store,
+                                   bool is_store_damaged) {
+  if (!position_ && !is_running_ && !is_only_voter(replica)) return;
+  measure_free_space();
+  // For the writes until a deletion has ended.
+  const std::uint64_t reserved_bytes = 2 * retained_log_bytes_ + store.digest.byte_count / 4;
+  is_space_short_ = available_bytes_ && *available_bytes_ < reserved_bytes;
   if (is_running_) return;
   needs_archive_ = position_ && !replica.get_log_bytes_after(*position_) &&
                    get_history_id(position_->term) != get_history_id(store.applied.term);
-  const bool is_only_member = replica.get_membership().members.size() == 1;
-  if (position_ && (!is_only_member || (has_failed_ && !is_usable(replica))))
+  // An abstaining disk may lack writes that the checkpoint holds.
+  if (!position_ || !is_space_short_ || is_store_damaged || replica.get_metadata().is_abstaining) return;
+  record_failure(make_space_error(reserved_bytes, *available_bytes_));
+  switch_checkpoint(nullptr);
+}
+
+void CheckpointWriter::advance_checkpoint(const consensus::Replica& replica, const StoreState& store) {
+  if (is_running_) return;
+  if (position_ && (!is_only_voter(replica) || (has_failed_ && !is_usable(replica))))
     return switch_checkpoint(nullptr);
-  if (!is_only_member) return;
+  if (!is_only_voter(replica) || !available_bytes_) return;
   const std::uint64_t interval_bytes = compute_interval_bytes(store);
   const std::optional<std::uint64_t> log_bytes =
       replica.get_log_bytes_after(position_.value_or(consensus::Position{}));
   const bool is_due = is_damaged_ || !log_bytes || *log_bytes > interval_bytes;
-  if (is_due && environment_.get_time() >= next_attempt_time_)
-    start_attempt(store.digest.byte_count + kReservedIntervalCount * interval_bytes);
-}
-
-void CheckpointWriter::start_attempt(std::uint64_t required_bytes) {
-  is_running_ = true;
-  attempt_start_time_ = environment_.get_time();
-  environment_.run_task(
-      Lane::stage, [&volume = volume_, required_bytes] { return check_free_space(volume, required_bytes); },
-      [this](const Result<void>& result) {
-        if (!result) return record_failure(result.error());
-        start_copy();
-      });
+  if (!is_due || environment_.get_time() < next_attempt_time_) return;
+  const std::uint64_t required_bytes = store.digest.byte_count + kReservedIntervalCount * interval_bytes;
+  if (*available_bytes_ >= required_bytes) return start_copy();
+  record_failure(make_space_error(required_bytes, *available_bytes_));
 }
 
 void CheckpointWriter::start_copy() {
+  is_running_ = true;
+  attempt_start_time_ = environment_.get_time();
   has_failed_ = false;
   const auto attempt = std::make_shared<Attempt>(volume_);
   environment_.run_task(
@@ -145,6 +173,7 @@ void CheckpointWriter::copy_next_chunk(const std::shared_ptr<Attempt>& attempt) 
       [this, attempt](const Result<bool>& is_complete) {
         if (!is_complete) return fail_attempt(attempt, is_complete.error());
         if (*is_complete) return switch_checkpoint(attempt);
+        if (is_space_short_) return fail_attempt(attempt, {ErrorCode::io_error, "the disk is nearly full"});
         copy_next_chunk(attempt);
       });
 }
@@ -169,7 +198,7 @@ void CheckpointWriter::record_failure(const Error& error) {
   environment_.write_log(
       LogLevel::warning,
       "writing a checkpoint failed, so the store may become the only copy of its records: " + error.message);
-  host_.handle_failed_checkpoint();
+  host_.handle_failed_checkpoint(error);
 }
 
 // Without `attempt`, the disk then has no checkpoint.
@@ -183,6 +212,7 @@ void CheckpointWriter::switch_checkpoint(const std::shared_ptr<Attempt>& attempt
           checkpoint.emplace().set_database(attempt->close_databases().value().value);
           checkpoint->set_term(attempt->get_position().term.value);
           checkpoint->set_index(attempt->get_position().index.value);
+          checkpoint->set_byte_count(attempt->get_byte_count());
         }
         return volume.switch_checkpoint(checkpoint, needs_archive);
       },
@@ -191,6 +221,7 @@ void CheckpointWriter::switch_checkpoint(const std::shared_ptr<Attempt>& attempt
         is_running_ = is_damaged_ = false;
         position_ = attempt ? std::optional(attempt->get_position()) : std::nullopt;
         if (position_) {
+          byte_count_ = attempt->get_byte_count();
           // Writes can exceed max_retained_log_bytes during each copy, which must not then run continuously.
           next_attempt_time_ = environment_.get_time() + (environment_.get_time() - attempt_start_time_);
           environment_.write_log(LogLevel::info,

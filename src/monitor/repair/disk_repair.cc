@@ -46,8 +46,9 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
   has_found_damage_ |= is_damaged;
   if (damage.superblock) repair_superblock();
   if (damage.checkpoint) checkpoints_.handle_damage();
-  can_rebuild_store_ =
-      !damage.log && (replica.get_status().base.index == LogIndex{} || checkpoints_.is_usable(replica));
+  checkpoints_.handle_tick(replica, progress.state, is_store_damaged());
+  can_rebuild_store_ = !damage.log && (replica.get_status().base.index == LogIndex{} ||
+                                       checkpoints_.can_rebuild_store(replica, progress.state));
   repair_store(replica, progress);
   repair_log(replica, progress);
   const consensus::ReplicaStatus status = replica.get_status();
@@ -154,6 +155,12 @@ void DiskRepair::scan_damaged_store() {
         scan_step_ = ScanStep::complete;
         has_failed_transfer_ |= !digest && digest.error().code == ErrorCode::corrupt_data;
       });
+}
+
+// Keeping the log for a verification takes space, so it is worth that only if the log can then repair the
+// store.
+void DiskRepair::handle_failed_checkpoint(const Error& error) {
+  if (log_base_index_ == LogIndex{} || error.code == ErrorCode::corrupt_data) verifier_.repeat_verification();
 }
 
 void DiskRepair::handle_replaced_checkpoint() {
@@ -279,6 +286,7 @@ void DiskRepair::finish_store_replacement(bool is_replaced) {
   has_failed_transfer_ = false;
   scan_step_ = ScanStep::idle;
   resignation_count_ = 0;
+  checkpoints_.handle_replaced_store();
   verifier_.handle_replaced_component(&VolumeDamage::store);
 }
 

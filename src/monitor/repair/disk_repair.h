@@ -122,7 +122,7 @@ class DiskRepair final : CheckpointHost {
   [[nodiscard]] bool is_scan_due() const;
   void scan_damaged_store();
   void handle_replaced_checkpoint() override;
-  void handle_failed_checkpoint() override { verifier_.repeat_verification(); }
+  void handle_failed_checkpoint(const Error& error) override;
   void handle_checkpoint_storage_error(const Error& error) override { host_.handle_storage_error(error); }
   void repair_store(const consensus::Replica& replica, const StoreProgress& progress);
   [[nodiscard]] bool should_fetch_entries(const consensus::ReplicaStatus& status) const;

@@ -509,7 +509,7 @@ void ClientService::fill_proposal(std::string_view certificate_name, Request& re
 bool ClientService::needs_trial(const Change& write) const {
   if (write.has_passed_trial || !client::is_key_write(write.request)) return false;
   // Nothing could replace this store, so an entry that needs a damaged record would block all later ones.
-  if (replica_.get_membership().members.size() == 1 && !host_.can_rebuild_store() &&
+  if (replica_.get_membership().count_voters() == 1 && !host_.can_rebuild_store() &&
       write.client_name != kExpiryClientName)
     return true;
   // A trial shares the read lanes, so it must be cheap. A transaction that reads is limited by its turns.

@@ -159,6 +159,7 @@ Result<std::unique_ptr<Volume>> Volume::open(Disk& disk, const std::optional<Dis
   SEQLINK_RETURN_IF_ERROR(superblock);
   if (mode != OpenMode::read_only) {
     SEQLINK_RETURN_IF_ERROR(resolve_unnamed_databases(disk, *superblock, options.unknown_loss.has_value()));
+    SEQLINK_RETURN_IF_ERROR(free_space_for_start(disk, *superblock, options));
   }
   auto opened = open_databases(disk, *superblock, mode, options);
   SEQLINK_RETURN_IF_ERROR(opened);
@@ -239,6 +240,21 @@ Result<void> Volume::resolve_unnamed_databases(Disk& disk, proto::Superblock& su
                                 : add_archive(disk, superblock, {id}, "a crash left it beside damage"));
   }
   return {};
+}
+
+// Only a running monitor deletes its checkpoint otherwise, and it cannot start on a full disk.
+Result<void> Volume::free_space_for_start(Disk& disk, proto::Superblock& superblock,
+                                          const RepairOptions& options) {
+  constexpr std::uint64_t kMinAvailableBytes = std::uint64_t{32} << 20;
+  if (!superblock.has_checkpoint() || disk.get_available_bytes().value_or(UINT64_MAX) >= kMinAvailableBytes)
+    return {};
+  const auto volume = open_databases(disk, superblock, OpenMode::read_only, options);
+  SEQLINK_RETURN_IF_ERROR(volume);
+  if (!(*volume)->initial_damage_.empty() || !superblock.loss().empty()) return {};
+  // A write of the superblock needs space, so it comes later.
+  return disk.remove_database({superblock.checkpoint().database()}).map([&] {
+    superblock.clear_checkpoint();
+  });
 }
 
 Result<std::unique_ptr<Volume>> Volume::open_databases(Disk& disk, proto::Superblock superblock,

@@ -118,6 +118,8 @@ class Volume {
                                                                         DatabaseId log_id);
   [[nodiscard]] static Result<void> resolve_unnamed_databases(Disk& disk, proto::Superblock& superblock,
                                                               bool is_superblock_lost);
+  [[nodiscard]] static Result<void> free_space_for_start(Disk& disk, proto::Superblock& superblock,
+                                                         const RepairOptions& options);
   [[nodiscard]] Result<void> verify_checkpoint(const ReadPacer& pacer) const;
   [[nodiscard]] Result<void> update_superblock(const std::function<void(proto::Superblock&)>& update);
 

@@ -4,6 +4,7 @@ import fcntl
 import os
 import re
 import stat
+import struct
 import subprocess
 from pathlib import Path
 
@@ -72,7 +73,20 @@ def test_renewed_key_is_not_readable_by_other_users(directory: Path) -> None:
     path = directory / "daemon.0/credentials/daemon.0.key"
     path.chmod(0o644)
     run_program(SEQLINK, "cluster", "renew", "-d", directory)
-    assert stat.S_IMODE(path.stat().st_mode) == 0o640
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+
+
+def test_renewed_key_keeps_its_acl(directory: Path) -> None:
+    path = directory / "daemon.0/credentials/daemon.0.key"
+    # The tag, access and ID of: the owner, one user, the group, the mask, and all others.
+    entries = [(1, 6, -1), (2, 4, os.geteuid()), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    try:
+        os.setxattr(path, "system.posix_acl_access", acl)
+    except OSError as error:
+        pytest.skip(f"the file system has no ACLs: {error}")
+    run_program(SEQLINK, "cluster", "renew", "-d", directory)
+    assert os.getxattr(path, "system.posix_acl_access") == acl
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the owner of a file")
@@ -86,7 +100,8 @@ def test_root_keeps_the_group_and_follows_no_link_of_another_user(directory: Pat
     contents = target.read_bytes()
     path.symlink_to(target)
     os.lchown(path, 1234, 1234)
-    assert subprocess.run([SEQLINK, "cluster", "renew", "-d", directory]).returncode != 0
+    run_program(SEQLINK, "cluster", "renew", "-d", directory)
+    assert not path.is_symlink()
     assert target.read_bytes() == contents
 
 

@@ -89,6 +89,15 @@ TEST_F(CheckpointTest, DamagedCheckpointIsWrittenAgain) {
   verify_repair("key1");
 }
 
+TEST_F(CheckpointTest, StoreWhoseCopyHasMetDamageGetsItsNextCheckpointInTime) {
+  write_past_retained_log();
+  for (const char* key : {"key1", "key2"}) {
+    damage_key(get_store_id(), key);
+    write_past_retained_log();
+  }
+  verify_repair("key2");
+}
+
 TEST_F(CheckpointTest, DamageOfBothCopiesLeavesTheOtherKeysAvailable) {
   write_past_retained_log();
   const DatabaseId checkpoint_id = get_checkpoint_id();
@@ -121,6 +130,38 @@ TEST_F(CheckpointTest, ShortageOfSpaceEndsTheCheckpointsUntilSpaceIsFreed) {
   cluster.get_disk(0).set_available_bytes(UINT64_MAX);
   cluster.run_for(61s);
   damage_key(get_store_id(), "key1");
+  verify_repair("key1");
+}
+
+TEST_F(CheckpointTest, ShortageOfSpaceEndsTheCheckpointBeforeTheNextIsDueAndKeepsNoLog) {
+  write_past_retained_log();
+  cluster.stalled_lanes = {{0, Lane::address_check}};  // No verification ends.
+  cluster.get_disk(0).set_available_bytes(0);
+  cluster.run_for(1s);
+  EXPECT_EQ(count_databases(), 2);
+  write_past_retained_log();
+}
+
+TEST_F(CheckpointTest, StartOnAFullDiskDeletesTheCheckpointUnlessItIsNeeded) {
+  write_past_retained_log();
+  for (const bool is_store_damaged : {false, true}) {
+    MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
+    image.databases.at(get_store_id()).is_unopenable = is_store_damaged;
+    MemoryDisk disk(image);
+    disk.set_available_bytes(0);
+    require_value(Volume::open(disk, std::nullopt, OpenMode::read_write));
+    EXPECT_EQ(disk.get_durable_image().databases.contains(get_checkpoint_id()), is_store_damaged);
+  }
+}
+
+TEST_F(CheckpointTest, WriteOfADamagedRecordIsRefusedUntilTheRebuildHasSpace) {
+  write_past_retained_log();
+  cluster.get_disk(0).set_available_bytes(cluster.get_node(0).get_store_state().digest.byte_count);
+  cluster.run_for(1s);
+  damage_key(get_store_id(), "key1");
+  EXPECT_EQ(cluster.execute_request(0, make_write(1, "key1", "new")).code(), client::proto::STORE_ERROR);
+  cluster.write_keys(3);
+  cluster.get_disk(0).set_available_bytes(UINT64_MAX);
   verify_repair("key1");
 }
 
@@ -158,7 +199,7 @@ class MemberCountCheckpointTest : public CheckpointTest {
   MemberCountCheckpointTest() : CheckpointTest(2) {}
 };
 
-TEST_F(MemberCountCheckpointTest, OnlyAClusterOfOneMonitorHasACheckpoint) {
+TEST_F(MemberCountCheckpointTest, OnlyAClusterOfOneVoterHasACheckpoint) {
   write_past_retained_log();
   EXPECT_EQ(count_databases(), 2);
   cluster.run_until([&] {
@@ -168,7 +209,12 @@ TEST_F(MemberCountCheckpointTest, OnlyAClusterOfOneMonitorHasACheckpoint) {
   cluster.run_for(1s);
   change_member(cluster, 0, client::proto::MembershipRequest::REMOVE, 1);
   EXPECT_EQ(count_databases(), 3);
+  cluster.stop_monitor(1);
   change_member(cluster, 0, client::proto::MembershipRequest::ADD, 1);
+  damage_key(get_store_id(), "key1");
+  verify_repair("key1");
+  cluster.start_monitor(1, MemoryDiskImage{});
+  cluster.run_for(30s);
   EXPECT_EQ(count_databases(), 2);
 }
 

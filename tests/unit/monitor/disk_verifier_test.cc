@@ -391,6 +391,19 @@ TEST(StoreRepairTest, RepairedLeaderEndsItsPendingRequestsAndConfirmsLaterWrites
   EXPECT_EQ(cluster.execute_request(0, watch).entries().at(0).key(), "key1");
 }
 
+TEST(StoreRepairTest, DiskWithoutSuperblocksPrefersTheReplacementOfADamagedStore) {
+  NodeCluster cluster(1);
+  cluster.write_keys(3);
+  require_value(cluster.get_node(0).finish_writes());
+  MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
+  image.databases[kStoreId.get_next()] = image.databases.at(kStoreId);
+  image.superblock = image.superblock_copy = std::nullopt;
+  MemoryDisk disk(image);
+  const auto volume = Volume::open(disk, DiskOwner{kClusterId, "monitor.0"}, OpenMode::read_write);
+  ASSERT_TRUE(volume);
+  EXPECT_EQ((*volume)->get_superblock().store_database(), kStoreId.get_next().value);
+}
+
 TEST(StoreRepairTest, InterruptedRepairsLeaveNoCopiesBehind) {
   NodeCluster cluster(3, [](NodeConfig& config) { config.consensus.retained_log_bytes = 1 << 20; });
   cluster.write_keys(5);
