@@ -27,7 +27,7 @@ A prototype renamed the whole volume before the only voter confirmed each write,
 | `cp -a` of the directory fails beside one writer | 0 of 30 | 24 of 30 |
 | That copy lacks a key that was confirmed before it started | 0 of 30 | 14 of 30 |
 
-So it trades one loss for another. An operator who copies a running monitor does so for a backup, and half of those backups would be empty. It was not landed.
+So it trades one loss for another. An operator who copies a running monitor does so for a backup, and half of those backups would be incomplete. It was not landed.
 
 **No fix within the directory is possible.** A copier lists a path, and then opens it. If the file with the next confirmed write keeps that path, the copy overwrites it later. If it does not, the copy can miss the file.
 Only a second, complete copy of the data under other paths avoids both, and it must be outside the directory to survive `rsync --delete`. That is a second monitor.

@@ -4,7 +4,7 @@ The K and J rows are those of the inventory of release 0.5.0 that concern the mo
 
 | Row | Trigger | State |
 | --- | --- | --- |
-| K1 | A copy of a running monitor is copied back | **No fix possible** within one directory. A rename at each commit was built: it keeps the write, but empties 14 of 30 copies ([734](bug-734-copy-of-a-running-monitor.md)) |
+| K1 | A copy of a running monitor is copied back | **No fix possible** within one directory. A rename at each commit was built: it keeps the write, but 14 of 30 copies then lack older ones ([734](bug-734-copy-of-a-running-monitor.md)) |
 | K2 | Every directory is rolled back, and rebooted | **Fixed** ([733](bug-733-rollback-hidden-by-a-reboot.md)). A whole machine is J2 |
 | K3 | Disks of 0.1.0 or 0.2.0 were mixed | **Fixed** ([731](bug-731-mixed-disks-of-0.1.0.md)). No fix is possible for a mix that equals a legal disk |
 | K4 | A revoked monitor reaches one that missed it | Its reports are **fixed**. For its log entries, **no fix possible** short of Byzantine consensus: the test's follower gets a valid leader's messages ([744](bug-744-revoked-monitor-revokes-keys.md)) |
@@ -34,5 +34,5 @@ Outside that list, these have a fix left to try, and none was attempted: [824](b
 
 ## Seeds that fail
 
-- `advice` 9201436, 9301154 and 9301284, 3 of 9,000, report `false_conflict`. In the two traces that were read, a leader's log gains an entry in the step in which it resigns. That is J22, and the checker probably misses the entry.
+- `advice` 9201436, 9301154 and 9301284, 3 of 9,000, report `false_conflict`. In the trace of the last, a leader's log gains an entry in the step in which it resigns. That is J22, and the checker probably misses the entry.
 - `fence` 9201819, 1 of 4,500, reported `no_progress`. It has no checkpoint, and was not diagnosed.
