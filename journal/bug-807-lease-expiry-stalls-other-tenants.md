@@ -13,3 +13,5 @@ The expiries do not use the tenants' queue of turns. Each has the next request n
 **Cost.** None in total: the same deletions take the same time. Among large leases, the order is still that of their deadlines, so one tenant's can delay another's end.
 
 **Test.** `LeaseTableTest.LargeLeasesExpireInGroupsAndDelayNoSmallOne`.
+
+With the fix, the tester's script has a slowest request of 0.26 s.

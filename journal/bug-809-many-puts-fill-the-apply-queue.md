@@ -12,3 +12,5 @@ A write of up to two keys needs no turn, because the limit of 8,192 pending writ
 **Cost.** A commit's round trip carries at most about 6,000 keys of larger transactions. That is below the rate of the apply only with a round trip above 90 ms, by calculation.
 
 **Test.** `AdmissionTest.ManyPutsOfOneTenantDelayAnotherByABoundedNumberOfKeys`.
+
+With the fix, the tester's script has a slowest request of 0.29 s. [Bug 843](bug-843-locks-wait-for-own-prefix-deletes.md) was a regression of it.

@@ -9,3 +9,5 @@
 **Fix.** The timers stop while the leader is isolated. Restarting them at the isolation's end was not chosen: a leader that is isolated once in each TTL would never expire a lease, as in [bug 768](bug-768-no-expiry-while-followers-stall-in-turns.md).
 
 **Test.** `AdmissionTest.RenewalsThatReachAnIsolatedLeaderExpireNoOtherLease`.
+
+With the fix, the tester's script passes.

@@ -42,5 +42,5 @@ With 256 requests in flight, `monitor_benchmark --scenario throughput` shows no 
 ## What remains
 
 - A condition or a put on a large value that is not in the cache of summaries reads that value, and takes no turn.
-- Small writes share one limit, without turns between tenants.
+- Writes of one or two keys share one limit, without turns between tenants. Larger transactions [take turns](bug-809-many-puts-fill-the-apply-queue.md).
 - A tenant's accepted writes fill the log as well as its refused ones did.

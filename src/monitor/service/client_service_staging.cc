@@ -15,6 +15,10 @@ constexpr std::size_t kMaxLoggedApplyCost = 3 * kMaxPrefixDeleteValueBytes;
 constexpr std::size_t kKeyApplyCost = std::size_t{32} << 10;
 // A conditional write and the release of a lock need no turn: the limit on pending writes bounds their work.
 constexpr std::size_t kMaxFreeKeyCount = 2;
+// Nor does a transaction of a few keys, such as a lock's, while the log has few pending writes.
+constexpr std::size_t kMaxSmallApplyCost = 8 * kKeyApplyCost;
+constexpr std::size_t kMaxSmallWriteCount = 512;
+static_assert(kMaxSmallWriteCount * kMaxSmallApplyCost < kMaxLoggedApplyCost);
 
 }  // namespace
 
@@ -38,6 +42,7 @@ std::size_t ClientService::compute_apply_cost(const client::proto::Transaction& 
 }
 
 bool ClientService::needs_turn(const PendingWrite& write) const {
+  if (write.apply_cost <= kMaxSmallApplyCost && writes_.size() < kMaxSmallWriteCount) return false;
   return write.apply_cost > 0 && (!turns_.is_empty() || logged_apply_cost_ >= kMaxLoggedApplyCost);
 }
 

@@ -37,6 +37,16 @@ class AdmissionTest : public testing::Test {
     return request;
   }
 
+  Request make_puts(const std::string& prefix, std::size_t put_count) {
+    Request request = make_put("key");
+    for (std::size_t index = 0; index < put_count; ++index) {
+      Operation& put = *request.mutable_transaction()->add_operations();
+      put.set_kind(Operation::PUT);
+      put.set_key(prefix + std::to_string(index));
+    }
+    return request;
+  }
+
   Request make_fence(Duration duration) {
     Request request = make_put("key");
     request.mutable_admin()->set_operation(map::proto::AdminRequest::CHANGE_BLOCKLIST);
@@ -193,15 +203,6 @@ TEST_F(AdmissionTest, LargeTransactionsWithPrefixDeletesTakeTurnsToo) {
 
 TEST_F(AdmissionTest, ManyPutsOfOneTenantDelayAnotherByABoundedNumberOfKeys) {
   constexpr int kTransactionCount = 200;
-  const auto make_puts = [this](const std::string& prefix, std::size_t put_count) {
-    Request request = make_put("key");
-    for (std::size_t index = 0; index < put_count; ++index) {
-      Operation& put = *request.mutable_transaction()->add_operations();
-      put.set_kind(Operation::PUT);
-      put.set_key(prefix + std::to_string(index));
-    }
-    return request;
-  };
   const std::uint64_t first_index = call_leader(make_put("key")).index();
   for (int count = 0; count < kTransactionCount; ++count)
     cluster.submit_request(leader, make_puts("client.a/", kMaxTransactionOperationCount), kTenant);
@@ -215,6 +216,26 @@ TEST_F(AdmissionTest, ManyPutsOfOneTenantDelayAnotherByABoundedNumberOfKeys) {
       EXPECT_LE((response.index() - first_index) * kMaxTransactionOperationCount, 7000);
     }
   }
+}
+
+TEST_F(AdmissionTest, SmallTransactionPassesThePrefixDeletesOfItsOwnTenant) {
+  const std::uint64_t first_index = call_leader(make_put("key")).index();
+  for (int count = 0; count < 100; ++count)
+    cluster.submit_request(leader, make_transaction(Operation::DELETE_PREFIX, "client.a/old/"), kTenant);
+  Response response = call_leader(make_puts("client.a/", 4), kTenant);
+  while (response.request_number() != request_count) response = cluster.wait_for_response();
+  EXPECT_TRUE(response.is_applied());
+  EXPECT_LE(response.index(), first_index + 4);
+}
+
+TEST_F(AdmissionTest, FloodOfSmallTransactionsTakesTurns) {
+  const std::uint64_t first_index = call_leader(make_put("key")).index();
+  for (int count = 0; count < 2000; ++count)
+    cluster.submit_request(leader, make_puts("client.a/", 8), kTenant);
+  Response response = call_leader(make_puts("client.b/", 8), kOtherTenant);
+  while (response.request_number() != request_count) response = cluster.wait_for_response();
+  EXPECT_TRUE(response.is_applied());
+  EXPECT_LE((response.index() - first_index) * 8, 7000);
 }
 
 TEST(FairQueueTest, DroppedItemsCostTheirTenantNothing) {
