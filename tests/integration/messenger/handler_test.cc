@@ -1,4 +1,5 @@
 // Handlers that block, call the library or race with other threads never stop the messenger.
+#include <gtest/gtest-spi.h>
 #include <sched.h>
 #include <sys/prctl.h>
 
@@ -145,6 +146,43 @@ TEST_F(DispatchRoundTest, MessageOnAnotherChannelDoesNotWaitForEveryFloodedPeer)
   node->shutdown();
   std::ranges::sort(counts);
   EXPECT_LE(counts.at(counts.size() / 2), 3);
+}
+
+class DispatchRoundKnownIssueTest : public MessengerTest {};
+
+// Bug 834. All messages arrive while the first handler blocks. Each of channel 0 outlasts a time slice, so
+// the first peer's channel 4 gets one message in each round of the backlogs.
+TEST_F(DispatchRoundKnownIssueTest, SeveralMessagesOnAnotherChannelDoNotWaitForEveryFloodedPeer) {
+  constexpr std::size_t kPeerCount = 10;
+  constexpr std::size_t kMessageCount = 15;  // Of each channel.
+  constexpr Channel kFastChannel = 4;
+  Gate gate;
+  SharedList<Channel> channels;
+  has_separate_handler_thread = true;
+  MessengerConfig config = make_config(0);
+  config.dispatch_threads = 1;
+  const TestNode receiver(config, {.on_message = [&](Delivery& delivery) {
+                            gate.wait_for_open();
+                            if (delivery.message.channel == 0) std::this_thread::sleep_for(1ms);
+                            channels.append_value(delivery.message.channel);
+                          }});
+  std::deque<TestNode> senders;
+  for (std::size_t index = 1; index <= kPeerCount; ++index) {
+    const Session session = senders.emplace_back(make_config(index)).connect_to(receiver);
+    for (std::size_t count = 0; count < kMessageCount; ++count) {
+      EXPECT_TRUE(session.send({}));
+      if (index > 1) continue;
+      EXPECT_TRUE(session.send({.channel = kFastChannel}));
+    }
+  }
+  constexpr std::size_t kTotalCount = (kPeerCount + 1) * kMessageCount;
+  EXPECT_TRUE(
+      wait_until([&] { return receiver->get_metrics().inbox_bytes >= kTotalCount * kMessageOverheadBytes; }));
+  gate.open();
+  const std::vector<Channel> order = channels.take_values(kTotalCount);
+  ASSERT_EQ(order.size(), kTotalCount);
+  const auto early_count = std::count(order.begin(), order.begin() + kTotalCount / 2, kFastChannel);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early_count, kMessageCount), "early_count");
 }
 
 TEST_P(HandlerTest, HandlerClosesItsOwnSessionAndCannotWait) {

@@ -88,13 +88,13 @@ TEST(TenantIsolationTest, QuietTenantIsIsolatedAgainAfterAStallOfTheWorker) {
 }
 
 // Each request takes 200 ms, which is longer than a stall of a fast worker.
-std::int64_t measure_quiet_p99_before_slow_worker(Duration warmup) {
+std::int64_t measure_quiet_p99_before_slow_worker(Duration warmup, Duration flood_delay = 1s) {
   constexpr std::size_t kNoisyCount = 30;
   LoadOptions options = make_options(kNoisyCount);
   options.worker_time = 200ms;
   LoadCluster cluster(1, options);
   add_quiet_source(cluster, {.pattern = LoadPattern::worker_call, .concurrency = 1});
-  cluster.run_for(1s);
+  cluster.run_for(flood_delay);
   add_noisy_sources(cluster, kNoisyCount,
                     {.pattern = LoadPattern::worker_call, .concurrency = 64, .payload_bytes = 100});
   run_warmup(cluster, warmup);
@@ -112,6 +112,75 @@ TEST(TenantIsolationTest, SlowWorkerGetsAShortQueue) {
 TEST(TenantIsolationKnownIssueTest, SlowWorkerGetsAShortQueueFromTheStart) {
   const std::int64_t p99_ms = measure_quiet_p99_before_slow_worker(2s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxSlowWorkerP99Ms), "p99_ms");
+}
+
+// The scheduler limits a channel only after a worker's first release.
+TEST(TenantIsolationKnownIssueTest, SlowWorkerGetsAShortQueueBeforeItsFirstRelease) {
+  const std::int64_t p99_ms = measure_quiet_p99_before_slow_worker(2s, /*flood_delay=*/0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxSlowWorkerP99Ms), "p99_ms");
+}
+
+// 48 calls are outstanding, and each takes about 100 ms. The result is the lowest of eight seeds.
+std::size_t measure_parallel_throughput_percent(int range_percent) {
+  constexpr std::size_t kSessionCount = 16;
+  constexpr std::size_t kConcurrency = 3;
+  constexpr int kRoundCount = 16;
+  std::size_t min_percent = 100;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    LoadOptions options = make_options(kSessionCount);
+    options.worker_kind = WorkerKind::parallel;
+    options.worker_time = 100ms;
+    options.worker_time_range_percent = range_percent;
+    LoadCluster cluster(seed, options);
+    add_noisy_sources(
+        cluster, kSessionCount,
+        {.pattern = LoadPattern::worker_call, .concurrency = kConcurrency, .payload_bytes = 100});
+    run_warmup(cluster, 8 * options.worker_time);
+    cluster.run_for(kRoundCount * options.worker_time);
+    const std::size_t count = cluster.take_results(kNoisyStream).waits.size();
+    min_percent = std::min(min_percent, 100 * count / (kRoundCount * kSessionCount * kConcurrency));
+  }
+  fmt::print("{}% of the possible throughput\n", min_percent);
+  return min_percent;
+}
+
+TEST(TenantIsolationTest, ParallelWorkerWithEqualRequestTimesStaysBusy) {
+  EXPECT_GE(measure_parallel_throughput_percent(1), 75);
+}
+
+// Bug 853.
+TEST(TenantIsolationKnownIssueTest, ParallelWorkerWithVaryingRequestTimesStaysBusy) {
+  const std::size_t throughput_percent = measure_parallel_throughput_percent(100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(throughput_percent, 75), "throughput_percent");
+}
+
+// The other tenants offer twice the capacity of 100 calls a second, and the quiet one under half of its
+// share. The result is the sum over ten seeds.
+std::size_t count_refusals_of_quiet_tenant(std::size_t tenant_count) {
+  std::size_t refused_count = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    LoadOptions options = make_options_with_tenants(tenant_count);
+    options.worker_time = 10ms;
+    LoadCluster cluster(seed, options);
+    add_quiet_source(cluster, {.pattern = LoadPattern::worker_call, .operations_per_second = 3});
+    add_noisy_sources(cluster, tenant_count,
+                      {.pattern = LoadPattern::worker_call,
+                       .operations_per_second = 200.0 / static_cast<double>(tenant_count)});
+    cluster.run_for(15s);
+    refused_count += cluster.take_results(kQuietStream).refused_count;
+  }
+  fmt::print("{} calls of the quiet tenant refused\n", refused_count);
+  return refused_count;
+}
+
+TEST(TenantIsolationTest, OverloadByThreeTenantsRefusesNoQuietOne) {
+  EXPECT_EQ(count_refusals_of_quiet_tenant(3), 0);
+}
+
+// Bug 852.
+TEST(TenantIsolationKnownIssueTest, OverloadByFourteenTenantsRefusesNoQuietOne) {
+  const std::size_t refused_count = count_refusals_of_quiet_tenant(14);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
 }
 
 // Bug 756.
