@@ -20,7 +20,7 @@ An earlier rule gave 2.5 s to a daemon that was already `stalled`, which a new c
 | The same, with a check that excuses a hidden daemon | 2 of 2,000 failed. The leader had skipped the probers that were reported themselves |
 | The same, but it prefers the probers that it has heard last | Chosen. [The sweeps](stable-verdicts.md#the-sweeps-of-100000-seeds) have its results |
 
-A daemon is *hidden* if neither it nor any daemon that it reaches has a working monitor. The leader then gets the same messages as after a power loss. Only the new sweep excuses that flag.
+A daemon is *hidden* if neither it nor any daemon that it reaches on another host has a working monitor. The leader then gets the same messages as after the loss of its power or its interface. Only the new sweep excuses that flag.
 
 **Tests.** `LossOfItsMonitorFlagsNoDaemonWithTwoNewlyCutPaths` and `ChangeOfTheLeaderFlagsNoDaemonWhoseCutPathsCauseNoStall` were expected failures. `CutThatIncludesTheMonitorsFlagsNoDaemonOfTheLargerZone` and the sweep are new.
 

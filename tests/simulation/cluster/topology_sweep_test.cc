@@ -7,7 +7,7 @@
 // one.
 // - No mark-down or flag ends, and nobody becomes stalled more than twice.
 //
-// A cut that includes monitors can hide a daemon: neither it nor any daemon that it reaches has a monitor.
+// A cut that includes monitors can hide a daemon: neither it nor any daemon that it reaches on another host has a monitor.
 // That equals a power loss, so it may be flagged until it has found another monitor, unless a majority then
 // is.
 #include <fmt/format.h>
@@ -140,7 +140,7 @@ class CutRun {
     for (const std::size_t index : make_indexes(world_.get_daemon_count()))
       (has_route_to_leader(index) ? routed_daemons : other_daemons).push_back(index);
     for (const std::size_t index : other_daemons) {
-      if (std::ranges::all_of(routed_daemons, [&](std::size_t other) { return is_cut(index, other); }))
+      if (std::ranges::all_of(routed_daemons, [&](std::size_t other) { return is_cut(index, other) || get_host(other) == get_host(index); }))
         hidden_times_[index] = environment_.get_time();
     }
   }

@@ -218,6 +218,18 @@ TEST_P(UnresponsiveTest, DaemonThatIsStalledByCutPathsIsFlaggedSoonAfterItFails)
   EXPECT_TRUE(wait_until_flag(2, true, 1s + kFlagBound));
 }
 
+// The model's first two machines are two interfaces of one host. All witnesses are in the other zone.
+TEST_P(UnresponsiveTest, DaemonThatAnswersOnlyItsOwnHostIsFlagged) {
+  create_world({.host_count = 8, .daemons_per_host = 1, .zone_host_counts = {2, 6}});
+  world->get_slot(1).host = world->get_slot(0).host;
+  world->start_all_daemons();
+  world->run_for(10s);
+  world->add_host_fault({.host_index = 0, .other_hosts = {2, 3, 4, 5, 6, 7}}, 3s);
+  world->cut_host(0, Scope::monitors, 3s);
+  EXPECT_TRUE(wait_until_flag(0, true));
+  EXPECT_THAT(list_flagged_daemons(), ElementsAre(0));
+}
+
 TEST_P(UnresponsiveTest, NobodyIsFlaggedWhileHalfOfTheClusterIsLate) {
   start_cluster({.host_count = 8, .daemons_per_host = 2});
   for (const std::size_t index : make_indexes(8)) world->pause_daemon(index, 2s);
