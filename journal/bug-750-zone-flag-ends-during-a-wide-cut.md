@@ -8,7 +8,8 @@
 
 **Fix.** A cut that has been proven keeps that lower threshold, and no longer ends because single daemons explain its paths. Both changes were made together, and not measured apart.
 
-The flags still end once at most a quarter of the smaller zone has bad paths to daemons that are up. The rules for hosts then apply to the rest.
+The flags still ended once at most a quarter of the smaller zone had bad paths to daemons that are up. Seed 701564 showed that, with three of a zone's four daemons down.
+That quarter is now of the daemons that are up (`FlagOfAZonesLastDaemonOutlastsTheMarkDownOfTheOthers`).
 
 **Test.** `ConstantCutTest.FlagsOfAZoneOutlastAMarkDownInTheOtherZone` replays both seeds.
 

@@ -17,6 +17,9 @@ struct Zone {
   std::size_t available_count = 0;
   std::size_t flagged_count = 0;
   std::size_t member_count = 0;  // Those that are up, or that the failure detector keeps down.
+
+  // Most of it is down or flagged. The map shows this also to a new leader, which knows of no earlier proof.
+  [[nodiscard]] bool has_verdict() const { return 2 * (up_count - flagged_count) < running_daemons.size(); }
 };
 
 struct Link {
@@ -26,12 +29,7 @@ struct Link {
   std::vector<DaemonIndex> witnesses;
   bool is_refuted = false;
 
-  // Most of that zone is down or flagged. The map shows this also to a new leader, which knows of no earlier
-  // proof.
-  [[nodiscard]] bool has_yielded() const {
-    return 2 * (yielding_zone->up_count - yielding_zone->flagged_count) <
-           yielding_zone->running_daemons.size();
-  }
+  [[nodiscard]] bool has_yielded() const { return yielding_zone->has_verdict(); }
   [[nodiscard]] std::size_t get_smaller_size() const {
     return std::min(yielding_zone->running_daemons.size(), kept_zone->running_daemons.size());
   }
@@ -143,6 +141,9 @@ std::map<ZoneNames, Link> LinkSearch::list_suspected_links(
   for (auto& [names, link] : links) link.witnesses = match_paths(link.bad_paths, link.get_smaller_size() / 2);
   std::erase_if(links, [&](const auto& item) {
     const Link& link = item.second;
+    // Probes cover only the daemons that are up, so the flags must outlast the mark-down of the others.
+    if (link.has_yielded() && link.yielding_zone->flagged_count > 0)
+      return 4 * link.witnesses.size() <= std::min(link.yielding_zone->up_count, link.kept_zone->up_count);
     // The gap keeps a zone near the threshold from alternating.
     return (link.has_yielded() || was_proven(item.first) ? 4 : 2) * link.witnesses.size() <=
            link.get_smaller_size();
@@ -168,6 +169,8 @@ bool LinkSearch::has_common_domain(const Link& link, std::size_t end_index) cons
 // choose either side of a wide cut, so each daemon that is down with such a path to one that is up counts
 // too. A zone with a majority is exempt, because it returns by the evidence of those daemons.
 bool LinkSearch::is_explained_by_daemons(const ZoneNames& names, const Link& link) const {
+  // No zone yields to the rest of one that has a verdict itself.
+  if (link.kept_zone->has_verdict() && !has_majority(*link.kept_zone)) return true;
   std::vector<std::vector<std::uint32_t>> neighbors(evidence_.daemons.size());
   for (const DaemonPair& path : evidence_.bad_paths) {
     if (find_link(path) == names) continue;

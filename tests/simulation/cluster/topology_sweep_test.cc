@@ -334,6 +334,11 @@ TEST(ConstantCutTest, NewLeaderCollectsReportsBeforeItEndsTheFlagsOfAZone) {
   EXPECT_EQ(replay_seed(600478, 24), std::nullopt);
 }
 
+TEST(ConstantCutTest, FlagOfAZonesLastDaemonOutlastsTheMarkDownOfTheOthers) { EXPECT_EQ(replay_seed(701564), std::nullopt); }
+
+// The isolated zone has 27 of 57 daemons, and 14 of them are down. The small zone has 6.
+TEST(ConstantCutTest, SmallZoneDoesNotYieldToTheRestOfAnIsolatedOne) { EXPECT_EQ(replay_seed(701469), std::nullopt); }
+
 // The cut runs through a zone. Its daemons that are already down are no witnesses against another zone.
 TEST(ConstantCutTest, CutThroughAZoneMarksDownOnlyItsSmallerSide) {
   EXPECT_EQ(replay_seed(62143, 24), std::nullopt);
