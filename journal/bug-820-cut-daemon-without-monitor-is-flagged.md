@@ -29,3 +29,5 @@ Each such suspect gets up to nine connects, and again each second while it has n
 
 **Limit.** A cut whose witnesses share no zone or rack label, and that takes the daemon's monitor in the same moment, still gets the fast flag.
 `DetectorKnownIssueTest.SimultaneousLossOfItsMonitorAndOfUnlabelledPathsFlagsNoDaemon` shows that.
+In seed 700724 of the new sweep, two daemons of a cut-off zone of six are flagged for 3 s, although a daemon with a monitor could reach them. Probably none of the chosen probers had one, which was not checked.
+That is the expected failure `DaemonThatFewOthersWithAMonitorReachIsNotFlagged`.

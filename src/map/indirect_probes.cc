@@ -89,8 +89,8 @@ void UnresponsiveDetector::record_indirect_answers(const proto::ProbeReport& mes
     const std::optional<DaemonIndex> index = peer_keys_.find_index(key);
     const auto inquiry = index ? inquiries_.find(*index) : inquiries_.end();
     if (inquiry == inquiries_.end() || !has_answered(reporter, inquiry->second)) continue;
-    // A probe within a host passes no network, and the suspect may have lost its own interface. So it counts only
-    // if the prober has bad paths too, and thereby shows a cut of the whole host.
+    // A probe within a host passes no network, and the suspect may have lost its own interface. So it counts
+    // only if the prober has bad paths too, and thereby shows a cut of the whole host.
     const Daemon& prober = daemons_[reporter];
     inquiry->second.has_indirect_answer |= prober.host != daemons_[*index].host || up_host_count_ == 1 ||
                                            has_witness(prober) || is_stalled_by_network(*prober.entry);

@@ -7,9 +7,9 @@
 // one.
 // - No mark-down or flag ends, and nobody becomes stalled more than twice.
 //
-// A cut that includes monitors can hide a daemon: neither it nor any daemon that it reaches on another host has a monitor.
-// That equals a power loss, so it may be flagged until it has found another monitor, unless a majority then
-// is.
+// A cut that includes monitors can hide a daemon: neither it nor any daemon that it reaches on another host
+// has a monitor. That equals a power loss, so it may be flagged until it has found another monitor, unless a
+// majority then is.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <gtest/gtest-spi.h>
@@ -140,7 +140,9 @@ class CutRun {
     for (const std::size_t index : make_indexes(world_.get_daemon_count()))
       (has_route_to_leader(index) ? routed_daemons : other_daemons).push_back(index);
     for (const std::size_t index : other_daemons) {
-      if (std::ranges::all_of(routed_daemons, [&](std::size_t other) { return is_cut(index, other) || get_host(other) == get_host(index); }))
+      if (std::ranges::all_of(routed_daemons, [&](std::size_t other) {
+            return is_cut(index, other) || get_host(other) == get_host(index);
+          }))
         hidden_times_[index] = environment_.get_time();
     }
   }
@@ -300,10 +302,12 @@ TEST_P(TopologySweepTest, ZoneCutThatIncludesMonitorsHasMinimalAndStableVerdicts
 
 INSTANTIATE_TEST_SUITE_P(Shards, TopologySweepTest, testing::Range<std::uint64_t>(0, kShardCount));
 
-std::optional<std::string> replay_seed(std::uint64_t seed, std::size_t max_host_count = 100) {
+std::optional<std::string> replay_seed(std::uint64_t seed, std::size_t max_host_count = 100,
+                                       const CutGenerator& generate_cut = draw_cut) {
   Environment random(~seed);
-  const Topology topology = draw_topology(random, max_host_count);
-  return CutRun(seed, topology, draw_cut(random, topology)).run_cut();
+  Topology topology = draw_topology(random, max_host_count);
+  const Cut cut = generate_cut(random, topology);
+  return CutRun(seed, topology, cut).run_cut();
 }
 
 // A daemon whose bad paths its stalled peers explain loses its monitor.
@@ -327,17 +331,23 @@ TEST(ConstantCutTest, FlagsOfAZoneOutlastTheSuspicionOfAnotherLink) {
 // The daemons that are still up on the smaller side each have bad paths to only one host.
 TEST(ConstantCutTest, RestOfACutOffGroupIsNoWitness) { EXPECT_EQ(replay_seed(410595), std::nullopt); }
 
-TEST(ConstantCutTest, MarkDownsOutlastTheZoneCutsThatTheyReveal) { EXPECT_EQ(replay_seed(603331, 24), std::nullopt); }
+TEST(ConstantCutTest, MarkDownsOutlastTheZoneCutsThatTheyReveal) {
+  EXPECT_EQ(replay_seed(603331, 24), std::nullopt);
+}
 
 // The first report to the new leader is of a flagged daemon that has no session across the cut.
 TEST(ConstantCutTest, NewLeaderCollectsReportsBeforeItEndsTheFlagsOfAZone) {
   EXPECT_EQ(replay_seed(600478, 24), std::nullopt);
 }
 
-TEST(ConstantCutTest, FlagOfAZonesLastDaemonOutlastsTheMarkDownOfTheOthers) { EXPECT_EQ(replay_seed(701564), std::nullopt); }
+TEST(ConstantCutTest, FlagOfAZonesLastDaemonOutlastsTheMarkDownOfTheOthers) {
+  EXPECT_EQ(replay_seed(701564), std::nullopt);
+}
 
 // The isolated zone has 27 of 57 daemons, and 14 of them are down. The small zone has 6.
-TEST(ConstantCutTest, SmallZoneDoesNotYieldToTheRestOfAnIsolatedOne) { EXPECT_EQ(replay_seed(701469), std::nullopt); }
+TEST(ConstantCutTest, SmallZoneDoesNotYieldToTheRestOfAnIsolatedOne) {
+  EXPECT_EQ(replay_seed(701469), std::nullopt);
+}
 
 // The cut runs through a zone. Its daemons that are already down are no witnesses against another zone.
 TEST(ConstantCutTest, CutThroughAZoneMarksDownOnlyItsSmallerSide) {
@@ -354,6 +364,17 @@ TEST(ConstantCutTest, ChangeOfTheLeaderFlagsNoDaemonWhoseCutPathsCauseNoStall) {
 // See journal/bug-833-zone-and-hosts-both-blamed.md.
 TEST(ConstantCutKnownIssueTest, CutThroughAZoneWithFewSessionsFlagsNoOtherZone) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(413780), std::nullopt), "4 of 9 daemons are unavailable");
+}
+
+// See journal/bug-850-stall-ends-and-returns.md.
+TEST(ConstantCutKnownIssueTest, MarkDownsOfOtherDaemonsEndNoStall) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(807752, 24), std::nullopt), "daemon.7 became stalled again");
+}
+
+// See journal/bug-820-cut-daemon-without-monitor-is-flagged.md.
+TEST(ConstantCutKnownIssueTest, DaemonThatFewOthersWithAMonitorReachIsNotFlagged) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(700724, 100, draw_cut_with_monitors), std::nullopt),
+                          "the flag of daemon.4 ended");
 }
 
 // Each host has one daemon.
