@@ -1,14 +1,14 @@
-# Bug 822: a host with too small an MTU stayed up if one of its paths worked
+# Bug 822: a host with too small an MTU stays up if one of its paths works
 
-**Found by** a tester of the fix of [bug 666](bug-666-partial-cut-marks-daemon-down.md), a model. That fix caused it, and no release has it.
+**Open. Found by** a tester of the fix of [bug 666](bug-666-partial-cut-marks-daemon-down.md), a model. That fix caused it, and no release has it.
 
-**Symptom.** Most peers sent only small messages. The large ones of all others but one made no progress, and the host stayed `stalled`.
+**Symptom.** Most peers send only small messages. The large ones of all others but one make no progress, and the host stays `stalled`.
 
-**Cause.** Daemons report only a sample of their good paths, so a path without a report counted as good. One with only small messages has no report either.
+**Cause.** Daemons report only a sample of their good paths, so a path without a report counts as good. One with only small messages has no report either.
 
-**Fix.** Both ends report every path of a stalled daemon that confirms large messages. That daemon is blamed if two thirds of the hosts with such reports are bad.
-The usual third would be too little: a good path is reported for only 3 s after each large message, and peers of release 0.5.0 still send the sample.
+**Failed attempt** (2e983c41). Both ends reported every path of a stalled daemon that confirms large messages, and that daemon was blamed if two thirds of the hosts with such reports were bad.
+That marked the host down in the simulator. It was undone for [bug 849](bug-849-few-mtu-paths-mark-a-daemon-down.md), because a false mark-down is worse than a stall.
 
-**Tests.** `HostIsDownIfMostOfItsPathsWithLargeMessagesMakeNoProgress` fails without the fix. `HostStaysUpIfFewOfManyPathsWithLargeMessagesMakeNoProgress` guards against bug 666.
+**Left to try.** A separate flag for a session that has ever confirmed large messages would give the exact population. `kConfirming` cannot have that meaning, because it also proves that a witness's own MTU is right.
 
-**Cost.** The mark-down follows the stall, so it takes about 4 s longer than with more witnesses. Where large messages are rarer than one in 10 s for each peer, fewer than a third of the paths can suffice.
+**Test.** `DetectorKnownIssueTest.HostIsDownIfThreeOfItsFourPathsWithLargeMessagesMakeNoProgress` is an expected failure.

@@ -75,6 +75,6 @@ and one is [bug 821](bug-821-new-leader-ends-zone-flags.md).
 - A daemon that has cut paths and then fails is flagged after about 1 s, not 150 ms. That was 2.5 s until bug 820.
 - A link of which some paths work is no cut. The locator's rules for hosts apply to it.
 - If sessions are idle and some of a host's paths work, its mark-down waits until a third of them have timed out, which takes up to 26 s. It is `stalled` before that.
-- Paths that carry only small messages count as good in an MTU fault. A host with many of those, and one path that carries large ones, stayed `stalled` (2 of 2 runs of 40 s), where 0.5.0 marked it down after 9.3 s. [Bug 822](bug-822-mtu-fault-with-one-good-path.md) fixed that.
+- Paths that carry only small messages count as good in an MTU fault. A host with many of those, and one path that carries large ones, stays `stalled` (2 of 2 runs of 40 s), where 0.5.0 marked it down after 9.3 s. That is [bug 822](bug-822-mtu-fault-with-one-good-path.md).
   In an MTU fault between zones, one such session prevents the flag: down after 13 s, against a flag after 2 s that flapped (one run each).
 - A daemon of release 0.5.0 counts its peers' hosts only up to 2, so bug 666 can affect it until its upgrade.

@@ -205,8 +205,6 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
   std::vector<AddressChecker::ObservedPeer> probed_peers;
   std::size_t added_count = 0;
   std::size_t confirming_count = 0;
-  const map::MapEntry* own_entry = map_.find_entry(self_.name);
-  const bool is_stalled = own_entry != nullptr && map::is_stalled_by_network(*own_entry);
   up_peer_count_ = 0;
   awaited_peers_ = {};
   for (PeerState& peer : peers_) {
@@ -230,10 +228,8 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     peer.flags = find_faults(peer, history, now);
     keep_no_progress_report(peer, now);
     record_confirmations(peer, now);
-    // The leader counts a stalled daemon's paths that carry large messages, so it needs more than a sample.
     if (peer.flags == 0 && now - peer.confirmation_time < map::kHeardThreshold &&
-        (peer.is_selected || is_stalled || map::is_stalled_by_network(entry) ||
-         ++confirming_count <= map::kObservedPeerCount)) {
+        (peer.is_selected || ++confirming_count <= map::kObservedPeerCount)) {
       peer.flags |= map::kConfirming;
     }
     const bool is_peer_heard =

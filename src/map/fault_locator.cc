@@ -167,13 +167,6 @@ std::size_t FaultSearch::count_judged_hosts(const DaemonNode& daemon, const Path
                                      }).size();
   // Every peer reports about a daemon that is down, and an idle one is late with a bad path.
   if (!daemon.is_up()) return reported_count;
-  // A path with only small messages says nothing about the MTU, and all others of a stalled daemon are
-  // reported. But a good one is reported only for kHeardThreshold after each large message, so the bad ones
-  // must dominate.
-  if (kind.good_flag == kConfirming && is_stalled_by_network(*daemon.entry)) {
-    const auto is_confirming = [&](const Path& path) { return kind.has_flag(path, kConfirming); };
-    if (3 * list_peers_by_host(graph_, daemon, is_confirming).size() <= reported_count) return reported_count;
-  }
   // A frame shows that both directions work. A daemon with few peers may be observed by none of them.
   const bool has_good_path = std::ranges::any_of(daemon.paths, [&](const Path& path) {
     return graph_.daemons[path.peer].host != daemon.host &&

@@ -97,29 +97,7 @@ TEST_P(ClusterScenarioTest, HostWithASlowLinkIsStalledInTimeAlthoughAdmissionKee
   EXPECT_EQ(count_mark_downs(), 0);
 }
 
-// Sessions with only small messages show nothing about the MTU. The model has no traffic on them.
-TEST_P(ClusterScenarioTest, HostIsDownIfMostOfItsPathsWithLargeMessagesMakeNoProgress) {
-  for (const std::size_t working_count : {1, 8}) {
-    create_world({.host_count = 20, .daemons_per_host = 1});
-    for (const std::size_t index : make_indexes(20)) {
-      world->get_slot(0).idle_peer_indexes.insert(index);
-      if (index > 3 + working_count) world->get_slot(index).idle_peer_indexes.insert(0);
-    }
-    world->start_all_daemons();
-    world->run_for(15s);
-    world->add_host_fault({0, PathFault::large_packets, Direction::incoming, {1, 2, 3}}, 1min);
-    world->run_for(kUnhealthyBound);
-    const std::vector<std::size_t> expected_daemons = make_indexes(working_count == 1 ? 1 : 0);
-    EXPECT_FALSE(world->run_until([&] { return list_down_daemons() != expected_daemons; }, 40s))
-        << working_count;
-    EXPECT_FALSE(world->is_healthy());
-    world->run_for(20s);
-    world->require_convergence();
-    ASSERT_EQ(world->get_environment().get_violation(), std::nullopt);
-  }
-}
-
-// The senders have 79 peers each, and by default report a sample of the paths that work.
+// The senders have 79 peers each, and report only a sample of the paths that work.
 TEST_P(ClusterScenarioTest, HostStaysUpIfFewOfManyPathsWithLargeMessagesMakeNoProgress) {
   create_world({.host_count = 80, .daemons_per_host = 1});
   constexpr std::size_t kIndex = 9;  // Its name is the last one.

@@ -48,6 +48,21 @@ TEST_P(DetectorKnownIssueTest, SimultaneousLossOfItsMonitorAndOfUnlabelledPathsF
   EXPECT_EQ(count_mark_downs(), 0);
 }
 
+// See journal/bug-822-mtu-fault-with-one-good-path.md. The model's idle sessions stand for those with small
+// messages.
+TEST_P(DetectorKnownIssueTest, HostIsDownIfThreeOfItsFourPathsWithLargeMessagesMakeNoProgress) {
+  create_world({.host_count = 20, .daemons_per_host = 1});
+  for (const std::size_t index : make_indexes(20)) {
+    world->get_slot(0).idle_peer_indexes.insert(index);
+    if (index > 4) world->get_slot(index).idle_peer_indexes.insert(0);
+  }
+  world->start_all_daemons();
+  world->run_for(15s);
+  world->add_host_fault({0, PathFault::large_packets, Direction::incoming, {1, 2, 3}}, 1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_until_state(0, DaemonState::down, 40s)), "wait_until_state");
+  EXPECT_TRUE(world->get_entry(0).is_stalled);
+}
+
 using DetectorProvenLimitTest = DetectorKnownIssueTest;
 
 // A running daemon whose connections were reset gives the same evidence until TCP repeats a lost SYN.
