@@ -4,6 +4,7 @@
 #include <openssl/x509v3.h>
 
 #include "common/result.h"
+#include "transport/tls_messages.h"
 #include "transport/tls_provider.h"
 
 namespace seqlink::transport {
@@ -109,7 +110,18 @@ Result<void> TlsContext::load_certificates(std::string_view name, const Credenti
   private_key_ = SignatureKey::import_private_key(std::move(key));
   if (!private_key_ || std::ranges::any_of(encoded_chain_, &std::vector<std::byte>::empty))
     return make_credentials_error(take_openssl_error());
-  return {};
+  if (!private_key_->has_scheme()) {
+    return make_credentials_error(
+        "the key cannot sign a handshake: an RSA-PSS key must allow SHA-256, SHA-384 or SHA-512, with a salt "
+        "of that digest's size");
+  }
+  std::vector<std::byte> message_body;
+  TlsWriter writer(message_body);
+  write_certificate_message(writer, encoded_chain_);
+  if (message_body.size() <= kMaxTlsMessageBodyBytes) return {};
+  return make_credentials_error(
+      fmt::format("the certificate chain takes {} bytes in a handshake, and a peer accepts at most {}",
+                  message_body.size(), kMaxTlsMessageBodyBytes));
 }
 
 std::string_view TlsContext::select_protocol(std::span<const std::string_view> protocols) const {

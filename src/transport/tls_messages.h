@@ -7,6 +7,8 @@
 
 namespace seqlink::transport {
 
+inline constexpr std::size_t kMaxTlsMessageBodyBytes = 16 << 10;
+
 enum class TlsMessageType : std::uint8_t {
   client_hello = 1,
   server_hello = 2,

@@ -36,6 +36,7 @@ class SignatureKey {
   [[nodiscard]] static std::optional<SignatureKey> import_private_key(OpenSslPointer<EVP_PKEY> key);
   [[nodiscard]] static SignatureKey import_public_key(OpenSslPointer<EVP_PKEY> key);
 
+  [[nodiscard]] bool has_scheme() const { return !schemes_.empty(); }
   // The first scheme of this key that is in `offered_codes`, a list of 16-bit codes.
   [[nodiscard]] TlsExpected<const SignatureScheme*> select_scheme(wire::Bytes offered_codes) const;
   [[nodiscard]] TlsExpected<std::vector<std::byte>> sign_message(const SignatureScheme& scheme,

@@ -9,7 +9,6 @@ namespace seqlink::transport {
 namespace {
 
 constexpr std::size_t kMessageHeaderBytes = 4;
-constexpr std::size_t kMaxMessageBodyBytes = 16 << 10;
 constexpr std::size_t kTypicalFlightBytes = 1000;  // With one P-256 certificate.
 
 // What a CertificateVerify signs (section 4.4.3).
@@ -112,10 +111,10 @@ TlsExpected<void> TlsStateMachine::handle_fragment(wire::Bytes fragment) {
                               fmt::format("unexpected message {}, expected {}", describe_message_type(type),
                                           describe_message_type(*expected_type_)));
     }
-    if (body_size > kMaxMessageBodyBytes) {
+    if (body_size > kMaxTlsMessageBodyBytes) {
       return make_tls_failure(TlsAlert::illegal_parameter,
                               fmt::format("excessive message size: {} has {} bytes, expected at most {}",
-                                          describe_message_type(type), body_size, kMaxMessageBodyBytes));
+                                          describe_message_type(type), body_size, kMaxTlsMessageBodyBytes));
     }
     const std::size_t size = kMessageHeaderBytes + body_size;
     if (unread.size() < size) break;

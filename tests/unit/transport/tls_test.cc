@@ -110,6 +110,16 @@ TEST_F(TlsTest, PrivateKeyMayHaveTheTraditionalFormat) {
   EXPECT_FALSE(is_next_dial_resumed({"daemon.9", credentials}, first));
 }
 
+TEST_F(TlsTest, CredentialsThatWouldFailEveryHandshakeAreRefused) {
+  EXPECT_THAT(get_credentials_error(create_credentials("RSA-PSS-SHA224")),
+              HasSubstr("cannot sign a handshake"));
+  const auto create_large_credentials = [this](std::size_t comment_bytes) {
+    return create_credentials("P-256", {{NID_netscape_comment, std::string(comment_bytes, 'c').c_str()}});
+  };
+  EXPECT_THAT(get_credentials_error(create_large_credentials(16384)), HasSubstr("at most 16384"));
+  EXPECT_FALSE(is_next_dial_resumed({"daemon.9", create_large_credentials(15800)}, first));
+}
+
 TEST_F(TlsTest, UnusableCredentialsAreRefusedWithTheirCause) {
   EXPECT_THAT(get_credentials_error(create_credentials("RSA-1024")), HasSubstr("RSA with 1024 bits"));
   EXPECT_THAT(get_credentials_error(create_credentials("ED448")), HasSubstr("ED448"));
