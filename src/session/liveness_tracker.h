@@ -98,7 +98,13 @@ class LivenessTracker {
   // if a full socket keeps it from being written.
   void continue_probing(Duration interval, TimePoint now);
   void stop_probing();
-  void record_answer(flow::Answer answer) { condition_.last_answer = answer; }
+  // One rejection after a reply shows no retries: the peer may write to a stuck and a healthy replica in
+  // turn.
+  void record_answer(flow::Answer answer) {
+    const bool is_first_rejection =
+        answer == flow::Answer::rejection && condition_.last_answer == flow::Answer::reply;
+    condition_.last_answer = is_first_rejection ? flow::Answer::none : answer;
+  }
 
   // Probes for failover.
 

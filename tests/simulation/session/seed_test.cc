@@ -60,18 +60,25 @@ TEST(StuckReplicaSeedTest, ManyStuckReplicasDelayNoHealthyClient) {
   }
 }
 
-// Every second write of the client is for a stuck replica. After the first rejection, its next write waits
-// for the inbox among the retries of 22 other clients.
-TEST(RejectedClientKnownIssueTest, WritesToAHealthyReplicaHaveOneGapOfAtMostOneSecond) {
-  constexpr std::uint64_t kSeed = 1251155;
-  Options options = draw_options(kSeed);
-  ASSERT_EQ(options.primary_trouble, PrimaryTrouble::mixed_writes);
-  Simulation simulation(kSeed, options);
+// Every second write of the client is for a stuck replica, and 22 other clients retry. Returns the longest
+// gap between its replies, less the time of one turn of each client.
+std::int64_t measure_mixed_write_gap_ms(std::uint64_t seed) {
+  const Options options = draw_options(seed);
+  EXPECT_EQ(options.primary_trouble, PrimaryTrouble::mixed_writes);
+  Simulation simulation(seed, options);
   simulation.run_for(options.fault_phase);
-  const Duration longest_wait = PrimaryScenario(simulation).run_scenario();
   const Duration round_time = 4 * options.latency * static_cast<int>(options.client_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_wait / 1ms, (1s + round_time) / 1ms) << "the gap exceeds 1 s",
-                          "the gap exceeds 1 s");
+  return (PrimaryScenario(simulation).run_scenario() - round_time) / 1ms;
+}
+
+TEST(RejectedClientTest, OneRejectionDoesNotQueueAClientAmongTheRetries) {
+  for (const std::uint64_t seed : {81327, 303916, 406565, 1251155, 4108857})
+    EXPECT_LE(measure_mixed_write_gap_ms(seed), 1000) << seed;
+}
+
+TEST(RejectedClientKnownIssueTest, WritesToAHealthyReplicaHaveOneGapOfAtMostOneSecond) {
+  const std::int64_t gap_ms = measure_mixed_write_gap_ms(29500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap_ms, 1000) << "the gap exceeds 1 s", "the gap exceeds 1 s");
 }
 
 // A follower dialed although it had a spare connection, after a Restart arrived on that connection.
