@@ -1,6 +1,6 @@
 # Bug 833: a cut through one zone gets another, small one flagged
 
-**Open. Found by** `TopologySweepTest`, with seed 413780 and up to 100 hosts. It fails on da47d6c8 too.
+**Open. Found by** `TopologySweepTest`, with seed 413780 and up to 100 hosts. It fails on da47d6c8 too. So does seed 906186, in which five of a zone's six hosts are cut off with one other, and all six are flagged.
 
 **Symptom.** Three of a zone's four hosts, in two racks, are cut off. The fourth has no session with another zone, of three daemons. That zone is flagged, and one of the cut-off daemons is marked down.
 So four of nine are unavailable, where three would explain every bad path.

@@ -8,6 +8,6 @@
 
 **Fix.** Such an answer counts only if the prober is itself reported, or stalled by its paths. The cut is then one of the whole host, whose other daemon is not flagged either.
 
-**Test.** `UnresponsiveTest.DaemonThatAnswersOnlyItsOwnHostIsFlagged`.
+**Test.** `UnresponsiveTest.DaemonThatAnswersOnlyItsOwnHostIsFlagged`. The tester's script now sees the flag after 0.29 to 0.32 s.
 
 **Limit.** If the other daemon has a lasting bad path of its own at that time, the callers still wait for the mark-down.

@@ -33,8 +33,8 @@ The other changed tests are as strict as before, or stricter.
 | --- | --- | --- |
 | The simulator's `fence` subject | No fenced client wrote while two monitors led | Half of those requests are again of any client. Its three mutations fail at seeds 1, 20 and 38 |
 | `RevocationStopsQueuedMessagesUntilThePeerHasANewKey` | Lost its check of `Session::is_fenced` | `SessionIsFencedAndHasNoQueuedMessageAfterARevocation` has it |
-| The cluster simulator | `has_monitor_contact` ignores one-way contact, which alone makes seed 8007542 pass (bug 724). A pending probe that will fail counts as evidence | Open |
-| `check_link_that_carries_part_of_its_load` | Runs with admission again, but without its bound of 25 s | Open |
+| The cluster simulator | `has_monitor_contact` ignores one-way contact, which alone makes seed 8007542 pass (bug 724). A pending probe that will fail counts as evidence | Only a probe that has failed counts. The checker now asks whether the monitors hear the daemon, so a one-way path toward them no longer excuses a mark-down. A one-way path from them still does, because the leader gets nothing over it |
+| `check_link_that_carries_part_of_its_load` | Runs with admission again, but without its bound of 25 s | `HostWithASlowLinkIsStalledInTimeAlthoughAdmissionKeepsItsQueuesShort` requires 15 s in simulated time. It models the session's refusals, so only the unbounded test covers those |
 | Three failover tests of `seqlink bench` | Stricter than in 0.5.0, but after 5 retries any number of refusals passes | Open |
 | `ForkTest.ChildHoldsNoDescriptorAndCannotAffectTheParent` | Waits for the write of the peers' incarnations, whose descriptors a child can inherit | Open |
 | `ChildHandlerFollowsOneThatWasRegisteredAfterALogCall` | Has another trigger | Open |
