@@ -10,6 +10,6 @@ The script's groups take 1.2, 0.000 and 0.000 s.
 
 **What failed.** A floor of twice the largest step of progress misses, by reasoning, a receiver that collects a batch and confirms its messages one by one.
 
-**Cost.** Two real stalls, of which the second begins before four times the first one's limit has completed, also keep that limit for a minute.
+**Cost.** Two real stalls, of which the second begins before four times the first one's limit has completed, also keep that limit for a minute. A third one ends that ([bug 842](bug-842-repeated-stalls-raise-the-limit.md)).
 
 **Test.** `AdmissionTest.WaitingSenderStallsOnlyOnceForAReceiverThatConfirmsWholeGroups` fails without the fix.

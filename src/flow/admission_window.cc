@@ -317,9 +317,12 @@ void AdmissionWindow::raise_waiter_limit(TimePoint now) {
   waiter_limit_ = waiter_rate_ > 0 ? std::max(kMinStallGrowthFactor * count, count + added_count) + kMinLimit
                                    : kStallGrowthFactor * count;
   const auto moved_count = static_cast<double>(completed_count_ - waiter_stall_.completed_count);
-  const bool is_batch = moved_count <= kStallGrowthFactor * waiter_stall_.limit ||
-                        now < waiter_stall_.kept_until + kBatchLimitLifetime;
-  if (moved_count > 0 && count < waiter_stall_.limit && is_batch) {
+  if (now < waiter_stall_.kept_until) {
+    // The kept limit has neither prevented nor ended this stall, so the peer waits for no batch.
+    waiter_stall_.kept_until = now;
+    waiter_stall_.refuted_until = now + kBatchLimitLifetime;
+  } else if (moved_count > 0 && moved_count <= kStallGrowthFactor * waiter_stall_.limit &&
+             count < waiter_stall_.limit && now >= waiter_stall_.refuted_until) {
     waiter_limit_ = std::max(waiter_limit_, waiter_stall_.limit);
     waiter_stall_.kept_until = now + kBatchLimitLifetime;
   }

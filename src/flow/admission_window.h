@@ -20,7 +20,7 @@
 // senders. While those are refused too, both kinds take turns. A peer that has stopped looks like one that
 // needs a whole batch before it confirms any. So a stall raises the waiters' limit too, but by less than the
 // peer could have handled meanwhile, once its rate is known. A peer that stalls again as soon as the limit is
-// cut needs such batches, and keeps the higher limit.
+// cut may need such batches, and keeps the higher limit unless it stalls there too.
 //
 // Invariant: a limit that does not shorten the delay does not last. TCP reports the path's part of the base
 // delay, and the peer its service time. A gap in the progress counts too, unless a shared queue explains it.
@@ -120,7 +120,8 @@ class AdmissionWindow {
   struct WaiterStall {
     double limit = 0;
     std::uint64_t completed_count = 0;
-    TimePoint kept_until = TimePoint::min();  // No sample cuts the limit before then.
+    TimePoint kept_until;  // No sample cuts the limit before then.
+    TimePoint refuted_until;  // No stall counts as the wait for a batch before then.
   };
 
   [[nodiscard]] std::uint64_t count_outstanding_messages(std::uint64_t accepted_count) const {

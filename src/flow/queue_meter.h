@@ -41,7 +41,7 @@ class QueueMeter {
     std::uint64_t queued_count = 0;
     // The arrivals since the newest sampled message that is released, plus backlog_count.
     std::uint64_t unpassed_count = 0;
-    std::uint64_t backlog_count = 0;  // The messages that wait for their tenant's turn.
+    std::uint64_t backlog_count = 0;  // The messages that wait for their source's turn.
     std::uint64_t source_count = 0;  // The tenants, and the sessions without one, that have a queued message.
     TimePoint passed_arrived_at;     // When that sampled message arrived.
   };

@@ -51,7 +51,7 @@ class ReceiveQueues {
   // The entry has `count` messages, because some have arrived, or have been discarded. `tenant` may be null.
   void update_entry(Channel channel, QueueEntry& entry, TenantQueues* tenant, std::uint64_t count,
                     SequenceNumber last_received, TimePoint now);
-  // `count` of the entry's messages wait only for their tenant's turn. Tenants without a backlog overtake
+  // `count` of the entry's messages wait only for their source's turn. Sources without a backlog overtake
   // them, but they are a queue nonetheless.
   void update_backlog(Channel channel, QueueEntry& entry, std::uint64_t count) {
     if (count != entry.backlog_count)

@@ -25,8 +25,9 @@ class QueueReporter {
   // Call soon after messages have arrived or have been discarded.
   void update_entry(ChannelState& channel, TimePoint now) {
     const std::uint64_t count = channel.receiver.get_held_count() + channel.receiver.get_undispatched_count();
-    if (tenant_ != nullptr) update_backlog(channel);
-    if (count == channel.queue_entry.count || queues_ == nullptr) return;
+    if (queues_ == nullptr) return;
+    update_backlog(channel);
+    if (count == channel.queue_entry.count) return;
     queues_->update_entry(channel.index, channel.queue_entry, tenant_, count, channel.receiver.get_received(),
                           now);
     if (queues_->is_limiting(channel.index) || limited_channels_ != 0) [[unlikely]]
@@ -34,6 +35,7 @@ class QueueReporter {
   }
   void record_dispatch(Channel channel) {
     held_channels_ |= static_cast<std::uint8_t>(1U << channel);
+    if ((backlog_channels_ >> channel & 1U) != 0) update_backlog(context_.use_channel(*context_.session, channel));
     if (owes_report_) update_flags(context_.host.get_time());
   }
   void record_release(ChannelState& channel, ReleasedBy released_by) {
@@ -46,7 +48,7 @@ class QueueReporter {
     if (owes_report_) timing = is_report_complete(channel) ? Timing::always : Timing::unless_frequent;
     queues_->record_release(channel.index, channel.queue_entry, tenant_, channel.receiver.get_last_released(),
                             timing, [this] { return context_.host.get_time(); });
-    if (tenant_ != nullptr) update_backlog(channel);
+    update_backlog(channel);
     if (owes_report_) update_flags(queues_->get_release_time(channel.index));
   }
   // A reply, a forward or a message of a handler is sent on `channel`. It may answer any message that is
@@ -96,6 +98,8 @@ class QueueReporter {
                              context_.session->connection.state != ConnectionState::disconnected;
     queues_->update_backlog(channel.index, channel.queue_entry,
                             has_backlog ? channel.receiver.get_undispatched_count() : 0);
+    backlog_channels_ = static_cast<std::uint8_t>((backlog_channels_ & ~(1U << channel.index)) |
+                                                  unsigned{has_backlog} << channel.index);
   }
   [[nodiscard]] ChannelReport& use_report(Channel channel);
   // The last message that has left the queue.
@@ -117,6 +121,7 @@ class QueueReporter {
   // Bit c: the last limit of channel c is not kNoLimit, or says that the peer waits for a turn.
   std::uint8_t limited_channels_ = 0;
   std::uint8_t waiting_channels_ = 0;
+  std::uint8_t backlog_channels_ = 0;  // Bit c: the entry of channel c may have a backlog_count.
   std::uint8_t held_channels_ = 0;  // Bit c: the application holds a message of channel c.
   // For each channel, bit c: it has carried an answer to channel c since the last report of that one.
   std::array<std::uint8_t, kChannelCount> answered_channels_{};

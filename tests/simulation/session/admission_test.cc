@@ -515,6 +515,56 @@ TEST(AdmissionTest, BacklogOfASendWaitLoopDrainsFasterThanItsStallHasLasted) {
   }
 }
 
+// Bug 842.
+TEST(AdmissionTest, RepeatedStallsLeaveNoLongWaitsOfASendWaitLoop) {
+  for (const auto& [stall_duration, run_duration] : {std::pair(4000ms, 4s), {3500ms, 4s}, {5000ms, 6s}}) {
+    LoadCluster cluster(1, make_options(2));
+    cluster.add_source({.process_index = 1,
+                        .pattern = LoadPattern::worker_message,
+                        .concurrency = SIZE_MAX,
+                        .payload_bytes = 100,
+                        .target_index = 0,
+                        .is_waiting = true});
+    cluster.run_for(3s);
+    int long_wait_count = 0;
+    for (int period_index = 0; period_index < 16; ++period_index) {
+      cluster.block_workers(stall_duration);
+      cluster.run_for(stall_duration + run_duration);
+      const std::size_t backlog_count = cluster.count_unfinished_operations();
+      EXPECT_LE(backlog_count, stall_duration / 1ms) << "period_index " << period_index;
+      long_wait_count += backlog_count > kMaxAdmittedP99Ms ? 1 : 0;
+    }
+    // Once a minute, a second stall looks like the wait for a batch.
+    EXPECT_LE(long_wait_count, 3) << "stall_duration " << stall_duration / 1ms << " ms";
+  }
+}
+
+// 40 daemons offer a handler twice its capacity. Its loop reads only between rounds, and then dispatches a
+// session's first message at once.
+std::int64_t measure_overload_of_a_handler_by_daemons() {
+  constexpr std::size_t kSenderCount = 40;
+  LoadCluster cluster(1, make_options(1 + kSenderCount));
+  for (std::size_t index = 1; index <= kSenderCount; ++index) {
+    cluster.add_source({.process_index = index,
+                        .pattern = LoadPattern::handler_call,
+                        .operations_per_second = 400.0 / kSenderCount,
+                        .payload_bytes = 100,
+                        .target_index = 0,
+                        .added_handler_cost = 5ms});
+  }
+  return measure_p99_ms(cluster, 5s, 10s);
+}
+
+// Bug 846. The bound is that of the start of an overload in MeshOverloadTest.
+TEST(AdmissionTest, ReceiverLimitsDaemonsThatOverloadAHandler) {
+  EXPECT_LE(measure_overload_of_a_handler_by_daemons(), 2500);
+}
+
+TEST(AdmissionKnownIssueTest, DaemonsThatOverloadAHandlerKeepWaitsShort) {
+  const std::int64_t p99_ms = measure_overload_of_a_handler_by_daemons();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
 // Bug 811. Each group needs more messages than a waiting sender may queue at first.
 TEST(AdmissionTest, WaitingSenderStallsOnlyOnceForAReceiverThatConfirmsWholeGroups) {
   for (const std::size_t group_size : {100, 200, 1000}) {
