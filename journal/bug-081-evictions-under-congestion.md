@@ -11,7 +11,9 @@ The test is `MemoryBudgetTest.PongEndsTheUnansweredTimeBeforeItsRecordIsCounted`
 **The first attempt, not kept.** A client was evicted only while the accounts without progress for 500 ms, or without a connection, held a part of the limit together. With 1/4, 30,000 seeds
 passed. But the simulator's saturated link still evicted clients with 1/8, 3/16, 1/4 and 3/8. The tester's script was not run.
 
-## The fix: other connections are the evidence
+## The second attempt, undone: other connections are the evidence
+
+It is commit cf1f44b7.
 
 While send memory is under pressure, each tick samples the connection of a client that is late. It *waits for the network* if TCP has unacknowledged bytes and the peer's window is open.
 One that has made no progress for about 200 ms and then continues is a *recovery*. While three recoveries are recent, the link counts as lossy, and a client's timeout starts only when it has stopped waiting for the network.
@@ -28,15 +30,12 @@ Evictions in 10 s of the simulator, with 60 clients on a link with a queue of 50
 
 Retransmission counts were rejected as the evidence. A drop in the sender's own queue, as in the tester's script, is not counted as one, and a network with 1% of random loss has them all the time.
 
-The tester's script had 0, 1 and 53 evictions before, and none in two runs now. The CPUs were over 85% busy in all five.
+The tester's script had 0, 1 and 53 evictions before, and none in two runs with it. The CPUs were over 85% busy in all five.
 
-**Test.** `CongestionTest.SaturatedLinkEvictsNoClient`.
+It was incomplete. If all connections stall together and fewer than three continue within 0.5 s, the daemon has seen almost the same as in a partition, and evicts.
+With queues of 50 and 100 ms and 30 clients, 6 of 16 runs still had evictions, and with 100 clients 9 of 16, at most 28 in a run against up to 215.
 
-**Cost.** Two system calls in each tick for each late client, while send memory is under pressure. A client that is cut off while three others keep recovering holds its memory until its connection times out after 6 s.
-Before Linux 5.4, the peer's window is unknown, and nothing changes.
+**It was undone for [bug 847](bug-847-lossy-clients-delay-evictions.md).** The evidence cannot tell a lossy link of the daemon from lossy links of some clients. Beside those, clients that were cut off stopped every dispatch for 7 s.
 
-## Open
-
-If all connections stall together and fewer than three continue within 0.5 s, the daemon has seen almost the same as in a partition, and evicts. The simulator's link with a queue of two records does that.
-With queues of 50 and 100 ms and 30 clients, 6 of 16 runs still had evictions, and with 100 clients 9 of 16, at most 28 in a run against up to 215. Nearly all of those met too few recent recoveries.
+A spared client must not keep others waiting. So a third attempt would need to treat its backlog like a stuck daemon's, which leaves the gate open, and to bound what such clients hold.
 `CongestionKnownIssueTest` is the expected failure.

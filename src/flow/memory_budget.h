@@ -24,7 +24,6 @@
 #include "common/mutex.h"
 #include "flow/deferral_gate.h"
 #include "flow/delay_limiter.h"
-#include "flow/link_loss_detector.h"
 #include "flow/message_limits.h"
 #include "flow/message_source.h"
 #include "flow/peer_condition.h"
@@ -84,7 +83,6 @@ class MemoryBudget {
   // A client has lost its session because it held this budget's memory.
   void record_eviction(TimePoint now) { evicted_at_ = now; }
   [[nodiscard]] TimePoint get_eviction_time() const { return evicted_at_; }
-  [[nodiscard]] LinkLossDetector& get_link_loss() { return link_loss_; }
   // Whether any account waits, or a session waits at the deferral gate, apart from those of `handler`.
   [[nodiscard]] bool has_other_waiter(const WakeupHandler& handler) const;
   // Whether more than half of channel 0's watermark is in use, apart from `excluded_bytes`.
@@ -218,7 +216,6 @@ class MemoryBudget {
   UsageCounter usage_;
   std::atomic<std::size_t> session_count_ = 0;
   std::atomic<TimePoint> evicted_at_{};
-  LinkLossDetector link_loss_;
   // These five change only with mutex_ held.
   std::atomic<std::size_t> stuck_bytes_ = 0;
   std::atomic<std::size_t> active_bytes_ = 0;

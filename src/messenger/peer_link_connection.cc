@@ -167,8 +167,7 @@ session::SendPosition PeerLink::get_send_position() {
           rate.sacked_bytes,
           rate.min_round_trip_time,
           rate.round_trip_time,
-          rate.round_trip_deviation,
-          rate.is_window_closed};
+          rate.round_trip_deviation};
 }
 
 // The caller may be the running send, so this must not wait for it.

@@ -13,8 +13,6 @@ constexpr Duration kRecentMessageInterval = std::chrono::seconds(2);
 constexpr Duration kShortTickInterval = std::chrono::milliseconds(50);
 // The stall that confirms an early eviction.
 constexpr Duration kEarlyStallTimeout = std::chrono::milliseconds(100);
-// What the ticks see of TCP's lowest retransmission timeout. A delayed TCP acknowledgement is shorter.
-constexpr Duration kMinLossStall = std::chrono::milliseconds(100);
 // A client whose deferred messages exceed this fraction of the send limit can be evicted early.
 constexpr std::size_t kEarlyBacklogDivisor = 4;
 
@@ -97,7 +95,6 @@ void FlowController::end_session(SessionState& session) {
 void FlowController::end_connection() {
   for (ChannelState& channel : context_.session->channels) channel.receiver.revoke_credit();
   next_credit_return_at_ = {};
-  path_wait_.reset();
   admission_.end_connection();
 }
 
@@ -292,24 +289,6 @@ void FlowController::update_recent_message_time(Duration elapsed) {
     recent_message_time_ = kRecentMessageInterval;
 }
 
-void FlowController::update_path_wait(Duration elapsed, TimePoint now) {
-  const std::optional<PathWait> previous = std::exchange(path_wait_, std::nullopt);
-  flow::MemoryBudget& budget = *context_.settings.send_budget;
-  if (!context_.is_peer_client || !get_condition().is_connected || !budget.is_under_pressure()) return;
-  const bool is_late = get_condition().unanswered_time != Duration::zero() ||
-                       context_.session->channels.has_channel([](const ChannelState& channel) {
-                         return channel.sender.get_account().is_stalling();
-                       });
-  if (!is_late && !previous) return;
-  const SendPosition position = context_.host.get_send_position();
-  const bool has_stalled = previous && previous->acked_bytes == position.acked_bytes;
-  if (previous && !has_stalled && previous->stall_time >= kMinLossStall + 2 * position.min_round_trip_time)
-    budget.get_link_loss().record_recovery(previous->stall_time + 2 * elapsed, now);
-  if (!is_late || !position.has_backlog() || position.is_window_closed) return;
-  path_wait_ = {position.acked_bytes, has_stalled ? previous->stall_time + elapsed : Duration::zero()};
-  path_wait_at_ = now;
-}
-
 void FlowController::handle_admission_tick(TimePoint now) {
   admission_.handle_tick(now);
   if (tenant_client_) tenant_client_->handle_tick(now);
@@ -354,10 +333,7 @@ void FlowController::update_probe(TimePoint now) {
 }
 
 bool FlowController::should_evict_client(TimePoint now) const {
-  flow::MemoryBudget& budget = *context_.settings.send_budget;
-  // On a lossy link, a client's timeout starts once TCP has delivered its bytes. An eviction would only make
-  // that link carry the same replies again.
-  if (now - path_wait_at_ < flow::kStuckTimeout && budget.get_link_loss().is_lossy(now)) return false;
+  const flow::MemoryBudget& budget = *context_.settings.send_budget;
   if (context_.is_peer_client && is_blocking_inbox(*context_.session, *context_.settings.inbox_budget))
     return true;
   if (!context_.is_peer_client || !budget.is_short()) return false;

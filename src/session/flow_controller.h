@@ -125,7 +125,6 @@ class FlowController {
   void discard_revoked_messages(Revocation revocation);
   void handle_channel_tick(ChannelState& channel, Duration elapsed, TimePoint now) const;
   void update_availability(ChannelState& channel);
-  void update_path_wait(Duration elapsed, TimePoint now);
   void handle_admission_tick(TimePoint now);
   void handle_blocked_handler() { admission_.handle_blocked_handler(); }
   void update_probe(TimePoint now);
@@ -138,12 +137,6 @@ class FlowController {
   }
 
  private:
-  // A client's connection has bytes that wait for the network, and not for that client.
-  struct PathWait {
-    std::uint64_t acked_bytes = 0;
-    Duration stall_time{};  // Since acked_bytes changed.
-  };
-
   [[nodiscard]] const flow::PeerCondition& get_condition() const { return liveness_.get_condition(); }
   // If the deferral gate is closed, a wakeup follows.
   [[nodiscard]] bool is_gate_open(Channel channel) const {
@@ -168,8 +161,6 @@ class FlowController {
   mutable std::uint64_t gate_ticket_ = 0;  // The position among the waiters of the deferral gate, or 0.
   Duration recent_message_time_{};         // For how much longer a large message counts as recent.
   std::size_t peer_standing_credit_bytes_ = 0;  // From the peer's last Resume or Keepalive.
-  std::optional<PathWait> path_wait_;           // Sampled only for a client that risks its eviction.
-  TimePoint path_wait_at_;                      // The last tick that found one.
   TimePoint next_credit_return_at_;
   TimePoint session_created_at_;
 };

@@ -228,7 +228,6 @@ void Peer::handle_memory_tick(Duration elapsed, TimePoint now) {
     calls_.end_blocking_calls(channel, liveness_.get_condition().unanswered_time, elapsed, now);
     flow_.update_availability(channel);
   }
-  flow_.update_path_wait(elapsed, now);
   flow_.handle_admission_tick(now);
   flow_.update_probe(now);
 }

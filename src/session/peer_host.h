@@ -33,7 +33,6 @@ struct SendPosition {
   // As in RFC 6298.
   Duration round_trip_time{};
   Duration round_trip_deviation{};
-  bool is_window_closed = false;  // The peer's receive window, because its process does not read.
 
   [[nodiscard]] bool has_backlog() const { return acked_bytes < written_bytes; }
 };

@@ -41,8 +41,7 @@ SendRate get_send_rate(int socket) {
           .sacked_bytes = flight_bytes * info.tcpi_sacked / std::max(info.tcpi_unacked, 1U),
           .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt),
           .last_ack_age = std::chrono::milliseconds(info.tcpi_last_ack_recv),
-          .round_trip_deviation = std::chrono::microseconds(info.tcpi_rttvar),
-          .is_window_closed = info.tcpi_snd_wnd < info.tcpi_snd_mss};
+          .round_trip_deviation = std::chrono::microseconds(info.tcpi_rttvar)};
 }
 
 }  // namespace seqlink::transport

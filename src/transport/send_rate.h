@@ -27,7 +27,6 @@ struct SendRate {
   Duration min_round_trip_time{};
   Duration last_ack_age{};
   Duration round_trip_deviation{};
-  bool is_window_closed = false;  // The peer does not read. Always true before Linux 5.4.
 
   // After a retransmission timeout, the smoothed estimate is stale until the next acknowledgement.
   [[nodiscard]] Duration get_current_round_trip_time() const {

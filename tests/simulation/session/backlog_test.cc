@@ -319,18 +319,19 @@ TEST_F(BacklogTest, AdmissionShortensTheQueuesOfManySendersToOneReceiver) {
 }
 
 // No client stops. The primary's link drops what exceeds a short queue.
-std::uint64_t count_evictions_on_saturated_link(std::size_t client_count, Duration max_link_delay) {
-  Simulation simulation(1, {.client_count = client_count,
+TEST(CongestionKnownIssueTest, SaturatedLinkEvictsNoClient) {
+  constexpr std::size_t kClientCount = 100;
+  Simulation simulation(1, {.client_count = kClientCount,
                             .limit_bytes = 4 << 20,
                             .max_message_bytes = 16 << 10,
                             .uplink_bytes_per_second = 1 << 20,
-                            .max_link_delay = max_link_delay,
+                            .max_link_delay = 10ms,
                             .send_interval = 1'000'000h,
                             .payload_bytes = 16 << 10,
                             .has_fixed_size = true,
                             .has_calls = true});
   for (Duration time{}; time < 10s; time += 100ms) {
-    for (std::size_t index = 0; index < client_count; ++index) {
+    for (std::size_t index = 0; index < kClientCount; ++index) {
       Process& client = simulation.get_process(2 + index);
       CallWorkload& calls = client.application.get_calls();
       for (std::size_t count = calls.get_open_call_count(); count < 4; ++count)
@@ -338,21 +339,62 @@ std::uint64_t count_evictions_on_saturated_link(std::size_t client_count, Durati
     }
     simulation.run_for(100ms);
   }
-  const Statistics statistics = simulation.get_statistics();
-  EXPECT_GT(statistics.replied_calls, 0U);
-  const auto entry = statistics.notices.find(ResetReason::evicted);
-  return entry != statistics.notices.end() ? entry->second : 0;
-}
-
-TEST(CongestionTest, SaturatedLinkEvictsNoClient) {
-  EXPECT_EQ(count_evictions_on_saturated_link(60, 50ms), 0U);
-}
-
-// The queue holds two records, so all clients stall together, and hardly any continues within the timeout.
-TEST(CongestionKnownIssueTest, SuddenLossOfMostPacketsEvictsNoClient) {
-  const std::uint64_t eviction_count = count_evictions_on_saturated_link(100, 10ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(eviction_count, 0U) << "a healthy client is evicted",
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulation.get_statistics().notices.count(ResetReason::evicted), 0U)
+                              << "a healthy client is evicted",
                           "a healthy client is evicted");
+}
+
+// Ten clients have short outages in turn, as with packet loss. Others ask for more than the send limit, and
+// are cut off. Sparing those because the link seems lossy would stop every dispatch.
+TEST(CongestionTest, ClientsThatAreCutOffBesideLossyOnesStopNoRead) {
+  constexpr std::size_t kHealthyIndex = 2;
+  constexpr std::size_t kFirstLossyIndex = 3;
+  constexpr std::size_t kFirstCutIndex = 13;
+  constexpr std::size_t kEndIndex = 43;
+  constexpr std::size_t kLimitBytes = 16 << 20;
+  Simulation simulation(1, {.client_count = kEndIndex - 2,
+                            .limit_bytes = kLimitBytes,
+                            .max_message_bytes = kLimitBytes / 16,
+                            .send_interval = 1'000'000h,
+                            .has_calls = true});
+  const auto get_calls = [&](std::size_t index) -> CallWorkload& {
+    return simulation.get_process(index).application.get_calls();
+  };
+  const auto send_read = [&](std::size_t index, std::size_t reply_kib) {
+    get_calls(index).send_request(simulation.get_process(index).get_link("daemon.0"), reply_kib);
+  };
+  get_calls(0).choose_reply_bytes = [](std::size_t request_bytes) { return request_bytes << 10; };
+  get_calls(0).worker_time = 1ms;
+  for (std::size_t index = kHealthyIndex; index < kEndIndex; ++index) send_read(index, 0);
+  simulation.run_for(2s);
+  for (std::size_t index = kFirstCutIndex; index < kEndIndex; ++index) {
+    for (int count = 0; count < 4; ++count) send_read(index, 256);
+  }
+  simulation.run_for(5ms);
+  for (std::size_t index = kFirstCutIndex; index < kEndIndex; ++index)
+    simulation.stop_process(index, StopKind::partition);
+  Duration wait{};
+  for (std::size_t step = 0; step < 100; ++step) {
+    for (std::size_t index = kFirstLossyIndex; index < kFirstCutIndex; ++index) {
+      const std::size_t phase = (step + index % 2) % 8;
+      simulation.set_isolated(index, phase < 7);
+      if (phase != 0) continue;
+      Process& primary = simulation.get_process(0);
+      for (Link* link : primary.list_links()) {
+        if (link->current_session != nullptr && link->current_session->message_counterpart != nullptr &&
+            link->current_session->message_counterpart->link->process == &simulation.get_process(index))
+          primary.application.send_message(*link, 4, 8 << 10);
+      }
+    }
+    if (get_calls(kHealthyIndex).get_open_call_count() == 0) {
+      wait = {};
+      send_read(kHealthyIndex, 0);
+    }
+    simulation.run_for(50ms);
+    wait += 50ms;
+    ASSERT_LE(wait / 1ms, 1000) << "step " << step;
+  }
+  EXPECT_GT(simulation.get_statistics().notices.count(ResetReason::evicted), 0U);
 }
 
 // The parameter is the alignment. The first daemon dispatches nothing, so it keeps every received payload.
