@@ -17,9 +17,9 @@
 | Copy whatever the free space | Rejected on paper. The copy could fill the disk, which stops the monitor at each start |
 
 The first version caused bugs [839](bug-839-checkpoint-fills-the-disk.md) and [841](bug-841-rebuild-without-space-blocks-all-keys.md), and missed [840](bug-840-monitor-add-deletes-the-last-copy.md).
-The simulator found one more (`damage` seeds 9306081 and 9309111): after a copy had met damage, the repaired store had no checkpoint for a minute. `StoreWhoseCopyHasMetDamageGetsItsNextCheckpointInTime` covers that.
+It also missed [844](bug-844-no-checkpoint-after-a-repair.md) and [845](bug-845-recovery-ignores-the-checkpoint.md).
 
-**What remains.** Two copies need the space of two. And damage of both the store and the checkpoint or log is beyond any repair. The offline commands do not read a checkpoint.
+**What remains.** Two copies need the space of two. A record that has decayed in the store is not repaired if the checkpoint or the log is damaged too. `backup` and `dump` do not read a checkpoint beside an intact log, so start the monitor first.
 
 **Tests.** `CheckpointTest` replaces the expected failure, and `test_only_monitor_repairs_its_store_after_its_log_was_trimmed` runs the programs. The simulator's subject `damage` now requires the only member to repair
 any damage of its store beside an intact log and checkpoint. `OnlyMonitorDamageTest` keeps its expectations, on a disk without free space.

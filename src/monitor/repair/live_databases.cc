@@ -79,6 +79,8 @@ class DatabaseOpener {
     // replay.
     const bool is_log_whole = live_.damage.empty() && metadata_.base.index == LogIndex{};
     SEQLINK_RETURN_IF_ERROR(accept_damage(open_store(is_log_whole ? mode_ : OpenMode::read_only)));
+    if (!applied_ && (!live_.log || live_.log->get_damage()))
+      SEQLINK_RETURN_IF_ERROR(accept_damage(adopt_checkpoint()));
     if (applied_ && is_store_behind(applied_->position, metadata_.base)) {
       add_damage(fmt::format("the store is at term {} index {}, but the log starts after term {} index {}",
                              applied_->position.term.value, applied_->position.index.value,
@@ -122,7 +124,7 @@ class DatabaseOpener {
 
   Result<void> open_store(OpenMode mode) {
     live_.store = create_overlay_database(std::make_shared<EmptySnapshot>());
-    if (options_.store_damage) return tl::make_unexpected(*options_.store_damage);
+    if (options_.store_damage && !replaced_store_id_) return tl::make_unexpected(*options_.store_damage);
     const auto store = disk_.open_database({superblock_.store_database()}, mode);
     SEQLINK_RETURN_IF_ERROR(store);
     return read_applied_state(*(*store)->create_snapshot()).map([&](consensus::AppliedState applied) {
@@ -130,6 +132,20 @@ class DatabaseOpener {
       live_.store = *store;
       store_mode_ = mode;
     });
+  }
+
+  // A damaged log keeps only the entries that continue the store, and an unreadable store would leave it
+  // none. Beside an intact log, the running monitor rebuilds the store instead, and keeps the checkpoint.
+  Result<void> adopt_checkpoint() {
+    if (!superblock_.has_checkpoint()) return {};
+    const DatabaseId id{superblock_.checkpoint().database()};
+    const Result<consensus::AppliedState> state = read_closed_store(disk_, id);
+    SEQLINK_RETURN_IF_ERROR(state);
+    if (is_store_behind(state->position, metadata_.base)) return {};
+    replaced_store_id_ = {superblock_.store_database()};
+    superblock_.set_store_database(id.value);
+    superblock_.clear_checkpoint();
+    return open_store(OpenMode::read_only);
   }
 
   Result<LogRepair> plan_repair(const consensus::AppliedState& applied) {
@@ -165,6 +181,7 @@ class DatabaseOpener {
     SEQLINK_RETURN_IF_ERROR(repair);
     Result<proto::Archive> archive = describe_archive(live_.log.get(), applied_, live_.damage);
     SEQLINK_RETURN_IF_ERROR(archive);
+    if (replaced_store_id_) archive->add_store_databases(replaced_store_id_->value);
     if (!live_.log || (repair->metadata.is_abstaining && !metadata_.is_abstaining))
       superblock_.set_loss(live_.damage);
     if (options_.max_last_index) {
@@ -225,6 +242,7 @@ class DatabaseOpener {
   LiveDatabases live_;                              // The log is null if it is unreadable.
   LogMetadata metadata_;                            // Before the repair.
   std::optional<consensus::AppliedState> applied_;  // Absent if the store is unreadable.
+  std::optional<DatabaseId> replaced_store_id_;     // If the checkpoint has become the store.
   OpenMode store_mode_ = OpenMode::read_only;
 };
 

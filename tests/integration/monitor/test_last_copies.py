@@ -136,7 +136,8 @@ def test_recover_refuses_to_start_from_a_disk_without_any_entry(process_group, t
     cluster.trim_logs()
     cluster.put_value("last-key")
     cluster.stop_monitors()
-    (cluster.get_volume(0) / "db-2/CURRENT").unlink()
+    for path in cluster.get_volume(0).glob("db-*/CURRENT"):  # Of the store and of the checkpoint.
+        path.unlink()
     segment = max(cluster.get_volume(0).glob(SEGMENT_PATTERN))
     segment.write_bytes(segment.read_bytes().partition(b"last-key")[0])
     cluster.start_monitors()

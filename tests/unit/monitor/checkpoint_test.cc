@@ -67,6 +67,25 @@ TEST_F(CheckpointTest, ReplacesAStoreThatDoesNotOpen) {
   verify_repair("key301");
 }
 
+TEST_F(CheckpointTest, RecoveryContinuesFromItIfTheStoreAndTheLogAreDamaged) {
+  write_past_retained_log();
+  cluster.write_keys(2);
+  const DatabaseId store_id = get_store_id();
+  const DatabaseId log_id{read_superblock().log_database()};
+  MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
+  image.databases.at(store_id).is_unopenable = true;
+  MemoryDiskImage::Contents& log = image.databases.at(log_id);
+  log.damaged_keys.insert(log.records.rbegin()->first);
+  cluster.start_monitor(0, image);
+  cluster.run_for(3s);
+  ASSERT_TRUE(get_status().is_disk_abstaining());
+  force_recovery(cluster, {0});
+  cluster.run_for(3s);
+  for (const char* key : {"key1", "key301"})
+    EXPECT_EQ(cluster.execute_request(0, make_get(1, key)).entries_size(), 1);
+  EXPECT_TRUE(cluster.get_disk(0).get_durable_image().databases.contains(store_id));
+}
+
 TEST_F(CheckpointTest, ChangeOfAccessThatFirstMeetsTheDamageIsApplied) {
   write_past_retained_log();
   const MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
