@@ -329,6 +329,7 @@ void AdmissionWindow::raise_waiter_limit(TimePoint now) {
   waiter_stall_.limit = waiter_limit_;
   waiter_stall_.completed_count = completed_count_;
   sample_.has_stalled_waiter = true;
+  has_waiter_turn_ = true;  // The added room can be within the hysteresis of try_end_refusal.
 }
 
 Duration AdmissionWindow::get_tolerated_delay() const {

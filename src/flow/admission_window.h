@@ -120,7 +120,7 @@ class AdmissionWindow {
   struct WaiterStall {
     double limit = 0;
     std::uint64_t completed_count = 0;
-    TimePoint kept_until;  // No sample cuts the limit before then.
+    TimePoint kept_until;     // No sample cuts the limit before then.
     TimePoint refuted_until;  // No stall counts as the wait for a batch before then.
   };
 

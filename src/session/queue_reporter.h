@@ -35,7 +35,8 @@ class QueueReporter {
   }
   void record_dispatch(Channel channel) {
     held_channels_ |= static_cast<std::uint8_t>(1U << channel);
-    if ((backlog_channels_ >> channel & 1U) != 0) update_backlog(context_.use_channel(*context_.session, channel));
+    if ((backlog_channels_ >> channel & 1U) != 0)
+      update_backlog(context_.use_channel(*context_.session, channel));
     if (owes_report_) update_flags(context_.host.get_time());
   }
   void record_release(ChannelState& channel, ReleasedBy released_by) {
@@ -122,7 +123,7 @@ class QueueReporter {
   std::uint8_t limited_channels_ = 0;
   std::uint8_t waiting_channels_ = 0;
   std::uint8_t backlog_channels_ = 0;  // Bit c: the entry of channel c may have a backlog_count.
-  std::uint8_t held_channels_ = 0;  // Bit c: the application holds a message of channel c.
+  std::uint8_t held_channels_ = 0;     // Bit c: the application holds a message of channel c.
   // For each channel, bit c: it has carried an answer to channel c since the last report of that one.
   std::array<std::uint8_t, kChannelCount> answered_channels_{};
   std::optional<flow::ReceiveQueues::Member> member_;  // While the peer takes QueueReports.

@@ -515,6 +515,25 @@ TEST(AdmissionTest, BacklogOfASendWaitLoopDrainsFasterThanItsStallHasLasted) {
   }
 }
 
+// Bug 851. The worker may be waiting for a batch of any size.
+TEST(AdmissionTest, StallKeepsRaisingTheLimitOfAWaitingSender) {
+  for (const Duration worker_time : {2ms, 20ms, 200ms}) {
+    LoadOptions options = make_options(2);
+    options.worker_time = worker_time;
+    LoadCluster cluster(1, options);
+    cluster.add_source({.process_index = 1,
+                        .pattern = LoadPattern::worker_message,
+                        .concurrency = SIZE_MAX,
+                        .payload_bytes = 100,
+                        .target_index = 0,
+                        .is_waiting = true});
+    cluster.run_for(20s);
+    cluster.block_workers(100s);
+    cluster.run_for(60s);
+    EXPECT_GE(cluster.count_unfinished_operations(), 10'000) << "worker_time " << worker_time / 1ms << " ms";
+  }
+}
+
 // Bug 842.
 TEST(AdmissionTest, RepeatedStallsLeaveNoLongWaitsOfASendWaitLoop) {
   for (const auto& [stall_duration, run_duration] : {std::pair(4000ms, 4s), {3500ms, 4s}, {5000ms, 6s}}) {
@@ -759,6 +778,56 @@ TEST(AdmissionKnownIssueTest, FastCallsHideNoOverloadOfAWorker) {
                         .operations_per_second = 4,
                         .target_index = 0});
   const std::int64_t p99_ms = measure_p99_ms(cluster, 8s, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+// Bug 854. The requests wait for credit at their senders, where the receiver does not count them.
+TEST(AdmissionKnownIssueTest, OverloadByTenantsThatWaitForCreditKeepsWaitsShort) {
+  constexpr std::size_t kTenantCount = 100;
+  LoadOptions options = make_tenant_options(kTenantCount);
+  options.limit_bytes = 32 << 20;
+  LoadCluster cluster(1, options);
+  for (std::size_t index = 1; index <= kTenantCount; ++index) {
+    cluster.add_source({.process_index = index,
+                        .pattern = LoadPattern::worker_call,
+                        .operations_per_second = 4,
+                        .payload_bytes = 64 << 10});
+  }
+  const std::int64_t p99_ms = measure_p99_ms(cluster, 10s, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+// Bug 855. Half of the daemons obey no limit, as those of release 0.5.0, and all offer the same load.
+TEST(AdmissionKnownIssueTest, DaemonsKeepTheirShareBesideSendersThatObeyNoLimit) {
+  constexpr std::size_t kHalfCount = 20;
+  LoadOptions options = make_options(1 + 2 * kHalfCount);
+  options.worker_time = 5ms;
+  options.first_unlimited_index = 1 + kHalfCount;
+  LoadCluster cluster(1, options);
+  for (std::size_t index = 1; index < options.daemon_count; ++index) {
+    cluster.add_source({.process_index = index,
+                        .stream_index = index > kHalfCount ? 1U : 0U,
+                        .pattern = LoadPattern::worker_call,
+                        .operations_per_second = 10,
+                        .target_index = 0});
+  }
+  cluster.run_for(20s);
+  const std::size_t completed_count = cluster.take_results().waits.size();
+  const std::size_t other_count = cluster.take_results(1).waits.size();
+  fmt::print("{} completed, and {} of the others\n", completed_count, other_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(completed_count, other_count / 2), "completed_count");
+}
+
+// Daemon 2 offers twice the capacity of daemon 0, through the handler of daemon 1.
+TEST(AdmissionKnownIssueTest, ForwardedPlainMessagesKeepWaitsShort) {
+  LoadCluster cluster(1, make_options(3));
+  cluster.set_handler_cost(0, 1ms);
+  cluster.add_source({.process_index = 2,
+                      .pattern = LoadPattern::forwarded_message,
+                      .operations_per_second = 2000,
+                      .payload_bytes = 100,
+                      .target_index = 1});
+  const std::int64_t p99_ms = measure_p99_ms(cluster, 5s, 3s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
 }
 

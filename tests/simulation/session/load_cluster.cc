@@ -414,6 +414,12 @@ class LoadProcess final : public SocketOwner {
       finish_operation(header, *request.link);
     } else if (header.pattern == LoadPattern::handler_call) {
       send_reply(request, make_answer_header(header), request.channel + 1);
+    } else if (header.pattern == LoadPattern::forwarded_message) {
+      Peer& target = get_link(get_daemon_name(0)).peer;
+      const Message forward{payload, make_answer_header(header), static_cast<Channel>(request.channel + 1)};
+      check_that(
+          target.send_or_defer(*target.get_current_session(), forward, {}, Overdraft::unlimited).has_value(),
+          "P4: a forward is refused");
     } else if (header.pattern == LoadPattern::echo) {
       const Message answer{.header = make_answer_header(header), .channel = request.channel};
       check_that(

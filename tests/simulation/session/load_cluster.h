@@ -11,12 +11,13 @@
 namespace seqlink::session::simulation {
 
 enum class LoadPattern : std::uint8_t {
-  echo,             // The handler answers a plain message on the same channel.
-  client_write,     // The primary calls two replicas, and replies once both have. Uses four channels.
-  worker_call,      // A worker replies to the call.
-  worker_message,   // A worker confirms a plain message, and nothing answers it.
-  handler_call,     // The handler replies to the call.
-  handler_message,  // The handler confirms a plain message, and nothing answers it.
+  echo,               // The handler answers a plain message on the same channel.
+  client_write,       // The primary calls two replicas, and replies once both have. Uses four channels.
+  worker_call,        // A worker replies to the call.
+  worker_message,     // A worker confirms a plain message, and nothing answers it.
+  handler_call,       // The handler replies to the call.
+  handler_message,    // The handler confirms a plain message, and nothing answers it.
+  forwarded_message,  // The same, but a handler first passes it to daemon 0, and confirms it at once.
 };
 
 enum class WorkerKind { fifo, tenant_round_robin, parallel, group_commit };
