@@ -32,4 +32,10 @@ The last sweep ended after 700,000 seeds. Its third failure, seed 430813, is a `
 The attempt was later carried further, and failed its gate again: the sweep of a million seeds failed at seed 757596. The audit's `replication` and `overload` also failed, but on a
 machine with a load average of 543, which decides nothing. The code was not kept.
 
+**A third attempt, built and not merged: a budget, and no refusals.** Once the target was stuck, a forward ended its source's pause while under 1/8 of the send limit was deferred and memory was not short.
+In `BlockedForwardTest`, with 200 messages of 16 KiB and limits of 1 MiB, the forwarder dispatched 10 instead of 6, and then paused for the rest of the 5 s. The source's confirmations stayed at 5 in both,
+because plain messages are confirmed in order. So the expected failure's one further dispatch would be met, but the channel still stops. It also breaks the promise of `send_or_defer` that the channel is paused meanwhile.
+
+No budget can do better. A source that sends r bytes a second to the stuck target needs 30 r bytes for a pause of 30 s, and the library learns a message's target only by dispatching it.
+
 **Test.** `BlockedForwardKnownIssueTest`, an expected failure. `call_or_defer` does not have the bug.

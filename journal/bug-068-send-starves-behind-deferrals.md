@@ -16,6 +16,9 @@ Found by the tester of overload, a model: with no fault, a `send_wait` of 100 by
 
 **The message cannot arrive earlier.** A successful deferral has its position in the channel's order, so the backlog has to cross the reader's link first. A fix could only make `send` return earlier.
 
+Giving up that order would not bound the wait either. The accepted messages ahead have sequence numbers, and a window of 146 MiB takes 77 s on 16 Mbit/s.
+The wait concerns only that channel of the slow peer's own session, so it delays no healthy peer.
+
 **`send` cannot always return earlier either.** It returns the message's sequence number, and a channel's numbers have no gap. That number depends on how many of the deferred calls before it will be withdrawn, which
 a later timeout or `cancel` decides. So a `send` behind deferred calls must wait, overtake them, or have them accepted so that none can be withdrawn. Overtaking breaks the order.
 

@@ -5,7 +5,7 @@ Which of the narrowed promises on memory can be restored. These are arguments, e
 | Limit | Verdict |
 | --- | --- |
 | Stuck daemons block healthy peers at three quarters of the send limit | Some such fraction is unavoidable. An accepted message may not be dropped, a daemon's session survives a pause of 30 s, and a peer can stop just after its message is accepted. So enough peers that stop in turn fill any limit |
-| Beside stuck peers, the send limit can be exceeded by 49 MiB | [Three quarters, a hard limit and the channel rule exclude each other](isolation-bound.md#three-quarters) with the present maxima. A hard limit would need a lower fraction, which was not tried |
+| Beside stuck peers, the send limit can be exceeded by 49 MiB | [Three quarters, a hard limit and the channel rule exclude each other](isolation-bound.md#three-quarters) with the present maxima. A hard limit needs a lower fraction, which [was tried](#a-hard-send-limit) |
 | Deferrals exceed the limit by what the running handlers send | A handler cannot wait, and its sizes are unknown before it runs. The alternative is to fail its forwards under plain overload, which [was built and undone](bug-067-deferred-forward-pauses-source.md) |
 | Peers that stop in turn each cost a gap | A peer cannot be known as stuck before it has stopped, so each can take memory once. Windows bound what each takes |
 | One unconfirmed plain message fills its sender's queue | A notice returns every plain message from the first unconfirmed one on, so the sender must keep them, and its memory is bounded. Calls are freed out of order |
@@ -29,6 +29,19 @@ Another model read these arguments against the code, for the rows of the known i
 | A replica whose workers hang | Only its first second is proven. It stays a known issue |
 | Deferred replies to paused daemons that hold the inbox | Not proven: it follows from the promise that a request stays unconfirmed until its reply is accepted, and that promise could change. It stays |
 | Small payloads that keep pages; a large reset notice without memory; a path that lengthens during a replay; Python servers with many replies | Each has a part that is a limit, and a part that is only not built. They stay |
+
+## A hard send limit
+
+The attempt removed the two rules that let a message pass its watermark beside stuck peers. `SendLimitKnownIssueTest.HoldsBesideStuckPeers` then met its bound, and all four cases of
+`ThreeQuartersTest.StuckPeersBelowItLeaveOneMessageForEachChannel` failed. With a limit of 1,024 MiB, a healthy peer's maximum-size message is refused once stuck peers hold:
+
+| Channel maxima | Today | With a hard limit |
+| --- | ---: | ---: |
+| The defaults | 768 MiB | 740 MiB |
+| 448 MiB on channel 0 | 768 MiB | 530 MiB |
+| 113 MiB on channels 0 to 3 | 768 MiB | 538 MiB |
+
+It was not merged. It weakens P3's three quarters to gain a limit that running handlers could still exceed. Both cannot hold with the default maxima: one message of each channel needs 272 MiB, and a quarter is 256 MiB.
 
 ## Reserved replies
 
