@@ -16,6 +16,8 @@ The script holds 28 to 32 MiB, and suspended tenants hold nothing.
 
 **Cost.** A tenant with `max_request_bytes` sends about that much in a round trip, as it already had to with calls. Before, each session could have up to 16 MiB of credit.
 
+This fix also caused bugs [829](bug-829-slow-upload-stops-its-tenant.md) and [831](bug-831-idle-credit-throttles-a-tenant.md). With their fixes, the script holds 32 to 40 MiB.
+
 **What remains.** Each session still has its standing credit. A client of release 0.5.0 announces nothing, so each of its sessions can hold one more message.
 
 **Tests.** In `TenantIsolationTest`: `MaxRequestBytesBoundsManySessions` held 2,056 KiB and now 514, and `SuspendedTenantsLeaveMemoryForAnother` got no reply.

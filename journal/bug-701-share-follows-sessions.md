@@ -34,6 +34,20 @@ Admitting it always was rejected by reasoning: one flood would get half beside 2
 **What failed.** This alone raised the p99 of `TwiceTheCapacityTest` with 100 tenants to 2.3 s, because more messages overtook the backlogs. That is the cause of [bug 801](bug-801-thirty-tenants-before-a-handler.md).
 
 **Cost.** Beside tenants that each keep one call outstanding, a tenant with a high weight gets about half at most.
+A session still takes one grant at a time, so its share needs a loop with CPU time. The script got 49 or 50% in four runs, and 34% in one that shared its four cores with two other scripts.
+
+## CPU time
+
+64 clients, or 8 daemons, made calls of 100 bytes to a daemon on two cores. The machine's load average was 60 to 650, and three alternating runs of the old and new builds varied by up to twelve times, which shows no difference either way.
+So these are the shares of the new functions in one profile of the daemon each, with about 3,000 samples. They omit what is inlined elsewhere.
+
+| Tenants | Handler | Worker |
+| --- | ---: | ---: |
+| None | 0.1% | |
+| One | 0.3% | 0.4% |
+| 64 | 1.4% | 1.0% |
+
+A tester measured about 5% fewer calls with handlers of 1 ms, in four pairs of runs, before the fix of [bug 830](bug-830-quiet-tenant-waits-for-busy-ones.md). Beside 100 tenants with closed loops, their own p99 rose from 1.5 to 2.2 s.
 
 ## Tests
 
