@@ -15,6 +15,7 @@
 
 **Cost.** In such a deployment, `seqlink status` connects to each daemon that shares its IP address with another. It takes 0.3 s longer if those packets are dropped, and 1.5 s if a port is blocked.
 A firewall that admits the administrator to only some daemons of one address now makes that status fail.
+A tester, a model, saw 1 of 40 calls fail with 5% and with 10% packet loss toward the daemons. The check ignores `--timeout`.
 
-**Open.** All ports of an address are blocked, or the administrator has no route to it. The monitors' metrics do not show a blocked port either.
+**Open.** All ports of an address are blocked, or the administrator has no route to it, or is on that host. The check also ends at a batch of 256 addresses of which none accepts. The monitors' metrics do not show a blocked port either.
 `DetectorKnownIssueTest.ClientAddressesThatNoOtherHostReachesShow` is the expected failure.

@@ -12,4 +12,6 @@ Answering with the previous epoch was rejected on paper: a repeated request gets
 
 **Test.** `MapValuesSimulationTest` now checks the epoch of each reply, and fails with its first seed without the fix.
 
+**Not covered.** By the code, a `daemon release` without a change can still share an epoch with a later `hold`.
+
 **Cost.** The addition in such a race takes one more epoch.

@@ -10,6 +10,7 @@ An earlier rule gave 2.5 s to a daemon that was already `stalled`, which a new c
 
 **Fix.** That rule is gone. Where a cut fits the evidence, the leader has other daemons probe the suspect's address, and their success counts as its answer (`indirect_probes.cc`).
 `ProbeReport` has a field for that. Release 0.5.0 ignores it and never sends it, so a mixed cluster has fewer such answers.
+On real processes, a tester saw no flag in 35 faults of the monitors and none of a larger zone in 10 cuts. With daemons of 0.5.0 it was 1 of 35, against 0 of 35 before this fix and 1 of 20 on 0.5.0.
 
 | Option | Result |
 | --- | --- |
@@ -30,4 +31,5 @@ Each such suspect gets up to nine connects, and again each second while it has n
 **Limit.** A cut whose witnesses share no zone or rack label, and that takes the daemon's monitor in the same moment, still gets the fast flag.
 `DetectorKnownIssueTest.SimultaneousLossOfItsMonitorAndOfUnlabelledPathsFlagsNoDaemon` shows that.
 In seed 700724 of the new sweep, two daemons of a cut-off zone of six are flagged for 3 s, although a daemon with a monitor could reach them. Probably none of the chosen probers had one, which was not checked.
-That is the expected failure `DaemonThatFewOthersWithAMonitorReachIsNotFlagged`.
+In seed 1000528, with two hosts, a daemon is flagged over 0.5 s after it has found another monitor. The leader repeats its query only once a second and takes no status as an answer, which may be the cause.
+Both are in the expected failure `DaemonThatFewOthersWithAMonitorReachIsNotFlagged`.

@@ -67,8 +67,29 @@ Seed 62143 is [bug 767](bug-767-down-witnesses-blame-a-zone.md). In seed 60675, 
 
 ## The sweeps of 100,000 seeds
 
-The first 10,800 further seeds, from 100000 and with up to 100 hosts, ran on da47d6c8. Three failed as 60675 does, which is [bug 820](bug-820-cut-daemon-without-monitor-is-flagged.md),
-and one is [bug 821](bug-821-new-leader-ends-zone-flags.md).
+**The target is not met.** 90,800 new seeds ran, but each fix restarted the sweep, so only 9,600 ran on the last detector. Two bugs that it found are open.
+Only 1 seed in 32 draws more than 20 hosts. A seed took 0.66 s of CPU time, and 0.34 s after daad8553 in a build with profile-guided optimization. The machine was saturated, and the sweep had idle priority.
+
+| Detector | First seed | Most hosts | Seeds | Failures |
+| --- | --- | --- | --- | --- |
+| da47d6c8 | 100000 | 100 | 10,800 | 105273, 107111 and 110293 ([820](bug-820-cut-daemon-without-monitor-is-flagged.md)), 108798 ([821](bug-821-new-leader-ends-zone-flags.md)) |
+| The first attempt at 821 | 200000 | 100 | 5,700 | 200224 and 200680 (that attempt), 203842 ([850](bug-850-stall-ends-and-returns.md), open) |
+| The second one | 300000 | 100 | 3,200 | None |
+| 2e983c41 | 400000 | 100 | 16,500 | 410595 ([823](bug-823-rest-of-a-cut-off-group-is-a-witness.md)), 413780 ([833](bug-833-zone-and-hosts-both-blamed.md), open) |
+| 5a40c07d | 500000 | 100 | 9,000 | None |
+| | 600000 | 24 | 9,800 | 600478 (821), 603331 (the first attempt at 823) |
+| 5bfa8527 | 700000 | 100 | 9,500 | 701469 ([848](bug-848-zone-yields-to-an-isolated-one.md)), 701564 ([750](bug-750-zone-flag-ends-during-a-wide-cut.md)) |
+| | 800000 | 24 | 7,700 | 807752 (850), in an unfinished batch |
+| ec109455 | 900000 | 100 | 9,000 | 906186 (833) |
+| b989a699 | 1000000 | 100 | 9,600 | None |
+
+The counts are of finished batches of 100 seeds. The binaries were built before each rebase, so they lack the other changes of those commits' parents.
+
+The sweep of zone cuts with monitors ran 10,300 seeds over those versions, 1,700 of them on b989a699. Seeds 700724 and 1000528 failed (820, open).
+The random faults passed 10,000 new seeds on each of 5bfa8527 and b989a699, from 9100000 and 9200000.
+
+**The bound of 150 ms in `silent` was not measured again.** With 60 daemons on three shared cores, da47d6c8 needed 0.16 to 1.3 s and b989a699 0.26 to 0.93 s, which shows only the machine's load.
+Those runs, and one each of `zone-link` and `power-loss-leader`, had no false verdict with either version.
 
 ## Costs
 

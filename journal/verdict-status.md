@@ -27,7 +27,7 @@ These later bugs also have a fix left to try:
 | --- | --- |
 | [673](bug-673-one-way-messages-distort-slowness.md), for plain requests | Time an answer from the latest send, while answers follow sends closely and the backlog keeps growing |
 | [739](bug-739-blocked-application-loop-stops-keepalives.md) | A standby thread for an application's loop |
-| [820](bug-820-cut-daemon-without-monitor-is-flagged.md), two rare cases | More probers. Indirect probes before every flag would miss the bound of 150 ms |
+| [820](bug-820-cut-daemon-without-monitor-is-flagged.md), three rare cases | More probers, and a status as an answer. Indirect probes before every flag would miss the bound of 150 ms |
 | [822](bug-822-mtu-fault-with-one-good-path.md) | A flag for sessions that have ever carried large messages. One attempt failed |
 | [833](bug-833-zone-and-hosts-both-blamed.md) | Probes across a zone link by daemons without a session |
 | [850](bug-850-stall-ends-and-returns.md) | Keep a stall while its own path is bad |

@@ -375,6 +375,8 @@ TEST(ConstantCutKnownIssueTest, MarkDownsOfOtherDaemonsEndNoStall) {
 TEST(ConstantCutKnownIssueTest, DaemonThatFewOthersWithAMonitorReachIsNotFlagged) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(700724, 100, draw_cut_with_monitors), std::nullopt),
                           "the flag of daemon.4 ended");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(1000528, 100, draw_cut_with_monitors), std::nullopt),
+                          "healthy daemon.1 is flagged");
 }
 
 // Each host has one daemon.
