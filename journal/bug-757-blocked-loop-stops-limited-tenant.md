@@ -18,4 +18,4 @@ The timeout doubles with each missed turn, up to 6.4 s, so the sessions of a slo
 
 A message that is already admitted keeps counting while its loop is blocked. That is the limit's meaning.
 
-**Tests.** `TenantQuotaTest.BlockedWaitersReserveOnlyOneRequest`, and `LastRequestIsReservedForTheOldestWaiter` for the turns. `TenantQuotaReservationTest` has the limit of one message. It replaces an expected failure that asked for the room at the first attempt, which no rule with turns can give.
+**Tests.** `TenantQuotaTest.BlockedWaitersReserveOnlyOneRequest`, and `LastRequestIsReservedForTheOldestWaiter` for the turns. `TenantQuotaReservationTest` has the limit of one message, and `TenantShareTest.WaiterOfABlockedLoopLeavesASingleRequestToAnotherShard` runs it on two application loops. It replaces an expected failure that asked for the room at the first attempt, which no rule with turns can give.

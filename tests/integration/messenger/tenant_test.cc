@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "integration/messenger/fixture.h"
+#include "seqlink/application_loop.h"
 #include "support/messenger/shared_list.h"
 
 namespace seqlink::test {
@@ -205,6 +206,40 @@ TEST_F(TenantShareTest, TenantWithOneSessionGetsEverySecondTurnOfTheHandler) {
   const std::vector<bool> is_quiet = is_quiet_list.take_values(kTotalCount);
   ASSERT_EQ(is_quiet.size(), kTotalCount);
   EXPECT_EQ(std::count(is_quiet.begin(), is_quiet.begin() + kCheckedCount, true), kMessageCount);
+}
+
+// Bug 757. The oldest waiter is on shard 0, whose loop then stops.
+TEST_F(TenantShareTest, WaiterOfABlockedLoopLeavesASingleRequestToAnotherShard) {
+  constexpr std::size_t kMessageCount = 10;
+  std::atomic<std::size_t> shard_index = 0;
+  std::atomic<std::size_t> delivery_count = 0;
+  MessengerConfig config = make_config(0);
+  config.dispatch_threads = 2;
+  config.application_loops = true;
+  config.choose_shard = [&](std::string_view) { return shard_index.load(); };
+  const auto server = Messenger::create(config, {.on_message = [&](Delivery&) { ++delivery_count; }}).value();
+  ASSERT_TRUE(server->set_tenant_limits({{"*", {.max_requests = 0}}}));
+  std::vector<std::unique_ptr<Messenger>> clients;
+  std::unique_ptr<ApplicationLoop> loop;
+  const auto run_loop_until = [&](const auto& condition) {
+    return wait_until([&] { return loop->process_events() && condition(); });
+  };
+  for (const std::size_t index : {0, 1}) {
+    shard_index = index;
+    loop.reset();
+    loop = ApplicationLoop::attach_thread(*server, index).value();
+    Messenger& client =
+        *clients.emplace_back(Messenger::create(environment.make_client_config("client.a"), {}).value());
+    client.update_peer("daemon.0", {.address = server->get_listen_address()});
+    const Session session = client.open_session("daemon.0").value();
+    for (std::size_t count = 0; count < kMessageCount; ++count) ASSERT_TRUE(session.send({}));
+    ASSERT_TRUE(run_loop_until([&] {
+      const std::vector<TenantStatus> tenants = server->list_tenants();
+      return !tenants.empty() && tenants[0].waiting_count == (index + 1) * kMessageCount;
+    }));
+  }
+  ASSERT_TRUE(server->set_tenant_limits({{"*", {.max_requests = 1}}}));
+  EXPECT_TRUE(run_loop_until([&] { return delivery_count == kMessageCount; }));
 }
 
 }  // namespace
