@@ -4,6 +4,6 @@
 
 **Cause.** It copied the mode without the ACL. With an ACL, the group's bits are its mask.
 
-**Fix.** The ACL is copied, an inherited one is removed, and a failure of either clears the group's bits. A key that all users could read gets the mode 0600 again.
+**Fix.** The ACL is copied, an inherited one is removed, and a failure of either gives the group only the access of other users. A key that all users could read gets the mode 0600 again.
 
 **Tests.** `test_renewed_key_keeps_its_acl` and `test_renewed_key_is_not_readable_by_other_users`.

@@ -12,4 +12,4 @@ A start on a nearly full disk deletes the checkpoint, unless it finds damage.
 **Tests.** `CheckpointTest.ShortageOfSpaceEndsTheCheckpointBeforeTheNextIsDueAndKeepsNoLog` and `StartOnAFullDiskDeletesTheCheckpointUnlessItIsNeeded`.
 In one run each of the tester's script, the peak was 1,744 of 2,600 MiB and 831 of 1,000 MiB. Without checkpoints, the tester had measured 1,516 and 835.
 
-**Cost.** A shortage of space can delete the last copy of a record whose damage is not yet known.
+**Cost.** A shortage of space can delete the last copy of a record that has decayed since the last verification. The first version did so at every start: [bug 858](bug-858-restart-deletes-the-needed-checkpoint.md).

@@ -60,4 +60,4 @@ It would not cover changes of the map.
 ## A disk without superblocks chose its damaged store
 
 Seed 9307542 of `damage` lost both superblocks while an archived store and its replacement had the same position. The start made the damaged one live and archived the other, so a forced recovery gave up writes that the archive held.
-It now prefers the later database. `StoreRepairTest.DiskWithoutSuperblocksPrefersTheReplacementOfADamagedStore` covers that.
+Preferring the later database caused [bug 860](bug-860-lost-superblocks-choose-the-checkpoint.md), so it now prefers the intact one.

@@ -56,7 +56,9 @@ Result<void> write_replacement(const FileDescriptor& file, const std::filesystem
                                const ContentWriter& write_contents, const Permissions& permissions) {
   if (permissions.group) {
     const bool has_group = set_group_access(file, *permissions.group, permissions.acl);
-    if (::fchmod(file.get(), has_group ? permissions.mode : permissions.mode & ~mode_t{S_IRWXG}) != 0)
+    // The members of another group were among the other users.
+    const mode_t fallback_mode = (permissions.mode & ~mode_t{S_IRWXG}) | (permissions.mode & S_IRWXO) << 3;
+    if (::fchmod(file.get(), has_group ? permissions.mode : fallback_mode) != 0)
       return make_system_error("chmod " + path.string());
   }
   if (struct stat replaced{}; ::geteuid() == 0 && ::stat(path.c_str(), &replaced) == 0 &&

@@ -78,6 +78,11 @@ bool contains_map_command(const Snapshot& store, std::uint64_t checksum) {
   return std::ranges::count(list_epoch_checksums(store), checksum) > 0;
 }
 
+bool is_store_intact(Disk& disk, DatabaseId id) {
+  const auto store = disk.open_database(id, OpenMode::read_only);
+  return store && (*store)->verify_files([] { return Result<void>{}; });
+}
+
 bool has_committed_past(const StoreState& state, const proto::Archive& archive) {
   return archive.history() == describe_history(state.log_id, state.applied.term) &&
          state.applied >= consensus::Position{{archive.last_term()}, {archive.last_index()}};
@@ -144,9 +149,10 @@ Result<ReadableDatabases> find_readable_databases(Disk& disk, std::vector<Databa
     if (log.error().code != ErrorCode::corrupt_data) return tl::make_unexpected(log.error());
     const Result<consensus::AppliedState> store = read_closed_store(disk, id);
     if (!store && store.error().code != ErrorCode::corrupt_data) return tl::make_unexpected(store.error());
-    // Of two stores at one position, the later may have replaced the other for its damage.
-    if (store && store->position != consensus::Position{} &&
-        store->position >= readable.store.value_or(consensus::AppliedState{}).position) {
+    // Of two stores at one position, either can be the copy that exists because of the other's damage.
+    if (store &&
+        (store->position > readable.store.value_or(consensus::AppliedState{}).position ||
+         (readable.store && store->position == readable.store->position && is_store_intact(disk, id)))) {
       readable.store_id = id;
       readable.store = *store;
     }

@@ -124,7 +124,7 @@ void CheckpointWriter::measure_free_space() {
 }
 
 void CheckpointWriter::handle_tick(const consensus::Replica& replica, const StoreState& store,
-                                   bool is_store_damaged) {
+                                   bool may_be_store_damaged) {
   if (!position_ && !is_running_ && !is_only_voter(replica)) return;
   measure_free_space();
   // For the writes until a deletion has ended.
@@ -134,7 +134,7 @@ void CheckpointWriter::handle_tick(const consensus::Replica& replica, const Stor
   needs_archive_ = position_ && !replica.get_log_bytes_after(*position_) &&
                    get_history_id(position_->term) != get_history_id(store.applied.term);
   // An abstaining disk may lack writes that the checkpoint holds.
-  if (!position_ || !is_space_short_ || is_store_damaged || replica.get_metadata().is_abstaining) return;
+  if (!position_ || !is_space_short_ || may_be_store_damaged || replica.get_metadata().is_abstaining) return;
   record_failure(make_space_error(reserved_bytes, *available_bytes_));
   switch_checkpoint(nullptr);
 }

@@ -26,8 +26,8 @@ class CheckpointWriter {
   CheckpointWriter(const consensus::Config& config, Volume& volume, Environment& environment,
                    CheckpointHost& host);
 
-  // Measures the free space, and deletes the checkpoint if that is short, unless `is_store_damaged`.
-  void handle_tick(const consensus::Replica& replica, const StoreState& store, bool is_store_damaged);
+  // Measures the free space, and deletes the checkpoint if that is short, unless `may_be_store_damaged`.
+  void handle_tick(const consensus::Replica& replica, const StoreState& store, bool may_be_store_damaged);
   // Writes or deletes the checkpoint if that is due. Precondition: the store is verified and intact, and
   // has applied an entry of the current term.
   void advance_checkpoint(const consensus::Replica& replica, const StoreState& store);
@@ -38,6 +38,8 @@ class CheckpointWriter {
   }
   void handle_damage() { is_damaged_ = position_.has_value(); }
 
+  // Whether the checkpoint is intact, and the log continues it.
+  [[nodiscard]] bool is_usable(const consensus::Replica& replica) const;
   // Whether the checkpoint is usable, and the disk has the space for a new store.
   [[nodiscard]] bool can_rebuild_store(const consensus::Replica& replica, const StoreState& store) const;
   // The log must be kept after it.
@@ -47,8 +49,6 @@ class CheckpointWriter {
   class Attempt;
 
   [[nodiscard]] bool is_only_voter(const consensus::Replica& replica) const;
-  // Whether the checkpoint is intact, and the log continues it.
-  [[nodiscard]] bool is_usable(const consensus::Replica& replica) const;
   void measure_free_space();
   [[nodiscard]] std::uint64_t compute_interval_bytes(const StoreState& store) const;
   void start_copy();

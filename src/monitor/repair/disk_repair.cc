@@ -46,9 +46,10 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
   has_found_damage_ |= is_damaged;
   if (damage.superblock) repair_superblock();
   if (damage.checkpoint) checkpoints_.handle_damage();
-  checkpoints_.handle_tick(replica, progress.state, is_store_damaged());
+  checkpoints_.handle_tick(replica, progress.state, is_store_damaged() || is_unverified());
   can_rebuild_store_ = !damage.log && (replica.get_status().base.index == LogIndex{} ||
                                        checkpoints_.can_rebuild_store(replica, progress.state));
+  lacks_rebuild_space_ = !damage.log && !can_rebuild_store_ && checkpoints_.is_usable(replica);
   repair_store(replica, progress);
   repair_log(replica, progress);
   const consensus::ReplicaStatus status = replica.get_status();
@@ -134,9 +135,12 @@ Result<void> DiskRepair::record_loss(const std::string& reason) {
 }
 
 std::string DiskRepair::describe_damage() const {
-  if (is_store_behind_log()) return volume_.get_initial_damage();
-  if (is_apply_blocked()) return apply_error_;
-  return loss_.empty() ? verifier_.describe_damage() : loss_;
+  const std::string advice = is_store_damaged() && lacks_rebuild_space_
+                                 ? "; free more space than the store's size, and the monitor rebuilds it"
+                                 : "";
+  if (is_store_behind_log()) return volume_.get_initial_damage() + advice;
+  if (is_apply_blocked()) return apply_error_ + advice;
+  return loss_.empty() ? verifier_.describe_damage() + advice : loss_;
 }
 
 // A forced recovery may need a copy of this store. That fails unless the damage is only in overwritten

@@ -151,6 +151,7 @@ class DiskRepair final : CheckpointHost {
   StoreStep store_step_ = StoreStep::idle;
   std::string apply_error_;
   bool can_rebuild_store_ = false;
+  bool lacks_rebuild_space_ = false;
   bool has_failed_transfer_ = false;
   bool may_be_only_source_ = false;     // Of a forced recovery, at the last tick.
   bool is_verified_as_source_ = false;  // A verification has been running since this monitor lost its leader.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "common/log.h"
 #include "common/result.h"
 #include "monitor/repair/archive.h"
 #include "monitor/storage/checksummed_proto.h"
@@ -251,6 +252,13 @@ Result<void> Volume::free_space_for_start(Disk& disk, proto::Superblock& superbl
   const auto volume = open_databases(disk, superblock, OpenMode::read_only, options);
   SEQLINK_RETURN_IF_ERROR(volume);
   if (!(*volume)->initial_damage_.empty() || !superblock.loss().empty()) return {};
+  const Result<void> verified = (*volume)->get_store()->verify_files([] { return Result<void>{}; });
+  if (!verified) {
+    SEQLINK_LOG(warning, "keeping the checkpoint on a nearly full disk, because it can repair the store: {}",
+                verified.error().message);
+    return {};
+  }
+  SEQLINK_LOG(warning, "deleting the checkpoint, because the disk is nearly full");
   // A write of the superblock needs space, so it comes later.
   return disk.remove_database({superblock.checkpoint().database()}).map([&] {
     superblock.clear_checkpoint();

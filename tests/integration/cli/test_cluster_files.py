@@ -105,6 +105,17 @@ def test_root_keeps_the_group_and_follows_no_link_of_another_user(directory: Pat
     assert target.read_bytes() == contents
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the owner of a file")
+def test_group_that_cannot_be_kept_gets_the_access_of_other_users(directory: Path) -> None:
+    paths = [directory / f"daemon.0/credentials/daemon.0.{extension}" for extension in ("key", "crt")]
+    for path, mode in zip(paths, (0o640, 0o644), strict=True):
+        os.chown(path, 0, 1234)
+        path.chmod(mode)
+    command = [str(SEQLINK), "cluster", "renew", "-d", str(directory)]
+    subprocess.run(["setpriv", "--bounding-set=-chown", "--inh-caps=-chown", *command], check=True)
+    assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o600, 0o644]
+
+
 def test_removal_leaves_a_member_in_every_file(process_group: ProcessGroup, tmp_path: Path) -> None:
     directory = tmp_path / "cluster"
     run_program(SEQLINK, "cluster", "init", "-d", directory, "--monitors=2", "--daemons=0")

@@ -173,6 +173,20 @@ TEST_F(CheckpointTest, StartOnAFullDiskDeletesTheCheckpointUnlessItIsNeeded) {
   }
 }
 
+TEST_F(CheckpointTest, StartOnAFullDiskKeepsTheCheckpointOfAStoreWithADamagedRecord) {
+  write_past_retained_log();
+  damage_key(get_store_id(), "key1");
+  cluster.get_disk(0).set_available_bytes(0);
+  cluster.stalled_lanes = {{0, Lane::address_check}};  // The verification ends late.
+  cluster.start_monitor(0);
+  cluster.run_for(3s);
+  cluster.stalled_lanes.clear();
+  cluster.run_for(3s);
+  EXPECT_THAT(get_status().disk_damage(), HasSubstr("free more space"));
+  cluster.get_disk(0).set_available_bytes(UINT64_MAX);
+  verify_repair("key1");
+}
+
 TEST_F(CheckpointTest, WriteOfADamagedRecordIsRefusedUntilTheRebuildHasSpace) {
   write_past_retained_log();
   cluster.get_disk(0).set_available_bytes(cluster.get_node(0).get_store_state().digest.byte_count);

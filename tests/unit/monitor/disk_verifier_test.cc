@@ -391,17 +391,20 @@ TEST(StoreRepairTest, RepairedLeaderEndsItsPendingRequestsAndConfirmsLaterWrites
   EXPECT_EQ(cluster.execute_request(0, watch).entries().at(0).key(), "key1");
 }
 
-TEST(StoreRepairTest, DiskWithoutSuperblocksPrefersTheReplacementOfADamagedStore) {
+TEST(StoreRepairTest, DiskWithoutSuperblocksPrefersTheIntactOneOfTwoEqualStores) {
   NodeCluster cluster(1);
   cluster.write_keys(3);
   require_value(cluster.get_node(0).finish_writes());
   MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
   image.databases[kStoreId.get_next()] = image.databases.at(kStoreId);
   image.superblock = image.superblock_copy = std::nullopt;
-  MemoryDisk disk(image);
-  const auto volume = Volume::open(disk, DiskOwner{kClusterId, "monitor.0"}, OpenMode::read_write);
-  ASSERT_TRUE(volume);
-  EXPECT_EQ((*volume)->get_superblock().store_database(), kStoreId.get_next().value);
+  for (const DatabaseId damaged_id : {kStoreId, kStoreId.get_next()}) {
+    MemoryDisk disk(image);
+    disk.damage_record(damaged_id, make_store_key(Family::key_value, "key1"));
+    const auto volume = Volume::open(disk, DiskOwner{kClusterId, "monitor.0"}, OpenMode::read_write);
+    ASSERT_TRUE(volume);
+    EXPECT_NE((*volume)->get_superblock().store_database(), damaged_id.value);
+  }
 }
 
 TEST(StoreRepairTest, InterruptedRepairsLeaveNoCopiesBehind) {
