@@ -62,9 +62,16 @@ On real processes, with `seqlink bench` on four cores. The machine was busy, and
 - **A receiver that needs many messages before it confirms one** gets them later from `send_wait`: the limit grows fourfold with each tick of 250 ms, so 20,000 take about 1.3 s. After earlier progress, it grows once a second.
 - **A session within its guaranteed share** can now be refused, while many senders overload its peer.
 
+## The simulator's check of the guaranteed share
+
+That check excused every refusal while the product said that it was at its peer's limit, so it could not catch a wrong limit. It now reads the limits from the frames, and excuses one only if its receiver had
+a queue within 5 s: it released a message that had waited for half a target, while another one was waiting. With the mutation `receiver_limits_senders_without_a_queue`, 10 of the first 134 seeds fail.
+
 ## What remains
 
 - [Bug 776](bug-776-sudden-overload.md), and the open parts of [693](bug-693-send-wait-queues-a-minute.md) and [778](bug-778-plain-messages-before-a-worker.md).
+- Later testers found bugs [811](bug-811-send-wait-stalls-after-late-sample.md), [812](bug-812-passed-messages-count-as-a-queue.md), [816](bug-816-slow-worker-is-refused-late.md), [854](bug-854-requests-that-wait-for-credit.md) and [855](bug-855-upgraded-daemons-lose-to-old-ones.md).
+- A handler's forwards of plain messages are not limited. `AdmissionKnownIssueTest.ForwardedPlainMessagesKeepWaitsShort` shows it, and no fix was tried.
 - Bugs [797](bug-797-many-send-wait-loops.md), [798](bug-798-fast-calls-hide-overload.md) and [801](bug-801-thirty-tenants-before-a-handler.md). The same tester found seven more that are fixed: 789 to 793, 795 and 796.
 - By the code, a worker's stall at a channel's very first message counts as its service time until the queue is next empty. `send` then tolerates up to 7 s.
 - **A dense overload on shared CPUs may be slower than with the window alone.** With the final code and a busier machine, 60 daemons at 180,000 client writes a second completed 181,000 to 243,000 in 4 s

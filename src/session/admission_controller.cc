@@ -61,12 +61,6 @@ AdmissionController::ChannelAdmission& AdmissionController::use_channel(Channel 
   return channels_.emplace_back(ChannelAdmission{&context_.use_channel(*context_.session, channel)});
 }
 
-bool AdmissionController::is_at_peer_limit(Channel channel) const {
-  return std::ranges::any_of(channels_, [&](const ChannelAdmission& admission) {
-    return admission.channel->index == channel && admission.is_at_peer_limit();
-  });
-}
-
 bool AdmissionController::is_overloaded(Channel channel) const {
   return std::ranges::any_of(channels_, [&](const ChannelAdmission& admission) {
     if (admission.channel->index != channel) return false;

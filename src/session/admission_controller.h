@@ -40,8 +40,6 @@ class AdmissionController {
   [[nodiscard]] bool is_open(Channel channel) const { return (closed_channels_ >> channel & 1U) == 0; }
   // Whether a message like the last one would be refused, or would wait behind earlier refused ones.
   [[nodiscard]] bool is_overloaded(Channel channel) const;
-  // Whether the peer's limit for all of its senders refuses the next message.
-  [[nodiscard]] bool is_at_peer_limit(Channel channel) const;
   // The memory limits have refused a message.
   void record_memory_refusal(Channel channel);
   // That refusal has lasted until `now`.

@@ -106,10 +106,6 @@ class Peer {
   [[nodiscard]] bool is_overloaded(const SessionState& session, Channel channel) const {
     return !session.reset_reason && flow_.get_admission().is_overloaded(channel);
   }
-  // Whether an overload by many sessions is a reason for that.
-  [[nodiscard]] bool is_at_peer_limit(Channel channel) const {
-    return flow_.get_admission().is_at_peer_limit(channel);
-  }
   // Copies `holds` if it defers the message. would_block says that the limit is reached.
   [[nodiscard]] Expected<void, ErrorCode> send_or_defer(SessionState& session, const Message& message,
                                                         const DeferralHolds& holds, Overdraft overdraft) {

@@ -226,8 +226,7 @@ bool Application::try_send(const Send& send) {
                send.session->id);
     if (!result && peer.is_overloaded(*send.session, message.channel))
       ++world.checker.statistics.overload_refusals;
-    world.checker.record_send(*send.session, message, result, process_.send_budget,
-                              peer.is_at_peer_limit(message.channel));
+    world.checker.record_send(*send.session, message, result, process_.send_budget);
     check_that(result || result.error() != ErrorCode::unavailable || process_.is_memory_short(),
                "P4: session {} is unavailable although memory is not short", send.session->id);
   });

@@ -252,6 +252,15 @@ void Checker::record_read_frames(LinkRecord& link, wire::Bytes frames) {
   while (!frames.empty()) {
     const wire::Frame frame = wire::decode_frame(frames).value();
     if (const auto* resume = std::get_if<wire::Resume>(&frame)) link.read_resume = *resume;
+    const auto* report = std::get_if<wire::QueueReport>(&frame);
+    if (report == nullptr || report->limit == wire::QueueReport::Limit::unchanged ||
+        link.current_session == nullptr)
+      continue;
+    SessionRecord::Stream& stream = link.current_session->streams[report->channel];
+    stream.limited_at.reset();
+    stream.has_new_limit = report->backlog_limit != wire::QueueReport::kNoLimit;
+    stream.is_waiting_for_turn =
+        report->limit == wire::QueueReport::Limit::backlog && report->backlog_limit == 0;
   }
 }
 
@@ -268,6 +277,11 @@ void Checker::check_link(LinkRecord& link) {
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     SessionRecord::Stream& stream = session->streams[channel];
     if (std::exchange(stream.has_new_write, false)) stream.written_at = scheduler_.get_time();
+    for (std::size_t count = std::min(stream.written_count, stream.messages.size());
+         count > 0 && !stream.messages[count - 1].written_at; --count)
+      stream.messages[count - 1].written_at = scheduler_.get_time();
+    if (std::exchange(stream.has_new_limit, false) && has_recent_queue(*session, channel))
+      stream.limited_at = scheduler_.get_time();
     SessionRecord::ResumeHistory& history = session->resumes[channel];
     if (history.stagnant_count >= 2 && !history.stagnant_since)
       history.stagnant_since = scheduler_.get_time();
@@ -419,7 +433,7 @@ Message Checker::make_message(const SessionRecord& session, Channel channel, std
 }
 
 void Checker::record_send(SessionRecord& session, const Message& message, const SendResult& result,
-                          const flow::MemoryBudget& budget, bool is_at_peer_limit) {
+                          const flow::MemoryBudget& budget) {
   LinkRecord& link = *session.link;
   SessionRecord::Stream& stream = session.streams[message.channel];
   const std::size_t cost = flow::get_message_cost(message);
@@ -451,9 +465,9 @@ void Checker::record_send(SessionRecord& session, const Message& message, const 
       if (channel.index >= message.channel) bytes += cost * channel.receiver.get_undispatched_count();
     }
     // The shares of thousands of sessions are an overload too, which only their receiver can see.
-    check_that(
-        !stream.deferred.empty() || is_at_peer_limit || bytes > budget.get_share_bytes(message.channel),
-        "P3: session {} is refused within its guaranteed share", session.id);
+    check_that(!stream.deferred.empty() || may_be_limited(session, message.channel) ||
+                   bytes > budget.get_share_bytes(message.channel),
+               "P3: session {} is refused within its guaranteed share", session.id);
   }
 }
 
@@ -533,7 +547,32 @@ MessageTag Checker::record_delivery(SessionRecord& session, SequenceNumber seque
 }
 
 void Checker::record_release(const MessageTag& tag, Channel channel) {
-  sessions_[tag.session_id]->streams[channel].messages[tag.index].is_released = true;
+  SessionRecord& sender = *sessions_[tag.session_id];
+  SessionRecord::SentMessage& sent = sender.streams[channel].messages[tag.index];
+  sender.streams[channel].released_count += std::exchange(sent.is_released, true) ? 0 : 1;
+  const TimePoint now = scheduler_.get_time();
+  if (now - sent.written_at.value_or(now) < target_queueing_delay_ / 2) return;
+  ProcessRecord* receiver = sender.message_counterpart->link->process;
+  const bool has_waiting_message = std::ranges::any_of(sessions_, [&](const auto& session) {
+    const SessionRecord* counterpart = session->connection_counterpart;
+    return counterpart != nullptr && !counterpart->reset_reason && counterpart->link->process == receiver &&
+           session->streams[channel].written_count > session->streams[channel].released_count;
+  });
+  if (has_waiting_message) receiver->queued_at[channel] = now;
+}
+
+// An overload ends 2 s after its queue, and its last report can be on its way for a while.
+bool Checker::has_recent_queue(const SessionRecord& sender, Channel channel) const {
+  if (sender.connection_counterpart == nullptr) return false;
+  const std::optional<TimePoint> queued_at = sender.connection_counterpart->link->process->queued_at[channel];
+  return queued_at && scheduler_.get_time() - *queued_at <= 5s;
+}
+
+// A limit expires at a tick of the sender.
+bool Checker::may_be_limited(const SessionRecord& session, Channel channel) const {
+  const SessionRecord::Stream& stream = session.streams[channel];
+  return stream.limited_at && (stream.is_waiting_for_turn || scheduler_.get_time() - *stream.limited_at <=
+                                                                 wire::QueueReport::kLimitLifetime + 1s);
 }
 
 void Checker::record_notice(SessionRecord& session, const ResetNotice& notice) {

@@ -23,6 +23,8 @@ struct ProcessRecord {
   MapEpoch map_epoch;
   std::size_t max_message_bytes = 0;
   std::size_t queued_bytes = 0;  // Accepted, and neither confirmed nor returned in a notice.
+  // For each channel, the last release of a message that had waited, while another one was waiting.
+  std::array<std::optional<TimePoint>, kChannelCount> queued_at{};
 };
 
 // What one process has seen of one peer name.
@@ -50,6 +52,7 @@ struct SessionRecord : SessionState {
     CallTag call_tag;
     std::uint32_t serial = 0;  // The index in its header. Withdrawals make it differ from its position.
     MapEpoch min_map_epoch;
+    std::optional<TimePoint> written_at{};  // Of its first fragment.
     bool is_withdrawn = false;
     bool is_settled = false;   // Confirmed, or returned in the notice.
     bool is_released = false;  // By the receiving application.
@@ -61,12 +64,17 @@ struct SessionRecord : SessionState {
     std::uint32_t submitted_count = 0;
     std::size_t written_count = 0;  // Messages that have started on any connection.
     std::size_t dispatched_count = 0;
+    std::size_t released_count = 0;
     std::size_t queued_bytes = 0;
     std::size_t queued_count = 0;
     std::size_t settled_count = 0;  // Every earlier message is settled.
     TimePoint confirmed_at;         // The last step at which the sender learned of a confirmation.
     bool has_new_write = false;     // In this step.
     TimePoint written_at;           // Of the last fragment.
+    bool has_new_limit = false;     // In this step.
+    // When the last QueueReport with a limit arrived, if the peer had had a queue shortly before.
+    std::optional<TimePoint> limited_at;
+    bool is_waiting_for_turn = false;
 
     [[nodiscard]] std::size_t get_deferred_bytes() const {
       std::size_t bytes = 0;
@@ -138,8 +146,10 @@ struct Statistics {
 
 class Checker {
  public:
-  Checker(Scheduler& scheduler, Duration session_timeout)
-      : scheduler_(scheduler), session_timeout_(session_timeout) {}
+  Checker(Scheduler& scheduler, Duration session_timeout, Duration target_queueing_delay)
+      : scheduler_(scheduler),
+        session_timeout_(session_timeout),
+        target_queueing_delay_(target_queueing_delay) {}
 
   void record_identity(const ProcessRecord& process);
   // The process may connect with its identity, or the map reports it.
@@ -166,7 +176,7 @@ class Checker {
                                             std::size_t payload_bytes, std::size_t metadata_bytes,
                                             std::uint32_t remaining_hops);
   void record_send(SessionRecord& session, const Message& message, const SendResult& result,
-                   const flow::MemoryBudget& budget, bool is_at_peer_limit);
+                   const flow::MemoryBudget& budget);
   // send_or_defer or start_call has succeeded.
   void record_submission(SessionRecord& session, const Message& message);
   void record_call_failure(SessionRecord& session, const FailedCall& failure);
@@ -190,11 +200,15 @@ class Checker {
 
   // Whether the peer can have been stuck on `channel` for `timeout`.
   [[nodiscard]] bool may_be_stuck(const SessionRecord& session, Channel channel, Duration timeout) const;
+  [[nodiscard]] bool has_recent_queue(const SessionRecord& sender, Channel channel) const;
+  // Whether the peer has limited the session because of a queue that it really had.
+  [[nodiscard]] bool may_be_limited(const SessionRecord& session, Channel channel) const;
   void check_reset_cause(const SessionRecord& session);
   void settle_confirmed_messages(SessionRecord& session);
 
   Scheduler& scheduler_;
   const Duration session_timeout_;
+  const Duration target_queueing_delay_;
   std::vector<std::shared_ptr<SessionRecord>> sessions_;
   std::multimap<std::string, Identity> identities_;
   std::map<std::string, Incarnation> committed_incarnations_;  // The highest ones.

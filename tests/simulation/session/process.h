@@ -25,7 +25,8 @@ struct World {
 
   std::vector<std::string> daemon_names;
   std::deque<Process> processes;  // Dead ones stay, because scheduled steps refer to them.
-  Checker checker{scheduler, options.session_timeout};  // Its sessions hold memory of the processes.
+  Checker checker{scheduler, options.session_timeout,
+                  options.target_queueing_delay};  // Its sessions hold memory of the processes.
   FencingModel fencing{*this};
   bool has_faults = true;
   bool is_workload_running = true;
