@@ -34,5 +34,5 @@ Outside that list, these have a fix left to try, and none was attempted: [824](b
 
 ## Seeds that fail
 
-- `advice` 9201436, 9301154 and 9301284, 3 of 9,000, report `false_conflict`. In the trace of the last, a leader's log gains an entry in the step in which it resigns. That is J22, and the checker probably misses the entry.
-- `fence` 9201819, 1 of 4,500, reported `no_progress`. It has no checkpoint, and was not diagnosed.
+- `advice` 9201436, 9301154 and 9301284, 3 of 13,000, report `false_conflict`. In the trace of the last, a leader's log gains an entry in the step in which it resigns. That is J22, and the checker probably misses the entry.
+- `fence` 9201819, 1 of 5,500, reported `no_progress`. It has no checkpoint, and was not diagnosed.

@@ -93,8 +93,12 @@ bool CheckpointWriter::is_only_voter(const consensus::Replica& replica) const {
 }
 
 bool CheckpointWriter::can_rebuild_store(const consensus::Replica& replica, const StoreState& store) const {
-  // The files of a store exceed its records.
-  return is_usable(replica) && available_bytes_ > std::max(byte_count_, store.digest.byte_count) / 4 * 5;
+  if (!is_usable(replica)) return false;
+  // The replay also writes the values that it overwrites. Files exceed their records, and the log keeps
+  // growing.
+  const std::uint64_t record_bytes =
+      std::max(byte_count_, store.digest.byte_count) + replica.get_log_bytes_after(position_.value()).value();
+  return available_bytes_ > record_bytes / 4 * 5 + retained_log_bytes_ / 4;
 }
 
 bool CheckpointWriter::is_usable(const consensus::Replica& replica) const {

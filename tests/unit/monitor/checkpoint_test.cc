@@ -198,6 +198,19 @@ TEST_F(CheckpointTest, WriteOfADamagedRecordIsRefusedUntilTheRebuildHasSpace) {
   verify_repair("key1");
 }
 
+TEST_F(CheckpointTest, RebuildNeedsSpaceForTheOverwrittenValuesOfTheLog) {
+  write_past_retained_log();
+  cluster.stalled_lanes = {{0, Lane::stage}};
+  const std::uint64_t store_bytes = cluster.get_node(0).get_store_state().digest.byte_count;
+  for (std::uint64_t number = 1; number <= 20; ++number)
+    cluster.execute_request(0, make_write(number, "key2", std::string(store_bytes / 10, 'v')));
+  for (const std::uint64_t factor : {2, 8}) {
+    cluster.get_disk(0).set_available_bytes(factor * store_bytes);
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.get_node(0).get_disk_repair().can_rebuild_store(), factor == 8);
+  }
+}
+
 TEST_F(CheckpointTest, CrashAtAnyStepLeavesAStoreThatCanBeRebuilt) {
   write_past_retained_log();
   const DatabaseId checkpoint_id = get_checkpoint_id();
