@@ -24,6 +24,8 @@ It also missed [844](bug-844-no-checkpoint-after-a-repair.md) and [845](bug-845-
 **Tests.** `CheckpointTest` replaces the expected failure, and `test_only_monitor_repairs_its_store_after_its_log_was_trimmed` runs the programs. The simulator's subject `damage` now requires the only member to repair
 any damage of its store beside an intact log and checkpoint. `OnlyMonitorDamageTest` keeps its expectations, on a disk without free space.
 
+`MonitorDiskTest.FlippedBitInStoreIsNeverServed` raced with the repair, and now makes the checkpoint unreadable first.
+
 **Cost.** Twice the disk space: 2.3 GB instead of 1.3 GB for a store of 1 GiB. The rebuild of that store paused the monitor for 1.7 s.
 No write is slower, because a monitor with a checkpoint omits the trial of bug 727. These are three alternating runs from Python, on three cores of a heavily loaded machine:
 

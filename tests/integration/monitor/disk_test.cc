@@ -90,9 +90,13 @@ TEST_F(MonitorDiskTest, FlippedBitInLogSetsDiskAsideAndMonitorRejoins) {
 TEST_F(MonitorDiskTest, FlippedBitInStoreIsNeverServed) {
   start_monitors(1);
   write_keys(64);
-  // A whole log would rebuild the store.
+  // A whole log or an intact checkpoint would rebuild the store.
   wait_for_log("monitor.0", "trimmed the log");
   stop_process("monitor.0");
+  for (const auto& entry :
+       fs::directory_iterator(monitor::find_volume(get_layout().get_data_directory("monitor.0")))) {
+    if (entry.is_directory() && entry.path().filename() != "db-2") fs::remove(entry.path() / "CURRENT");
+  }
   corrupt_file("monitor.0", "db-2", ".blob");
   EXPECT_THAT(dump_store("monitor.0").standard_error, HasSubstr("CRC mismatch"));
   start_process("monitor.0");
