@@ -52,6 +52,7 @@ TEST_F(MonitorServiceTest, ReadsStatusesOfADaemonThatReadsNothing) {
                                                          {.on_message = [](Delivery&) {}}));
   const Session session = unwrap_result(messenger->open_session("monitor.0"));
   session.pause_delivery(0);
+  ASSERT_TRUE(get_client().list_daemons({}));  // The monitor serves the map.
 
   map::proto::MapMessage body;
   map::proto::DaemonStatus& status = *body.mutable_status();
@@ -64,8 +65,11 @@ TEST_F(MonitorServiceTest, ReadsStatusesOfADaemonThatReadsNothing) {
   status.set_host("host.0");
   status.set_ip("127.0.0.1");
   status.set_port(1);
-  ASSERT_TRUE(session.send(map::encode_map_message(body)));
-  wait_until("the boot", [&] { return get_client().list_daemons({"daemon.0"}).has_value(); });
+  // A daemon repeats its request, because a monitor that does not serve the map yet ignores it.
+  wait_until("the boot", [&] {
+    std::ignore = session.send(map::encode_map_message(body));
+    return get_client().list_daemons({"daemon.0"}).has_value();
+  });
 }
 
 TEST_F(MonitorServiceTest, OfflineCommandsRefuseRunningMonitorAndExistingDisk) {
