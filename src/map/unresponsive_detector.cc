@@ -466,7 +466,8 @@ void UnresponsiveDetector::flag_yielding_zone(const ZoneCut& cut) {
 bool UnresponsiveDetector::has_recovered(const Daemon& daemon) const {
   if (clock_ - daemon.flag_time < daemon.min_flag_duration) return false;
   // An earlier leader may have flagged it for its zone's link, which only other daemons' reports show.
-  if (daemon.zone != nullptr && daemon.flag_epoch <= first_epoch_ && clock_ < kReportCollectionTime) return false;
+  if (daemon.zone != nullptr && daemon.flag_epoch <= first_epoch_ && clock_ < kReportCollectionTime)
+    return false;
   const Report& report = daemon.report;
   // A daemon that reaches no monitor still serves its peers.
   if (daemon.return_time == kNever || clock_ - report.arrival_time > kReportLifetime) {
