@@ -50,3 +50,12 @@ The result must then precede two events instead of one. The cause comes from rea
 
 It failed once under load. It kills leaders until a chosen monitor leads, and each election adds 1,024 entries that count as 256 bytes each. After four elections, the followers had rightly trimmed the change
 from their log of 1 MiB. The log now has 8 MiB, and the assertions are the same.
+
+## `MonitorServiceTest.ReadsStatusesOfADaemonThatReadsNothing`
+
+It failed in a full run, and in 1 of 64 repeats. It sent its boot request once, and a new leader ignores statuses until it serves the map. It now waits for that, and repeats the request as a daemon does.
+Each request still follows all the other statuses. 320 of 320 repeats under load passed. The cause comes from reading, and nobody else has reviewed the change.
+
+## `BenchTest.ClientWriteFailsOverFromAPausedReplicaAndIsUnhealthyWhileItWaits` (open)
+
+It had a refused write once, under `tsan` on a machine with a load average of over 100. 24 repeats under load passed. The cause is unknown, and the test is unchanged.

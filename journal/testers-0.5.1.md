@@ -101,3 +101,53 @@ On fd60d5fb, 138 of 141 earlier scripts passed. 657 and the second script of 718
 - `SHORT_ACK` on paths with delay. A session whose call is confirmed but unanswered may delay `is_slow`.
 - The recovery's query for revoked keys blocks the lane of the crash check for 2 s.
 - Session seeds 81327, 102068 and 406565 show the known gap beside a stuck replica.
+
+## Testers of da47d6c8
+
+Three testers, all models, had up to an hour each, on a machine with a load average of 60 to 190. None saw a confirmed write or message lost, repeated or reordered.
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| The recorded history | 814, 815, 824, 828 | 36 runs with 3.3 million deliveries and 346,447 writes, 22 with packet delay and 13 beside 0.5.0 |
+| The core and its connectors | 811 to 813, 816, 825: **all regressions of admission against 0.5.0** | 759,000 messages of the C API under 234 faults. No clear slowdown in C++, C, Python or `pipe`, on that busy machine |
+| The operator's tools, and tenants at the monitors | 807 to 809, 817 to 819, 826, 827 | 476 random operator steps beside 44,500 transactions |
+
+The record did not confirm the times of B4, S7, D9 and F7: it had 618 deliveries over 1 s, mostly on saturated cores, and none was repeated on idle ones.
+It did not check B10, B11, B13, S15 to S17, F3 to F6, F8 to F11, A2 to A8, D7, D13, D14, M4, M7, M13, M15, M17, T4, C1, C3, C5, K1, K2, K4 to K6, U3, U4, O3, or O5 to O10.
+
+## Testers of the fixes that followed
+
+Five more had 15 to 35 minutes each.
+
+| Part | Regressions by those fixes | Other finds | What held |
+| --- | --- | --- | --- |
+| Tenants and isolation | 829 to 832 | 834 | 51,086 messages under faults |
+| The monitors | 839, 841, 843 | 840, 844, 845 | 450 kills and 112 rebuilds. Equal stores beside 0.5.0 after 1,800 transactions |
+| Verdicts and commands | 835 to 837, 849 | | Ten zone cuts that included monitors |
+| Admission and compaction | 842, 846, 847, 851 | 854, 855 | 216,000 messages with compacted payloads |
+| The monitors again | 858 to 860 | 861 | 18,761 writes of one monitor under 56 faults |
+
+847 and 849 were fixed by undoing their causes. No tester has tried the fixes of 806, 845, 856 or 858 to 861, or the last one of J33. Those of 837, 842, 846 and 851 had only their scripts.
+
+**Checks that changed:**
+
+| Check | Change | Review |
+| --- | --- | --- |
+| The session simulator's cause of `outcome_unknown` | A running replica's stall of 1.25 s suffices, not 9 s. It now also checks the call's age | Weaker, and follows the product |
+| `BlockedWaiterLeavesASingleRequestToOthers` | A share of the throughput replaces it, with a test on two real loops | Weaker |
+| The tests of a handler's shares | The simulated loop uses the product's queue | The same bounds |
+| Three tests of the only monitor's damage | They run without space for a checkpoint | Narrower: they missed 841 |
+| The test of 838 | It lost its half with `reinstate` | Stricter on the new behavior |
+| The sweep of zone cuts with monitors (new) | It excuses the flag of a daemon that no host with a monitor reaches | That flag can last for nearly the whole cut |
+| The session simulator's guaranteed share | It no longer asks the product for its limit | Not reviewed |
+| The tests of withdrawals and of a follower's watch | [Their setup](intermittent-tests.md) | As strict |
+
+**Untried leads:**
+
+- `status` exits with 0 while two followers cannot reach each other, although the leader's loss then stops writes.
+- A waiter with a TTL of 1.4 s lost its position once, while one monitor lost 30% of its packets. `load_leases` clears `has_expired` while an expiry can be in the log.
+- `AbandonedWrites::start_cancellations` waits for every earlier write, which may itself wait for a cancellation.
+- Bursts at 0.75 times a handler's capacity had 1% refused, and earlier builds none. The fix for late slow readers may double a wait beside paused daemons.
+- After the fix of 851, a receiver's large batch takes 21 s through `send_wait`, against under 1 s in 0.5.0.
+- With 5 to 10% packet loss, the new port check failed `status` in 2 of 80 calls. It ignores `--timeout`. `daemon release` can share an epoch with a later `hold`.
+- A power loss during a checkpoint, and compaction through C or a `BufferPool`.
