@@ -9,3 +9,6 @@ Found by a tester of 0.5.0, a model. With small limits, a source that drops work
 **Tests.** `AdmissionTest.IsOverloadedKeepsWaitsShortWithSmallMemoryLimits`.
 
 [The receiver's report](queue-report.md) has the design, its costs and the failed attempts.
+
+**Later.** On four cores of a heavily loaded machine, the script passed in only 2 of 8 runs, both before and after the fixes of bugs 811 to 851. Its p99 was 1.2 to 7.8 s before them, and 1.3 to 8.2 s after.
+That is not diagnosed, and it was not repeated on idle cores.
