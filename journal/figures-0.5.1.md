@@ -95,3 +95,46 @@ The refusals in `silent` are [bug 806](bug-806-paused-daemon-refuses-more-of-its
 | A hot daemon | Met during a shortage, in single runs: it catches up within 2 s, and completes as much as 0.4.0 or more. Over a whole run, 0.4.0 completes more, because it queues what admission refuses |
 
 The fleet has not run with these changes.
+
+## After the fixes of overload and tenants
+
+cbf51342 (0.5.0) and 1b3071c8 ran alternately on an otherwise idle virtual machine with 32 AMD EPYC cores. Each was built with `make build`, and ran `build/release/bin/seqlink bench workloads/W.toml --seed S --json` with its own load generator and checker. The workloads are unchanged. The newer checker also checks the latency of writes that fail over.
+
+Each cell has the seeds 53101, 53102 and 53103, and no run is left out. A p99 is that of the surviving writes in the worst second, as `replication`/`peak`. "Refused" there means over 1%.
+
+| Measure | 0.5.0 | 1b3071c8 |
+| --- | --- | --- |
+| `storm-full`: violations | 200,486; 102,434; 188,366 | 0; 0; 0 |
+| Refused | 124,544; 168,879; 136,672 | **17,727; 9,899; 5,668** |
+| p99 in the mark-down, ms | 25/159; 17/44; 13/57 | 12/40; 13/39; 9/19 |
+| p99 in the reset, ms | 185/537; 73/185; 82/218 | 120/247; **111/206**; **109**/176 |
+| p99 in the restart, ms | 3,490/refused; 2,349/refused; 2,550/refused | 2,215/refused; 1,913/refused; 1,946/refused |
+| Recovery from the mark-down, and from the reset, s | 0.30, 1.86; 0.29, 1.76; 0.09, 1.76 | 0.29, 1.75; 0.08, 1.76; 0.08, 1.76 |
+| Recovery from the restart, s | 10.8; 7.5; 8.2 | **5.4; 5.0; 4.9** |
+| Cold start, s | 37.4; 30.1; 29.5 | 16.5; 16.6; 15.2 |
+| CPU time for a message, µs | 109.0; 96.5; 100.9 | 87.3; 86.5; 84.9 |
+| False verdicts | 2; 3; 1 | 0; 0; 0 |
+| Steal time, % | 0.11; 0.01; 0.01 | 0.04; 0.02; 0.01 |
+| `silent`: p99 in the partition, ms | 71/31; 75/67; 75/15 | 75/56; 78/66; 69/20 |
+| p99 in the pause, ms | 58/57; 62/96; 64/99 | 63/64; 66/111; 61/94 |
+| Refused, none of them a surviving write in a fault | 11,736; 0; 0 | 11,169; 0; 0 |
+| Recovery from the two faults, s | 2.19, 1.37; 1.77, 1.55; 1.81, 1.37 | 2.12, 1.47; 1.95, 1.16; 1.71, 1.40 |
+| Cold start, s | 4.8; 4.4; 4.6 | 3.1; 2.8; 2.7 |
+| CPU time for a message, µs | 64.7; 64.4; 64.5 | 63.7; 64.3; 64.2 |
+| Steal time, % | 0.10; 0.02; 0.03 | 0.08; 0.03; 0.02 |
+| `failover`: p99 in the daemons' restart, ms | 21/92; 19/34; 29/48 | 18/37; 17/10; 19/44 |
+| p99 in the hosts' restart, ms | 25/71; 23/90; 25/88 | 18/35; 18/39; 20/**61** |
+| Refused | 0; 0; 0 | 0; 0; 0 |
+| Recovery from the two faults, s | 1.60, 1.77; 1.49, 1.72; 1.53, 1.67 | 1.60, 1.54; 1.51, 1.51; 1.46, **1.96** |
+| Cold start, s | 4.4; 4.6; 4.5 | 2.9; 2.9; 2.9 |
+| CPU time for a message, µs | 65.8; 64.6; 65.1 | 64.7; 64.2; 64.7 |
+| Steal time, % | 0.07; 0.02; 0.01 | 0.03; 0.02; 0.02 |
+
+No run had a false mark-down. No run of `silent` or `failover` had a violation or a false verdict.
+
+- These runs show no cost of the fixes. `storm-full` has the refusals, recovery, cold start and CPU time of 77f9e100's earlier runs, or slightly better ones. That comparison is across hosts and seeds: the commit just before the fixes did not run, and 0.5.0 too was faster here than then. So a small cost is not excluded.
+- `silent` is within 15 ms of 0.5.0 in the worse stream of every fault, and meets 150 ms in all six. `failover` meets 50 ms in five of six.
+- `storm-full` still misses its targets of no refusal and a recovery in 4 s. A message takes 19.9, 10.3 and 15.9% less CPU time than in 0.5.0, which **misses** the target of a fifth.
+- Worse than 0.5.0: the reset's `replication` p99 in two pairs of three, and one recovery in `failover`.
+
+The commits after 1b3071c8 are not in these runs. Some change `admission_controller.cc` and `unresponsive_detector.cc`.

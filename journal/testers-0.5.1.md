@@ -140,6 +140,7 @@ Five more had 15 to 35 minutes each.
 | The test of 838 | It lost its half with `reinstate` | Stricter on the new behavior |
 | The sweep of zone cuts with monitors (new) | It excuses the flag of a daemon that no host with a monitor reaches | That flag can last for nearly the whole cut |
 | The session simulator's guaranteed share | It no longer asks the product for its limit | Not reviewed |
+| `FlippedBitInStoreIsNeverServed` | It also damages the checkpoint, which would repair the store | Not reviewed |
 | The tests of withdrawals and of a follower's watch | [Their setup](intermittent-tests.md) | As strict |
 
 **Untried leads:**
