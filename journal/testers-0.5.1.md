@@ -152,3 +152,6 @@ Five more had 15 to 35 minutes each.
 - After the fix of 851, a receiver's large batch takes 21 s through `send_wait`, against under 1 s in 0.5.0.
 - With 5 to 10% packet loss, the new port check failed `status` in 2 of 80 calls. It ignores `--timeout`. `daemon release` can share an epoch with a later `hold`.
 - A power loss during a checkpoint, and compaction through C or a `BufferPool`.
+
+On cf35b3e6 and an idle machine, 115 of the 117 outside scripts of bugs 600 to 701 passed, 695 among them. 657 expects the behavior that the headers had wrongly described, and 687 needs more CPUs than the runner gives.
+The upgrade of a running 0.5.0 cluster passed. `make power-loss`, `make audit`, `make demo`, the soak and the suite on two cores have not run since these fixes.
