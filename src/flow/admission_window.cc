@@ -29,6 +29,8 @@ constexpr Duration kBatchLimitLifetime = 60s;
 constexpr Duration kLimitTimeout = 1s;
 // A loop that is far behind serves a session only every few seconds, which must not look like a stall.
 constexpr int kDelaysPerStall = 8;
+// A burst's first message has none of its own session ahead of it.
+constexpr int kDelaysPerBurstStall = 2;
 // A sender gets one message through this often, also while the long backlog of an outage drains.
 constexpr Duration kMaxRefusalDuration = 3s;
 // TCP's estimate includes the acknowledgements that a busy peer's kernel has delayed.
@@ -91,6 +93,7 @@ void AdmissionWindow::update_window(const Position& position, TimePoint now) {
   const std::uint64_t previous_count = completed_count_;
   const bool has_progress = advance_position(position);
   throughput_.record_completions(completed_count_ - previous_count, now);
+  update_burst(has_progress, now);
   if (has_progress) {
     sample_.max_gap = std::max(sample_.max_gap, now - std::max(progress_at_, sample_.started_at));
     progress_at_ = now;
@@ -98,10 +101,7 @@ void AdmissionWindow::update_window(const Position& position, TimePoint now) {
     if (!std::exchange(has_moved_, true) && has_sample()) waiter_base_delay_ = now - sample_.started_at;
     if (has_sample()) update_sample(now);
   } else if ((!is_open() || has_waiter_) && get_backlog_count() > 0) {
-    // An application that has released nothing yet may first need all of the messages.
-    Duration timeout = has_moved_ ? kLimitTimeout + kDelaysPerStall * last_delay_ : target_delay_;
-    if (!is_limited() && has_waiter_) timeout = std::min(timeout, kMaxRefusalDuration);
-    if (now - progress_at_ >= timeout) handle_stall(now);
+    if (now - progress_at_ >= get_stall_timeout()) handle_stall(now);
   }
   if (is_limited()) update_limited_state(now);
   const std::uint64_t outstanding_count = count_outstanding_messages(position.accepted_count);
@@ -301,6 +301,26 @@ void AdmissionWindow::update_limited_state(TimePoint now) {
   }
 }
 
+// A loop that is faster than its peer waits again at once. One that lacks CPU time during a stall does not,
+// but then its backlog remains. A peer may confirm the first messages of a batch promptly, such as a header.
+void AdmissionWindow::update_burst(bool has_progress, TimePoint now) {
+  if (has_progress && burst_started_at_ && now - *burst_started_at_ >= target_delay_)
+    burst_started_at_.reset();
+  if (!has_waiter_ || !ended_wait_) return;
+  if (now - ended_wait_->ended_at >= target_delay_ && completed_count_ >= ended_wait_->accepted_count)
+    burst_started_at_ = now;
+  ended_wait_.reset();
+}
+
+// An application that has released nothing yet may first need all of the messages.
+Duration AdmissionWindow::get_stall_timeout() const {
+  if (!has_moved_) return target_delay_;
+  const Duration timeout = kLimitTimeout + kDelaysPerStall * last_delay_;
+  if (is_limited() || !has_waiter_) return timeout;
+  return std::min(burst_started_at_ ? target_delay_ + kDelaysPerBurstStall * last_delay_ : timeout,
+                  kMaxRefusalDuration);
+}
+
 void AdmissionWindow::handle_stall(TimePoint now) {
   if (has_waiter_) raise_waiter_limit(now);
   progress_at_ = now;
@@ -314,8 +334,10 @@ void AdmissionWindow::handle_stall(TimePoint now) {
 void AdmissionWindow::raise_waiter_limit(TimePoint now) {
   const auto count = static_cast<double>(count_outstanding_messages(position_.accepted_count));
   const double added_count = kStallRateFraction * waiter_rate_ * to_seconds(now - progress_at_);
-  waiter_limit_ = waiter_rate_ > 0 ? std::max(kMinStallGrowthFactor * count, count + added_count) + kMinLimit
-                                   : kStallGrowthFactor * count;
+  waiter_limit_ = waiter_rate_ > 0 && !burst_started_at_
+                      ? std::max(kMinStallGrowthFactor * count, count + added_count) + kMinLimit
+                      : kStallGrowthFactor * count;
+  if (burst_started_at_) waiter_limit_ = std::max<double>(waiter_limit_, kInitialWaiterLimit);
   const auto moved_count = static_cast<double>(completed_count_ - waiter_stall_.completed_count);
   if (now < waiter_stall_.kept_until) {
     // The kept limit has neither prevented nor ended this stall, so the peer waits for no batch.
@@ -381,9 +403,10 @@ bool AdmissionWindow::try_admit_waiter(std::uint64_t accepted_count) {
 
 // The hysteresis lets a waiting sender with a large limit retry with many messages. Any other one must be
 // told of all room, which senders that do not wait for the event would otherwise keep filled.
-bool AdmissionWindow::try_end_refusal() {
+bool AdmissionWindow::try_end_refusal(TimePoint now) {
   const bool has_wait_ended = has_waiter_ && has_room_for_waiter(position_.accepted_count, 7.0 / 8) &&
                               std::exchange(has_waiter_, false);
+  if (has_wait_ended) ended_wait_ = {position_.accepted_count, now};
   return (has_room(position_.accepted_count) && std::exchange(has_refusal_, false)) || has_wait_ended;
 }
 

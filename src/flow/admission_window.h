@@ -20,7 +20,8 @@
 // senders. While those are refused too, both kinds take turns. A peer that has stopped looks like one that
 // needs a whole batch before it confirms any. So a stall raises the waiters' limit too, but by less than the
 // peer could have handled meanwhile, once its rate is known. A peer that stalls again as soon as the limit is
-// cut may need such batches, and keeps the higher limit unless it stalls there too.
+// cut may need such batches, and keeps the higher limit unless it stalls there too. A rate belongs to one
+// burst: after the waiters have paused, their next messages may be other work, and start like the first ones.
 //
 // Invariant: a limit that does not shorten the delay does not last. TCP reports the path's part of the base
 // delay, and the peer its service time. A gap in the progress counts too, unless a shared queue explains it.
@@ -75,7 +76,7 @@ class AdmissionWindow {
   // The inbox is no queue until its next dispatch, so its messages do not count as answers until then.
   void record_inbox_stall() { stalled_dispatched_count_ = position_.inbox_dispatched_count; }
   // Returns true once after a refusal, when the sender should retry.
-  [[nodiscard]] bool try_end_refusal();
+  [[nodiscard]] bool try_end_refusal(TimePoint now);
 
   [[nodiscard]] bool is_open() const { return state_ == State::open; }
   [[nodiscard]] bool is_limited() const { return state_ == State::limited; }
@@ -124,6 +125,11 @@ class AdmissionWindow {
     TimePoint refuted_until;  // No stall counts as the wait for a batch before then.
   };
 
+  struct EndedWait {
+    std::uint64_t accepted_count = 0;
+    TimePoint ended_at;
+  };
+
   [[nodiscard]] std::uint64_t count_outstanding_messages(std::uint64_t accepted_count) const {
     return accepted_count - std::min(completed_count_, position_.confirmed_count);
   }
@@ -152,6 +158,8 @@ class AdmissionWindow {
   // Returns whether it has raised the base delay.
   [[nodiscard]] bool update_learned_delay(Duration delay);
   void update_limited_state(TimePoint now);
+  void update_burst(bool has_progress, TimePoint now);
+  [[nodiscard]] Duration get_stall_timeout() const;
   void handle_stall(TimePoint now);
   void raise_waiter_limit(TimePoint now);
   [[nodiscard]] double get_limit() const;
@@ -174,6 +182,9 @@ class AdmissionWindow {
   Duration waiter_base_delay_{};          // Unlike the base delay, it has no upper bound.
   std::optional<LateSample> waiter_cut_;  // The first of those that have cut waiter_limit_ without effect.
   std::uint64_t last_waiter_count_ = 0;   // accepted_count after the last message of a waiting sender.
+  std::optional<EndedWait> ended_wait_;   // Until the next one begins.
+  // The first wait after a pause of the waiters, until the peer has shown that it works on that burst.
+  std::optional<TimePoint> burst_started_at_;
   bool has_waiter_turn_ = false;
   bool has_waiter_ = false;
   bool has_moved_ = false;                 // A message has left the backlog.

@@ -256,7 +256,7 @@ void AdmissionController::update_window(ChannelAdmission& admission, TimePoint n
       admission.window ? *admission.window : admission.window.emplace(position, target_delay, now);
   if (window.needs_round_trip_time(now)) window.set_round_trip_time(context_.host.get_round_trip_time(), now);
   window.update_window(position, now);
-  if (window.try_end_refusal()) context_.session->has_writable_event = true;
+  if (window.try_end_refusal(now)) context_.session->has_writable_event = true;
   if (window.has_sample() && now >= next_sample_at_) next_sample_at_ = now + target_delay / 4;
 }
 

@@ -97,6 +97,12 @@ class LoadCluster {
   // Each round of that loop waits this long for a CPU, however little work it has.
   void set_scheduling_delay(std::size_t process_index, Duration delay);
   void set_worker_time(Duration time) { options_.worker_time = time; }
+  // Precondition: no request is queued, or more will arrive.
+  void start_group_commits(std::size_t min_group_size, Duration commit_time) {
+    options_.worker_kind = WorkerKind::group_commit;
+    options_.min_group_size = min_group_size;
+    options_.worker_time = commit_time;
+  }
   // No worker of any process finishes a request for `duration`.
   void block_workers(Duration duration) { workers_blocked_until_ = scheduler_.get_time() + duration; }
   // These two also end the client's sources. A kill closes its connections, and not its sessions.

@@ -1,0 +1,108 @@
+// How soon send_wait delivers a batch that its receiver confirms only as a whole, and what that costs a
+// receiver that has stalled instead.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "simulation/session/load_cluster.h"
+
+namespace seqlink::session::simulation {
+namespace {
+
+constexpr std::size_t kSlowMessageCount = 300;
+constexpr std::int64_t kMaxBatchTimeMs = 3000;
+
+LoadOptions make_options(Duration worker_time) {
+  return {.record_cost = 5us, .handler_cost = 5us, .worker_time = worker_time};
+}
+
+LoadSource make_send_wait_loop(std::size_t message_count) {
+  return {.process_index = 1,
+          .pattern = LoadPattern::worker_message,
+          .concurrency = SIZE_MAX,
+          .payload_bytes = 100,
+          .target_index = 0,
+          .operation_count = message_count,
+          .is_waiting = true};
+}
+
+// Returns the time until `message_count` further messages are confirmed, up to a minute.
+Duration run_until_confirmed(LoadCluster& cluster, std::size_t message_count) {
+  const TimePoint start_time = cluster.get_time();
+  for (std::size_t count = 0; count < message_count && cluster.get_time() - start_time < 60s;) {
+    cluster.run_for(1ms);
+    count += cluster.take_results().waits.size();
+  }
+  return cluster.get_time() - start_time;
+}
+
+// Bug 851.
+TEST(SendWaitTest, BatchAfterAFlushDoesNotDependOnTheEarlierRate) {
+  for (const Duration worker_time : {2ms, 20ms, 50ms}) {
+    for (const Duration pause_duration : {0ms, 100ms, 1000ms}) {
+      for (const std::size_t batch_size : {1000, 10'000}) {
+        LoadCluster cluster(1, make_options(worker_time));
+        cluster.add_source(make_send_wait_loop(kSlowMessageCount));
+        run_until_confirmed(cluster, kSlowMessageCount);
+        cluster.run_for(pause_duration);
+        cluster.start_group_commits(batch_size, 1ms);
+        cluster.add_source(make_send_wait_loop(batch_size));
+        EXPECT_LE(run_until_confirmed(cluster, batch_size) / 1ms, kMaxBatchTimeMs)
+            << "worker_time " << worker_time / 1ms << " ms, pause_duration " << pause_duration / 1ms
+            << " ms, batch_size " << batch_size;
+      }
+    }
+  }
+}
+
+// The worker changes its behavior while the sender waits.
+TEST(SendWaitKnownIssueTest, BatchWithinAStreamDoesNotDependOnTheEarlierRate) {
+  constexpr std::size_t kBatchSize = 1000;
+  LoadCluster cluster(1, make_options(20ms));
+  cluster.add_source(make_send_wait_loop(SIZE_MAX));
+  run_until_confirmed(cluster, kSlowMessageCount);
+  cluster.start_group_commits(kBatchSize, 1ms);
+  const std::int64_t batch_time_ms = run_until_confirmed(cluster, kBatchSize) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(batch_time_ms, kMaxBatchTimeMs), "batch_time_ms");
+}
+
+// Why no rule of the sender can fix that: it must treat both alike until the batch is complete.
+TEST(SendWaitTest, StalledWorkerAndIncompleteBatchCauseTheSameTraffic) {
+  const auto record_traffic = [](bool is_batch) {
+    LoadCluster cluster(1, make_options(20ms));
+    cluster.add_source(make_send_wait_loop(kSlowMessageCount));
+    run_until_confirmed(cluster, kSlowMessageCount);
+    is_batch ? cluster.start_group_commits(SIZE_MAX, 20ms) : cluster.block_workers(60s);
+    cluster.add_source(make_send_wait_loop(SIZE_MAX));
+    std::vector<std::pair<std::size_t, std::size_t>> counts;
+    for (int step = 0; step < 300; ++step) {
+      cluster.run_for(10ms);
+      counts.emplace_back(cluster.count_accepted_operations(), cluster.get_record_count());
+    }
+    return counts;
+  };
+  EXPECT_EQ(record_traffic(true), record_traffic(false));
+}
+
+TEST(SendWaitTest, LaterBurstKeepsItsLimitThroughAShortStallAtItsStart) {
+  LoadCluster cluster(1, make_options(20ms));
+  cluster.add_source(make_send_wait_loop(kSlowMessageCount));
+  run_until_confirmed(cluster, kSlowMessageCount);
+  cluster.block_workers(500ms);
+  cluster.add_source(make_send_wait_loop(SIZE_MAX));
+  cluster.run_for(10s);
+  EXPECT_LE(cluster.take_results().get_wait_percentile(100) / 1ms, 1000);
+}
+
+TEST(SendWaitTest, BacklogOfAStallDuringALaterBurstDrainsFasterThanTheStallHasLasted) {
+  LoadCluster cluster(1, make_options(20ms));
+  cluster.add_source(make_send_wait_loop(kSlowMessageCount));
+  run_until_confirmed(cluster, kSlowMessageCount);
+  cluster.add_source(make_send_wait_loop(SIZE_MAX));
+  cluster.run_for(300ms);
+  cluster.block_workers(8s);
+  cluster.run_for(8s);
+  EXPECT_LE(cluster.count_unfinished_operations(), 8s / 20ms);
+}
+
+}  // namespace
+}  // namespace seqlink::session::simulation
