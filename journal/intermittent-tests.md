@@ -63,6 +63,4 @@ It had a refused write once, under `tsan` on a machine with a load average of ov
 ## `ClusterMemberTest.ClosedMonitorConnectionCausesAnUrgentStatus`
 
 It failed once under `tsan`, and its log shows the daemon dialing the monitors of its file instead of the test's mock. The first reload, after 1 s, applies the file's list even if the file is unchanged.
-So the test passed only if it ended before that. It now has no file to reload. Nobody else has reviewed that change.
-
-The product is unchanged: a program that loads a file and then replaces its monitors in code loses that replacement after 1 s.
+So the test passed only if it ended before that. That was [bug 866](bug-866-reload-replaces-values-of-the-program.md), and the test has its original form again.

@@ -18,6 +18,15 @@ struct ProcessConfig {
   // Ready for Messenger::create: the credentials are loaded, peer_addresses holds exactly the monitors, and
   // is_client is set for admin.* and client.* names.
   MessengerConfig messenger;
+
+  // What the files held when this was loaded. If the program replaces one of these values above, a reload
+  // keeps the program's value until that of the files changes.
+  struct FileValues {
+    std::map<std::string, Address> monitor_addresses;
+    std::filesystem::path credentials_directory;
+    std::string certificates_pem;  // The process's, and then the authorities'.
+  };
+  std::optional<FileValues> file_values{};
 };
 
 // Reads the file and the credentials that it names. Relative paths count from the file's directory. An

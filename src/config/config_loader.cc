@@ -201,7 +201,17 @@ Result<ProcessConfig> read_process_config(const fs::path& path,
   auto credentials = load_credentials(config->credentials_directory, config->messenger.name);
   if (!credentials) return make_key_error(path, "credentials_directory", credentials.error().message);
   config->messenger.credentials = std::move(*credentials);
+  config->file_values = get_reloadable_values(*config);
   return config;
+}
+
+std::string join_certificates(const Credentials& credentials) {
+  return credentials.certificate_pem + credentials.ca_certificate_pem;
+}
+
+ProcessConfig::FileValues get_reloadable_values(const ProcessConfig& config) {
+  return {config.messenger.peer_addresses, config.credentials_directory,
+          join_certificates(config.messenger.credentials)};
 }
 
 tl::unexpected<Error> make_key_error(const fs::path& path, std::string_view key, std::string_view cause) {

@@ -31,6 +31,10 @@ namespace seqlink::config {
 [[nodiscard]] tl::unexpected<Error> make_key_error(const std::filesystem::path& path, std::string_view key,
                                                    std::string_view cause);
 
+// The current values of `config` that a reload can replace.
+[[nodiscard]] ProcessConfig::FileValues get_reloadable_values(const ProcessConfig& config);
+[[nodiscard]] std::string join_certificates(const Credentials& credentials);
+
 struct ReloadHandlers {
   // For example, the credentials of a second messenger.
   std::function<void(const Credentials&)> on_credentials_change;

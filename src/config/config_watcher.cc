@@ -59,12 +59,43 @@ class FileGroup {
   std::string unlogged_error_;
 };
 
+// The value of a file that the program has replaced after loading it, if any.
+template <typename Value>
+class Override {
+ public:
+  Override(const ProcessConfig& config, Value ProcessConfig::FileValues::* member) {
+    if (config.file_values && (*config.file_values).*member != get_reloadable_values(config).*member)
+      replaced_value_ = (*config.file_values).*member;
+  }
+
+  // Returns whether `file_value` applies. The first edit of that value ends the override.
+  [[nodiscard]] bool try_end_override(const Value& file_value) {
+    if (replaced_value_ == file_value) return false;
+    replaced_value_.reset();
+    return true;
+  }
+
+ private:
+  std::optional<Value> replaced_value_;
+};
+
 struct WatchedFiles {
+  explicit WatchedFiles(const ProcessConfig& config)
+      : config_path(config.path),
+        credentials_directory(config.credentials_directory),
+        process_name(config.messenger.name),
+        monitors_override(config, &ProcessConfig::FileValues::monitor_addresses),
+        directory_override(config, &ProcessConfig::FileValues::credentials_directory),
+        credentials_override(config, &ProcessConfig::FileValues::certificates_pem) {}
+
   fs::path config_path;
   fs::path credentials_directory;  // From the latest valid file.
   std::string process_name;
   FileGroup config_files;
   FileGroup credential_files;
+  Override<std::map<std::string, Address>> monitors_override;
+  Override<fs::path> directory_override;
+  Override<std::string> credentials_override;
 
   Result<ProcessConfig> read_config() const {
     Result<ProcessConfig> config = read_config_file(config_path);
@@ -77,13 +108,17 @@ struct WatchedFiles {
     ConfigWatcher::Edits edits;
     if (auto config =
             config_files.load_if_changed<ProcessConfig>({config_path}, [&] { return read_config(); })) {
-      credentials_directory = std::move(config->credentials_directory);
-      edits.monitor_addresses = std::move(config->messenger.peer_addresses);
+      if (directory_override.try_end_override(config->credentials_directory))
+        credentials_directory = std::move(config->credentials_directory);
+      if (monitors_override.try_end_override(config->messenger.peer_addresses))
+        edits.monitor_addresses = std::move(config->messenger.peer_addresses);
     }
     edits.credentials = credential_files.load_if_changed<Credentials>(
         {credentials_directory / (process_name + ".crt"), credentials_directory / (process_name + ".key"),
          credentials_directory / "ca.crt"},
         [&] { return load_credentials(credentials_directory, process_name); });
+    if (edits.credentials && !credentials_override.try_end_override(join_certificates(*edits.credentials)))
+      edits.credentials.reset();
     return edits;
   }
 };
@@ -118,7 +153,7 @@ struct ConfigWatcher::State {
 
 Result<std::unique_ptr<ConfigWatcher>> ConfigWatcher::create(const ProcessConfig& config) {
   auto state = std::make_shared<State>();
-  const WatchedFiles files{config.path, config.credentials_directory, config.messenger.name};
+  const WatchedFiles files(config);
   auto thread = create_library_thread("seqlink-config", [state, files] { state->poll_files(files); });
   SEQLINK_RETURN_IF_ERROR(thread);
   thread->detach();

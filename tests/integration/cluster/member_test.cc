@@ -59,7 +59,6 @@ TEST_F(ClusterMemberTest, ClosedMonitorConnectionCausesAnUrgentStatus) {
       }}));
   ClusterConfig config = load_config(0);
   config.monitors = {{"monitor.0", monitor->get_listen_address()}};
-  config.source.path.clear();  // The first reload would restore the file's monitors.
   start_member(config);
   wait_until("two statuses", [&] { return status_count >= 2; });
   EXPECT_FALSE(has_urgent_status);
