@@ -83,6 +83,13 @@ class LimitedWait {
     return false;
   }
 
+  // Like a request, each revocation ends by its own timeout.
+  [[nodiscard]] Result<void> wait_for_revocations(client::RequestRouter& router, std::uint64_t last_number) {
+    while (!router.wait_for_revocations_through(last_number, get_wake_delay()))
+      SEQLINK_RETURN_IF_ERROR(check_limits());
+    return {};
+  }
+
  private:
   [[nodiscard]] Result<void> check_limits() const {
     if (has_started_ && Clock::now() >= deadline_)
@@ -110,6 +117,30 @@ struct QueuePosition {
   std::optional<KeyValue> predecessor;
   std::uint64_t index = 0;  // The predecessor existed at this version.
 };
+
+Result<bool> has_holder_or_waiter(MonitorClient& client, LimitedWait& wait, const std::string& key) {
+  const Result<GetResult> holder = wait.get_value(key);
+  // Without a read grant, the write is refused too, and its error names the grant that a lock needs.
+  if (!holder && holder.error().code == ErrorCode::permission_denied) return false;
+  SEQLINK_RETURN_IF_ERROR(holder);
+  if (holder->entry) return true;
+  const Result<ListPage> queue = wait.run_request<ListPage>([&](auto done) {
+    client.list_keys_async({.prefix = key + std::string(kWaiterInfix), .limit = 1, .keys_only = true},
+                           std::move(done));
+  });
+  return queue.map([](const ListPage& page) { return !page.entries.empty(); });
+}
+
+// Returns whether the lock is taken. A read can overtake the revocation of a lock that this client has
+// destroyed, so it is repeated after those.
+Result<bool> poll_lock(MonitorClient& client, client::RequestRouter& router, LimitedWait& wait,
+                       const std::string& key) {
+  const std::uint64_t last_revocation = router.get_last_pending_revocation();
+  Result<bool> is_taken = has_holder_or_waiter(client, wait, key);
+  if (!is_taken || !*is_taken || last_revocation == 0) return is_taken;
+  SEQLINK_RETURN_IF_ERROR(wait.wait_for_revocations(router, last_revocation));
+  return has_holder_or_waiter(client, wait, key);
+}
 
 }  // namespace
 
@@ -277,18 +308,9 @@ Result<Lock> MonitorClient::acquire_lock(std::string key, std::string value, con
     // A caller that polls must not queue behind others: it would cost two writes, and its key would make the
     // next such caller fail too.
     if (options.timeout <= Duration::zero()) {
-      const Result<GetResult> holder = wait.get_value(key);
-      // Without a read grant, the write is refused too, and its error names the grant that a lock needs.
-      if (!holder && holder.error().code != ErrorCode::permission_denied) SEQLINK_RETURN_IF_ERROR(holder);
-      if (holder && holder->entry) SEQLINK_RETURN_IF_ERROR(wait.check_may_wait());
-      if (holder) {
-        const Result<ListPage> queue = wait.run_request<ListPage>([&](auto done) {
-          list_keys_async({.prefix = key + std::string(kWaiterInfix), .limit = 1, .keys_only = true},
-                          std::move(done));
-        });
-        SEQLINK_RETURN_IF_ERROR(queue);
-        if (!queue->entries.empty()) SEQLINK_RETURN_IF_ERROR(wait.check_may_wait());
-      }
+      const Result<bool> is_taken = poll_lock(*this, *state_->router, wait, key);
+      SEQLINK_RETURN_IF_ERROR(is_taken);
+      if (*is_taken) SEQLINK_RETURN_IF_ERROR(wait.check_may_wait());
     }
     Result<std::optional<Lock>> lock =
         LockWaiter(*this, wait, key, value, std::move(*lease_state)).wait_for_lock();

@@ -89,8 +89,12 @@ class RequestRouter {
                     Completion completion);
   // Sends a lease's revocation in the background.
   void send_revocation(proto::Request request);
-  // Waits for those, unless no quorum has answered for `silence_timeout` since the last one began.
+  // Waits for those so far, unless no quorum has answered for `silence_timeout` since the last one began.
   void wait_for_revocations(Duration silence_timeout);
+  // They are numbered from 1. Returns 0 if none is pending.
+  [[nodiscard]] std::uint64_t get_last_pending_revocation();
+  // Returns whether all through `last_number` have ended within `timeout`.
+  [[nodiscard]] bool wait_for_revocations_through(std::uint64_t last_number, Duration timeout);
 
   // Call before a change of the map returns outcome_unknown.
   void abandon_map_change(const map::proto::AdminRequest& change);
@@ -258,7 +262,8 @@ class RequestRouter {
   std::string last_leader_name_;  // The latest that a monitor has named or served for.
   std::map<std::string, std::size_t> hedged_renewal_counts_;  // The pending ones, by monitor.
   TimePoint hedge_dial_time_;                                 // Of the last dial for a renewal.
-  std::size_t pending_revocation_count_ = 0;
+  std::uint64_t revocation_count_ = 0;
+  std::set<std::uint64_t> pending_revocation_numbers_;
   TimePoint last_revocation_time_;
   std::condition_variable has_revocation_ended_;
   // The configured message limits, if the messenger has higher ones for the map. Constant after create.

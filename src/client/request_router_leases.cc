@@ -26,6 +26,10 @@ bool is_renewal_verdict(const Result<proto::Response>& response) {
          response.error().code == ErrorCode::fenced;
 }
 
+bool has_number_through(const std::set<std::uint64_t>& numbers, std::uint64_t last_number) {
+  return !numbers.empty() && *numbers.begin() <= last_number;
+}
+
 }  // namespace
 
 struct RequestRouter::Renewal {
@@ -129,14 +133,16 @@ void RequestRouter::send_hedged_renewal(const std::shared_ptr<Renewal>& renewal)
 }
 
 void RequestRouter::send_revocation(proto::Request request) {
+  std::uint64_t number = 0;
   {
     const std::lock_guard lock(mutex_);
-    ++pending_revocation_count_;
+    number = ++revocation_count_;
+    pending_revocation_numbers_.insert(number);
     last_revocation_time_ = Clock::now();
   }
-  send_to_leader(std::move(request), [this](Result<proto::Response>&&) {
+  send_to_leader(std::move(request), [this, number](Result<proto::Response>&&) {
     const std::lock_guard lock(mutex_);
-    --pending_revocation_count_;
+    pending_revocation_numbers_.erase(number);
     has_revocation_ended_.notify_all();
   });
 }
@@ -146,12 +152,25 @@ void RequestRouter::wait_for_revocations(Duration silence_timeout) {
   detail::write_current_batch();
   const TimePoint deadline = Clock::now() + options_.request_timeout;
   std::unique_lock lock(mutex_);
-  while (pending_revocation_count_ > 0 && !is_closed_) {
+  const std::uint64_t last_number = revocation_count_;
+  while (has_number_through(pending_revocation_numbers_, last_number) && !is_closed_) {
     const TimePoint end_time =
         std::min(deadline, std::max(last_revocation_time_, quorum_time_) + silence_timeout);
     if (Clock::now() >= end_time) return;
     has_revocation_ended_.wait_until(lock, end_time);
   }
+}
+
+std::uint64_t RequestRouter::get_last_pending_revocation() {
+  const std::lock_guard lock(mutex_);
+  return pending_revocation_numbers_.empty() ? 0 : *pending_revocation_numbers_.rbegin();
+}
+
+bool RequestRouter::wait_for_revocations_through(std::uint64_t last_number, Duration timeout) {
+  std::unique_lock lock(mutex_);
+  return has_revocation_ended_.wait_for(lock, timeout, [&] {
+    return !has_number_through(pending_revocation_numbers_, last_number) || is_closed_;
+  });
 }
 
 }  // namespace seqlink::client

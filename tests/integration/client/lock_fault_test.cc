@@ -304,6 +304,15 @@ TEST_F(LockFaultTest, CallerWithoutATimeoutWritesNothingBehindAWaiter) {
   EXPECT_EQ(write_count, 0);
 }
 
+// Each destructor revokes its lease in the background, and the next call's read can overtake that write.
+TEST_F(LockFaultTest, CallerWithoutATimeoutGetsTheLockThatItHasDestroyed) {
+  start_cluster({.monitor_count = 1});
+  for (int attempt = 0; attempt < 50; ++attempt) {
+    const Result<Lock> lock = get_client().acquire_lock(kKey, "", {.ttl = kLongTtl, .timeout = 0s});
+    ASSERT_TRUE(lock) << "attempt " << attempt << ": " << lock.error().message;
+  }
+}
+
 TEST_F(LockFaultTest, CommandRenewsALeaseWithoutWaitingForResponses) {
   start_cluster({.monitor_count = 1});
   std::atomic<int> renewal_count = 0;
