@@ -124,7 +124,9 @@ void Checker::observe_step(MonitorId id, const ReplicaStatus& status, StoreSumma
   if (status.last_position != previous->last_position) check_kept_commands(id, previous->last_position);
   if (status.commit_index != previous->commit_index) check_commit(id, status, previous_members.voters);
   if (status.role == Role::leader) check_promotion(id, previous_members);
-  if (status.role == Role::leader) record_appended_data(*previous, status);
+  // A leader can append an entry in the step in which it resigns.
+  if (status.role == Role::leader || (previous->role == Role::leader && status.term == previous->term))
+    record_appended_data(*previous, status);
   if (status.is_fenced && !previous->is_fenced) ++coverage.fenced_count;
   if (status.excluding_fork && !previous->excluding_fork) check_conflict(id, status);
   check_store(id, store);

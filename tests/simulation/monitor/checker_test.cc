@@ -142,6 +142,42 @@ TEST_F(HistoryCheckerTest, DetectsADeletedWriteBeyondTheFaultBudget) {
   EXPECT_THAT(scheduler.get_violation(), StartsWith("deleted_write"));
 }
 
+class ConflictCheckerTest : public HistoryCheckerTest {
+ protected:
+  // The leader appends an entry as it resigns, misses a recovery that lacks the entry, and stops.
+  void observe_conflict(std::uint64_t data_bytes) {
+    consensus::ReplicaStatus resigned = follower;
+    resigned.last_position.index = {2};
+    resigned.commit_index = {1};
+    resigned.uncommitted_bytes = consensus::kEntryOverheadBytes + data_bytes;
+    observe_step(0, resigned, {kCommitted, 7});
+
+    consensus::ReplicaStatus source = follower;
+    source.role = Role::recovering;
+    for (const MonitorId id : {1, 2}) checker.observe_fence(id, kForkTerm, {});
+    observe_step(1, source, {});
+    MemberSets members = checker.get_members();
+    members.forks = {{.parent = kCommitted, .term = kForkTerm, .id = {7}}};
+    source.term = kForkTerm;
+    source.last_position = {kForkTerm, {2}};
+    source.voted_for = consensus::kAbstained;
+    checker.observe_step(1, source, {}, members);
+
+    resigned.excluding_fork = members.forks.back();
+    observe_step(0, resigned, {kCommitted, 7});
+  }
+};
+
+TEST_F(ConflictCheckerTest, DetectsAStopForAnEmptyEntry) {
+  observe_conflict(0);
+  EXPECT_THAT(scheduler.get_violation(), StartsWith("false_conflict"));
+}
+
+TEST_F(ConflictCheckerTest, AcceptsAStopForACommandOfALeaderThatResignedInTheSameStep) {
+  observe_conflict(10);
+  EXPECT_EQ(scheduler.get_violation(), "");
+}
+
 // A put at index 5, then a get that sees it.
 class MonitorHistoryTest : public testing::Test {
  protected:
