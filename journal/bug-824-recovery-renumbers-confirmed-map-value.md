@@ -1,12 +1,30 @@
-# Bug 824: a forced recovery changes the epoch of a confirmed map value
+# Bug 824: a forced recovery changed the epoch of a confirmed map value
 
-**Open.** Found by a tester of histories, a model. The mechanism is that of release 0.5.0, and of [bug 610](bug-610-recovery-repeats-map-change.md).
+**Found by** a tester of histories, a model. The mechanism is that of release 0.5.0, and of [bug 610](bug-610-recovery-repeats-map-change.md).
 
-**Symptom.** The source of a recovery holds a confirmed change of the map, but has not learned of its commit. The value is kept under the new history's first epoch, so a condition on the returned epoch fails.
+**Symptom.** The source of a recovery holds a confirmed change of the map, but has not learned of its commit. The value was kept under the new history's first epoch, so a condition on the returned epoch failed.
 
-**Cause.** The source cannot tell that entry from a deposed leader's, whose epoch a lost leader may have given to another change. Keeping the epoch would then let a condition on the lost change succeed, which is worse.
+**Cause.** The source cannot tell that entry from a deposed leader's, whose epoch a lost leader may have given to another value. Keeping the epoch would then let a condition on the lost value succeed.
 
-**A fix left to try.** Every new leader could first commit an empty epoch, as it pads the log for the keys. Two changes would then never share an epoch. That costs each election an update for every daemon,
-fails every pending condition on the map's epoch, and needs a feature version. It was not built.
+**Fix.** Two leaders never change values in one epoch, so the recovery keeps it. A leader changes values only in an epoch that a committed command of its own has reserved.
+The first of a change's two requests already commits a command, which now carries the reservation. A later leader that finds the next epoch reserved creates it without values.
+The reservation is a record of the store, under feature version 3. Daemons and clients see no new field.
 
-**Test.** `RecoveredMapKnownIssueTest.ConfirmedValueKeepsItsEpoch` is the expected failure.
+The lost history can still have had that epoch, without values. So `list_map_changes` after exactly that epoch fails with `not_found`. It used to omit that the caller may have seen lost changes.
+
+| Option, all rejected on paper | Reason |
+| --- | --- |
+| An empty epoch at each election | An update for every daemon, a commit before the first verdict, and a failed condition on the map's epoch after every election |
+| An empty epoch before each leader's first value | It spares the verdicts, but the first write with `map_epoch` after every election or restart fails |
+| Epochs that skip by the difference of the terms | They are unique at no cost, but the manual promises consecutive epochs |
+| The other survivors' knowledge | A recovery is forced because the lost monitors are a majority, which can have elected a leader by itself |
+| Confirming only after the followers have stored the commit index | It closes the script's window, but not that of a survivor that is cut off after the append |
+| The reservation only in memory | After a restart, a leader must assume one |
+
+**What stays.** An undecided epoch without a value still moves to the new history's first epoch, as does one from before the upgrade. No condition names the epoch of a daemon's or the blocklist's change.
+
+**Tests.** `RecoveredMapTest`. Without reservations, `ConfirmedValueKeepsItsEpoch` fails. If a leader uses an inherited one, `KeptValueOfADeposedLeaderHasAnotherEpochThanTheLostOne` fails.
+`MapValuesSimulationTest` now runs with reservations.
+
+**Cost.** A write needs one more commit if another epoch is created between its two requests. If an election interrupts a write, the next value costs one empty epoch, unless the map changes otherwise first.
+That fails a pending condition on the map's epoch. Verdicts never wait for a reservation.

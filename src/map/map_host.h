@@ -73,6 +73,8 @@ class MapHost {
   [[nodiscard]] virtual bool is_key_revoked(const std::string& /*key_fingerprint*/) const { return false; }
   // Whether the committed feature version includes DaemonInfo::is_unresponsive.
   [[nodiscard]] virtual bool are_daemon_flags_enabled() const { return true; }
+  // Whether it includes MapMessage.reserves_next_epoch.
+  [[nodiscard]] virtual bool are_epoch_reservations_enabled() const { return false; }
   // Grows with each revocation and each member list that the monitor passes on to its daemons. It is equal on
   // monitors that have applied the same log.
   [[nodiscard]] virtual std::uint64_t get_directory_version() const { return 0; }

@@ -50,9 +50,12 @@ void log_change(const MapEntry& entry, std::string_view evidence) {
   SEQLINK_LOG(info, "{}", describe_change());
 }
 
+bool is_value_change(const proto::AdminRequest& request) {
+  return request.operation() == proto::AdminRequest::CHANGE_VALUE;
+}
+
 bool is_keyed_change(const proto::AdminRequest& request) {
-  return request.operation() == proto::AdminRequest::CHANGE_VALUE ||
-         request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST;
+  return is_value_change(request) || request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST;
 }
 
 }  // namespace
@@ -61,6 +64,7 @@ MapLeader::MapLeader(const MapStore& store, MapHost& host, std::uint64_t term, T
     : store_(store),
       map_(store.get_map()),
       host_(host),
+      inherited_reservation_(store.get_reserved_epoch()),
       detector_(map_, host, now),
       unresponsive_detector_(map_, term, now),
       boot_order_(now),
@@ -231,9 +235,11 @@ void MapLeader::start_proposal(TimePoint now) {
     changes[verdict.name] = {std::move(entry), std::move(verdict.evidence)};
   }
   add_flag_verdicts(admin_names, proposal);
+  add_reservation(proposal);
   // An administrator's request that changes nothing is still proposed, with no record. That creates no epoch,
   // and shows that the answer was computed from the current map.
-  if (!proposal.changes.has_records() && proposal.admin_calls.empty()) return;
+  if (!proposal.changes.has_records() && proposal.admin_calls.empty() && !proposal.reserves_next_epoch)
+    return;
   add_daemon_events(map_, proposal.changes, admin_names, proposal.events);
   // Only the command of an epoch is retained, and an epoch needs a record.
   if (!proposal.changes.has_records() && !proposal.changes.request_ids.empty())
@@ -241,6 +247,8 @@ void MapLeader::start_proposal(TimePoint now) {
 
   proto::MapMessage body;
   body.mutable_request_ids()->Add(proposal.changes.request_ids.begin(), proposal.changes.request_ids.end());
+  body.set_reserves_next_epoch(proposal.reserves_next_epoch);
+  body.set_has_unique_values(host_.are_epoch_reservations_enabled() && !proposal.changes.values.empty());
   proto::MapUpdate& update = *body.mutable_update();
   update.set_base_epoch(proposal.base_epoch.value);
   update.set_epoch(epoch.value);
@@ -299,7 +307,7 @@ void MapLeader::add_admin_calls(Proposal& proposal) {
                             are_conditions_met(map_, proposal.changes, request);
     if (proposal.changes.values.contains(request.key()) ||
         proposal.changes.blocklist.contains(request.key()) ||
-        (may_change && answered_keys.contains(request.key()))) {
+        (may_change && (answered_keys.contains(request.key()) || needs_reservation(request)))) {
       admin_calls_.push_back(std::move(call));
       continue;
     }
@@ -314,6 +322,30 @@ void MapLeader::add_admin_calls(Proposal& proposal) {
       answered_keys.insert(request.key());
     proposal.admin_calls.push_back(std::move(call));
   }
+}
+
+// Precondition: `request` is no first request, and its conditions are met.
+bool MapLeader::needs_reservation(const proto::AdminRequest& request) const {
+  if (!is_value_change(request) || !host_.are_epoch_reservations_enabled()) return false;
+  const MapEpoch epoch = map_.get_epoch().get_next();
+  if (store_.get_reserved_epoch() == epoch && epoch != inherited_reservation_) return false;
+  // A copy of a request that has applied changes nothing.
+  const std::uint64_t id = request.request_id();
+  return id == 0 || !store_.find_request_epoch(id, map_.get_epoch()).value_or(std::nullopt);
+}
+
+// Precondition: `proposal` has all of its other changes.
+void MapLeader::add_reservation(Proposal& proposal) const {
+  if (!host_.are_epoch_reservations_enabled()) return;
+  const auto is_prepared = [](const AdminCall& call) {
+    return is_value_change(call.request) && call.outcome && call.outcome->is_prepared;
+  };
+  const bool has_waiting_value = std::ranges::any_of(admin_calls_, is_value_change, &AdminCall::request);
+  proposal.reserves_next_epoch = has_waiting_value || std::ranges::any_of(proposal.admin_calls, is_prepared);
+  const MapEpoch epoch = map_.get_epoch().get_next();
+  // An epoch needs a record.
+  if (has_waiting_value && epoch == inherited_reservation_ && !proposal.changes.has_records())
+    proposal.changes.cluster_record.emplace(map_.get_cluster_record()).changed_epoch = epoch;
 }
 
 Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChanges& changes) const {

@@ -7,6 +7,13 @@
 // A copy of an administrator's request can arrive at any later time. It changes nothing then, because a
 // request with a request_id has an effect only with a prepared_epoch, and each execution of that records the
 // ID in a later epoch, which the leader either retains or knows to have discarded. See proto::AdminRequest.
+//
+// Two leaders never change values in the same epoch. So a forced recovery can keep a value's epoch, although
+// its source cannot tell a confirmed change from a deposed leader's:
+// 1. A leader changes values only in an epoch that an earlier, committed command of its own has reserved.
+//    That is usually the command that answers the change's first request.
+// 2. Every later leader has applied that command. If the epoch is still the next, it creates it without
+// values.
 #pragma once
 
 #include <map>
@@ -71,6 +78,7 @@ class MapLeader {
     TimePoint retry_time;
     EpochChanges changes;
     std::vector<AdminCall> admin_calls;
+    bool reserves_next_epoch = false;
     std::map<std::string, DaemonState> adverse_verdicts;  // Its mark-downs and retirements by the detector.
     std::set<const MapEntry*> flagged_entries;
     proto::EventBatch events;
@@ -87,12 +95,15 @@ class MapLeader {
   void add_flag_verdicts(const std::set<std::string_view>& admin_names, Proposal& proposal) const;
   void add_expiries(Proposal& proposal);
   void add_admin_calls(Proposal& proposal);
+  [[nodiscard]] bool needs_reservation(const proto::AdminRequest& request) const;
+  void add_reservation(Proposal& proposal) const;
   [[nodiscard]] Result<AdminOutcome> add_admin_call(const AdminCall& call, EpochChanges& changes) const;
   [[nodiscard]] Result<proto::AdminReply> make_admin_reply(const AdminCall& call) const;
 
   const MapStore& store_;
   const DaemonMap& map_;
   MapHost& host_;
+  const MapEpoch inherited_reservation_;  // An earlier leader may have proposed values for this epoch.
   BackgroundDetector detector_;
   DetectorResult result_;  // The latest, without the verdicts that are proposed or void.
   UnresponsiveDetector unresponsive_detector_;

@@ -15,6 +15,7 @@ constexpr std::string_view kValueKeyPrefix = "value/";
 constexpr std::string_view kBlocklistKeyPrefix = "blocklist/";
 constexpr std::string_view kClusterKey = "cluster";
 constexpr std::string_view kRemovedEntryKey = "removed_entry";
+constexpr std::string_view kReservedEpochKey = "reserved";
 // A page ends with the command that reaches this size. It shares a channel with urgent updates.
 constexpr std::size_t kHistoryPageBytes = std::size_t{256} << 10;
 // Incarnations follow the wall clock in microseconds, so this covers clocks that are up to 8 years ahead.
@@ -86,11 +87,17 @@ std::optional<std::pair<MapEpoch, MapEpoch>> find_renumbering(std::string_view c
 
 std::string make_epoch_key(MapEpoch epoch) { return fmt::format("{}{:020}", kEpochKeyPrefix, epoch.value); }
 
+bool has_new_epoch(const std::vector<StoreWrite>& writes) {
+  return std::ranges::any_of(writes,
+                             [](const StoreWrite& write) { return write.key.starts_with(kEpochKeyPrefix); });
+}
+
 Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   proto::MapUpdate whole_map;
   std::map<MapEpoch, std::string> commands;
   std::map<MapEpoch, MapEpoch> skips;
   std::map<MapEpoch, std::uint64_t> base_digests;
+  MapEpoch reserved_epoch;
   std::optional<std::string> invalid_key;
   SEQLINK_RETURN_IF_ERROR(scan_store([&](std::string_view key, std::string_view value) {
     if (key.starts_with(kDaemonKeyPrefix)) {
@@ -104,6 +111,9 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
       if (std::from_chars(value.data(), value.data() + value.size(), epoch).ec != std::errc{})
         invalid_key = key;
       whole_map.set_removed_entry_epoch(epoch);
+    } else if (key == kReservedEpochKey) {
+      if (std::from_chars(value.data(), value.data() + value.size(), reserved_epoch.value).ec != std::errc{})
+        invalid_key = key;
     } else if (key == kClusterKey) {
       whole_map.set_cluster_record(std::string(value));
     } else if (const auto body = decode_map_message(value);
@@ -134,9 +144,11 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   commands_ = std::move(commands);
   skips_ = std::move(skips);
   base_digests_ = std::move(base_digests);
+  reserved_epoch_ = reserved_epoch;
   epochs_by_request_id_.clear();
   deletion_epochs_.clear();
   renumbered_epochs_.clear();
+  undecided_epochs_.clear();
   digests_.clear();
   for (const auto& [epoch, command] : commands_) {
     digests_[epoch] = compute_digest(command);
@@ -154,11 +166,18 @@ void MapStore::index_command(const proto::MapMessage& command) {
       if (request_epoch == base_epoch) request_epoch = epoch;
     }
   }
+  if (command.is_base_undecided()) undecided_epochs_.insert({command.update().base_epoch()});
   for (const std::uint64_t id : command.request_ids()) epochs_by_request_id_[id] = epoch;
   for (const MapValue& value :
        decode_value_records(command.update().value_records()).value_or(std::vector<MapValue>())) {
     if (!value.value) deletion_epochs_[value.key] = epoch;
   }
+}
+
+void MapStore::apply_reservation(const proto::MapMessage& command, std::vector<StoreWrite>& writes) {
+  if (!command.reserves_next_epoch() || reserved_epoch_ == map_.get_epoch().get_next()) return;
+  reserved_epoch_ = map_.get_epoch().get_next();
+  writes.push_back({std::string(kReservedEpochKey), std::to_string(reserved_epoch_.value)});
 }
 
 std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
@@ -171,8 +190,13 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
   const MapEpoch epoch{update.epoch()};
   const bool starts_history = epoch > map_.get_epoch().get_next() && !update.cluster_record().empty();
   if (update.base_epoch() != map_.get_epoch().value ||
-      (epoch != map_.get_epoch().get_next() && !starts_history) || !has_changes(update)) {
+      (epoch != map_.get_epoch().get_next() && !starts_history)) {
     return {};
+  }
+  std::vector<StoreWrite> writes;
+  if (!has_changes(update)) {
+    apply_reservation(*body, writes);
+    return writes;
   }
   const auto changed = map_.apply_update(update);
   if (!changed) {
@@ -181,7 +205,7 @@ std::vector<StoreWrite> MapStore::apply_command(std::string_view command) {
     return {};
   }
 
-  std::vector<StoreWrite> writes;
+  apply_reservation(*body, writes);
   for (const std::string& record : update.records())
     writes.push_back({std::string(kDaemonKeyPrefix) + decode_record(record)->name, record});
   // In an update of one epoch every record is a change, so changed->values is in the order of the records.
@@ -244,16 +268,17 @@ proto::HistoryPage MapStore::read_history(std::optional<MapEpoch> after_epoch) c
   page.set_oldest_after_epoch(commands_.empty() ? 0 : commands_.begin()->first.value - 1);
   page.set_after_epoch(after_epoch ? after_epoch->value : page.oldest_after_epoch());
   // What has followed an epoch of a history that was given up is unknown.
-  if (after_epoch && is_skipped_epoch(*after_epoch))
+  if (after_epoch && (is_skipped_epoch(*after_epoch) || undecided_epochs_.contains(*after_epoch)))
     page.set_oldest_after_epoch(
         std::max(page.oldest_after_epoch(), skips_.upper_bound(*after_epoch)->first.value));
   if (page.after_epoch() < page.oldest_after_epoch()) return page;
   std::size_t byte_count = 0;
-  for (auto next = commands_.upper_bound({page.after_epoch()});
-       next != commands_.end() && byte_count < kHistoryPageBytes; ++next) {
+  for (auto next = commands_.upper_bound({page.after_epoch()}); next != commands_.end(); ++next) {
     std::string& command = *page.add_commands() = next->second;
     while (renumbered_epochs_.contains(next->first)) command = merge_deletions(command, (++next)->second);
     byte_count += command.size();
+    // The next page could not start after an undecided epoch.
+    if (byte_count >= kHistoryPageBytes && !undecided_epochs_.contains(next->first)) break;
   }
   return page;
 }
@@ -301,19 +326,22 @@ std::string MapStore::make_history_command(MapEpoch first_epoch, bool is_epoch_s
   update.set_epoch(first_epoch.value);
   const ClusterRecord cluster = make_first_cluster_record(map_, first_epoch, {first_epoch.value});
   update.set_cluster_record(encode_cluster_record(cluster));
+  body.set_is_base_undecided(!is_epoch_settled && !commands_.empty() &&
+                             decode_map_message(commands_.rbegin()->second)->has_unique_values());
+  const bool is_epoch_kept = is_epoch_settled || body.is_base_undecided();
   for (auto [name, entry] : map_.get_entries()) {
-    if (is_epoch_settled || entry.changed_epoch != map_.get_epoch()) continue;
+    if (is_epoch_kept || entry.changed_epoch != map_.get_epoch()) continue;
     if (entry.state_epoch == map_.get_epoch()) entry.state_epoch = first_epoch;
     entry.changed_epoch = first_epoch;
     update.add_records(encode_record(entry));
   }
   for (auto [key, value] : map_.get_values().get_values_by_key()) {
-    if (is_epoch_settled || value.epoch != map_.get_epoch()) continue;
+    if (is_epoch_kept || value.epoch != map_.get_epoch()) continue;
     value.epoch = first_epoch;
     update.add_value_records(encode_value_record(value));
   }
   for (auto [id, entry] : map_.get_blocklist().get_entries()) {
-    if (is_epoch_settled || entry.epoch != map_.get_epoch()) continue;
+    if (is_epoch_kept || entry.epoch != map_.get_epoch()) continue;
     entry.epoch = first_epoch;
     update.add_blocklist_records(encode_blocklist_record(entry));
   }

@@ -5,7 +5,8 @@
 //   daemon/NAME   a proto::DaemonRecord
 //   epoch/NUMBER  the command that created the epoch, for the last kRetainedEpochCount; NUMBER has 20 digits
 //   removed_entry Blocklist::get_removed_entry_epoch in decimal, once an entry has been removed
-//   skip/NUMBER   the same, permanently, if the command started a history and so skipped epochs
+//   reserved      MapStore::get_reserved_epoch in decimal, once an epoch has been reserved
+//   skip/NUMBER   the command of epoch/NUMBER, permanently, if it started a history and so skipped epochs
 //   value/KEY     a proto::ValueRecord
 //
 // Stored values are bytes of the committed command and are never re-encoded, so the stores of monitors with
@@ -42,6 +43,9 @@ inline constexpr std::string_view kSkipKeyPrefix = "skip/";
          !update.blocklist_records().empty();
 }
 
+// Whether the command for which MapStore::apply_command has returned `writes` has created an epoch.
+[[nodiscard]] bool has_new_epoch(const std::vector<StoreWrite>& writes);
+
 class MapStore {
  public:
   // An error leaves the object unchanged. Success invalidates pointers to the map's entries.
@@ -71,9 +75,12 @@ class MapStore {
   [[nodiscard]] std::string make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const;
 
   [[nodiscard]] const DaemonMap& get_map() const { return map_; }
+  // The last epoch that a leader has reserved for changes of values, or 0. See MapLeader.
+  [[nodiscard]] MapEpoch get_reserved_epoch() const { return reserved_epoch_; }
 
  private:
   void index_command(const proto::MapMessage& command);
+  void apply_reservation(const proto::MapMessage& command, std::vector<StoreWrite>& writes);
 
   DaemonMap map_;
   std::map<MapEpoch, std::string> commands_;
@@ -83,6 +90,8 @@ class MapStore {
   std::map<std::uint64_t, MapEpoch> epochs_by_request_id_;  // The latest of commands_ that records each ID.
   std::map<std::string, MapEpoch> deletion_epochs_;         // Likewise, for the deletion of each value.
   std::set<MapEpoch> renumbered_epochs_;  // The next of commands_ repeats the changes of each.
+  std::set<MapEpoch> undecided_epochs_;   // A recovery has kept each, and a lost history may have had it too.
+  MapEpoch reserved_epoch_;
 };
 
 // Returns the whole key family of a cluster that is restored from the store of `scan_store`. Its epoch is

@@ -189,6 +189,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   [[nodiscard]] bool are_daemon_flags_enabled() const override {
     return feature_gate_.get_enabled_version() >= kDaemonFlagsFeatureVersion;
   }
+  [[nodiscard]] bool are_epoch_reservations_enabled() const override {
+    return feature_gate_.get_enabled_version() >= kEpochReservationFeatureVersion;
+  }
   void handle_backup_request(const std::string& client_name, const ClientKeys& client_keys,
                              const client::proto::Request& request) override {
     backups_.handle_request(client_name, client_keys, request, handled_status_.leader.has_value());

@@ -19,8 +19,9 @@ inline constexpr FeatureVersion kReadIndexFeatureVersion{2};  // Only the leader
 inline constexpr FeatureVersion kQuotaFeatureVersion{2};
 inline constexpr FeatureVersion kEventFeatureVersion{2};
 inline constexpr FeatureVersion kStagingFeatureVersion{2};
-inline constexpr FeatureVersion kLeaseAccessFeatureVersion{3};  // See Proposal.writable_prefixes.
-inline constexpr FeatureVersion kEventNumberFeatureVersion{3};  // See skip_event_numbers.
+inline constexpr FeatureVersion kLeaseAccessFeatureVersion{3};       // See Proposal.writable_prefixes.
+inline constexpr FeatureVersion kEventNumberFeatureVersion{3};       // See skip_event_numbers.
+inline constexpr FeatureVersion kEpochReservationFeatureVersion{3};  // See map::MapLeader.
 inline constexpr FeatureVersion kLatestFeatureVersion{3};
 
 // The body of CommandKind::enable_features, and the stored record.

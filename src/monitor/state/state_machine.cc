@@ -4,6 +4,7 @@
 
 #include "client/protocol.h"
 #include "common/result.h"
+#include "map/map_store.h"
 #include "monitor/state/access_policy.h"
 #include "monitor/state/event_log.h"
 #include "monitor/state/feature_version.h"
@@ -133,7 +134,7 @@ Result<WriteResult> apply_entry(StoreTransaction& transaction, const CommittedEn
     for (const map::StoreWrite& write : committed.map_writes) {
       SEQLINK_RETURN_IF_ERROR(transaction.write_value(Family::map, write.key, write.value));
     }
-    if (!committed.map_writes.empty())
+    if (map::has_new_epoch(committed.map_writes))
       SEQLINK_RETURN_IF_ERROR(append_events(transaction, get_map_command_events(entry)));
     return {};
   }
@@ -187,7 +188,7 @@ Result<std::vector<AppliedEntry>> apply_entries(Database& store, const std::vect
     AppliedEntry& outcome = applied.emplace_back();
     outcome.result = apply_entry(*transaction, committed, command, outcome);
     if (!outcome.result && !is_refusal(outcome.result.error())) SEQLINK_RETURN_IF_ERROR(outcome.result);
-    transaction->count_entry(!committed.map_writes.empty());
+    transaction->count_entry(map::has_new_epoch(committed.map_writes));
     transaction->set_applied(committed.entry.get_position());
     outcome.state = transaction->get_state();
     outcome.log_bytes = get_charged_bytes(committed.entry);

@@ -39,6 +39,7 @@ struct SimulatedMonitor final : map::MapHost {
   bool send_map_update(const std::string& peer_name, const Message& update, MapEpoch known_epoch) override;
   void propose_map_command(std::string command) override;
   [[nodiscard]] std::int64_t get_wall_time_us() const override;
+  [[nodiscard]] bool are_epoch_reservations_enabled() const override { return true; }
   void run_detector_task(std::function<void()> work, std::function<void()> done) override;
   void check_daemon_port(const Address& address, const std::function<void(Result<void>)>& done) override;
   // Reports a connection that the daemon's side has closed, or that has timed out.
