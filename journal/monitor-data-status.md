@@ -29,7 +29,7 @@ The K and J rows are those of the inventory of release 0.5.0 that concern the mo
 | J22 | A monitor with an unconfirmed write misses a recovery | **Left to try:** archive its disk and rejoin. Not attempted. An outage of one monitor |
 | J23 | An old member blocks new features | **No fix possible.** Earlier: that member could not apply their entries, so it must be removed ([feature versions](feature-version.md)) |
 
-Outside that list, these have a fix left to try, and none was attempted: [824](bug-824-recovery-renumbers-confirmed-map-value.md), **which is a wrong answer,** [827](bug-827-revocation-list-fills.md),
+[Bug 824](bug-824-recovery-renumbers-confirmed-map-value.md), a wrong answer, is **fixed**. Outside that list, these have a fix left to try, and none was attempted: [827](bug-827-revocation-list-fills.md),
 [747](bug-747-returning-monitor-fences-a-live-one.md), [787](bug-787-recover-of-0-5-0-times-out.md), [718](bug-718-large-write-on-long-path.md) and K30.
 
 ## Seeds that fail
