@@ -24,7 +24,7 @@ Result<Report> run_status(const ClientContext& context, double wait_s, std::int6
       return make_error(ErrorCode::invalid_argument,
                         fmt::format("--allow-down: {} is not in the member list", name));
     }
-    if (status->daemons) add_daemons_with_blocked_ports(*status->daemons);
+    if (status->daemons) add_daemons_with_blocked_ports(*status->daemons, context.timeout);
     const bool is_ready =
         status->is_healthy(allowed_down_names) &&
         std::ranges::count(status->daemons->daemons, DaemonState::up, &DaemonInfo::state) >= min_up_count;

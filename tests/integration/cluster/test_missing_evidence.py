@@ -84,14 +84,13 @@ def check_only_daemon_whose_port_is_filtered():
     assert list_causes() == ["boot"]
 
 
-def check_port_that_a_firewall_blocks_for_other_hosts():
-    def list_unverified_daemons() -> list[str]:
-        result = subprocess.run(
-            [SEQLINK, "status", "--json", "--timeout=100"], capture_output=True, check=False
-        )
-        daemons = json.loads(result.stdout)["daemons"]
-        return list(daemons["unverified"]) if daemons else []
+def list_unverified_daemons() -> list[str]:
+    result = subprocess.run([SEQLINK, "status", "--json", "--timeout=100"], capture_output=True, check=False)
+    daemons = json.loads(result.stdout)["daemons"]
+    return list(daemons["unverified"]) if daemons else []
 
+
+def check_port_that_a_firewall_blocks_for_other_hosts():
     network = Network(1, load_options=["--peers=0"])
     for index in range(3):
         network.start_daemon(index, host=0, listen_address=f"{network.format_ip(0)}:{7200 + index}")
@@ -103,6 +102,19 @@ def check_port_that_a_firewall_blocks_for_other_hosts():
     add_host_rule(0, "input", "iifname eth0 tcp dport 7200 drop")
     run_program(SEQLINK, "status", "--wait=100")
     assert list_causes() == ["boot"] * 3
+
+
+def check_port_whose_connects_are_often_lost():
+    network = Network(1, load_options=["--peers=0"])
+    for index in range(3):
+        network.start_daemon(index, host=0, listen_address=f"{network.format_ip(0)}:{7200 + index}")
+        run_program(SEQLINK, "status", "--wait=100", f"--daemons={index + 1}")
+    # The report of the last daemon's blocked port shows that the command checks the ports.
+    add_host_rule(0, "input", "iifname eth0 tcp dport 7202 reject with tcp reset")
+    poll_until(lambda: list_unverified_daemons() == ["daemon.2"])
+    add_host_rule(0, "input", "iifname eth0 tcp dport 7201 tcp flags == syn numgen inc mod 4 != 3 drop")
+    for _ in range(4):
+        assert "daemon.1" not in list_unverified_daemons()
 
 
 SCENARIOS = {name: function for name, function in globals().items() if name.startswith("check_")}
