@@ -30,6 +30,18 @@ Each such suspect gets up to nine connects, and again each second while it has n
 
 **Limit.** A cut whose witnesses share no zone or rack label, and that takes the daemon's monitor in the same moment, still gets the fast flag.
 `DetectorKnownIssueTest.SimultaneousLossOfItsMonitorAndOfUnlabelledPathsFlagsNoDaemon` shows that.
-In seed 700724 of the new sweep, two daemons of a cut-off zone of six are flagged for 3 s, although a daemon with a monitor could reach them. Probably none of the chosen probers had one, which was not checked.
-In seed 1000528, with two hosts, a daemon is flagged over 0.5 s after it has found another monitor. The leader repeats its query only once a second and takes no status as an answer, which may be the cause.
-Both are in the expected failure `DaemonThatFewOthersWithAMonitorReachIsNotFlagged`.
+
+## Three rare cases
+
+The sweep failed 2 of 10,300 seeds, and then 1 of 9,000 new ones. Each is now a test in `ConstantCutTest`.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 700724 | Two probers were chosen in a cut-off zone of six, before any of its daemons had been heard again | Up to eight in the rack and in the zone, until two have been heard during the inquiry |
+| 1000528 | The daemon had found another monitor, but the leader repeats its query only once a second | The query is repeated with the indirect probes |
+| 2006675 | The only daemons that reached it and had a monitor were still flagged themselves | A flagged daemon that has returned can probe |
+
+None of these adds a wait. A suspect gets up to 21 connects, not nine.
+
+A wrong guess about seed 1000528 was that the limit on flags had withheld old evidence. Collecting such evidence again was built, changed none of the three results, and was removed.
+Taking a status as an answer was rejected on paper: a follower passes one on up to 250 ms late, which would delay failovers.

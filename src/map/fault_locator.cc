@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 
 #include "map/daemon_requests.h"
@@ -99,6 +100,7 @@ class FaultSearch {
   [[nodiscard]] std::optional<Blame> find_wrong_address(const DaemonNode& daemon) const;
   [[nodiscard]] bool is_majority(std::size_t blamed_count) const;
   void record_blames(std::vector<std::pair<DaemonIndex, Blame>> blames);
+  void keep_stalls_during_mark_downs();
 
   const PathGraph& graph_;
   const std::vector<ZoneCut> cuts_;
@@ -342,7 +344,25 @@ std::vector<Finding> FaultSearch::complete_findings() {
       finding.has_lasting_stall |= path.has_flag(kSlow | kClientUnreachable);
     }
   }
+  keep_stalls_during_mark_downs();
   return std::move(findings_);
+}
+
+// Each mark-down changes which end of a remaining bad path is the suspect, so that alone ends no stall.
+void FaultSearch::keep_stalls_during_mark_downs() {
+  const auto is_cut_off = [this](DaemonIndex index) {
+    return graph_.daemons[index].is_heard && findings_[index].blame.has_value();
+  };
+  const auto indexes = std::views::iota(DaemonIndex{0}, static_cast<DaemonIndex>(findings_.size()));
+  if (std::ranges::none_of(indexes, is_cut_off)) return;
+  for (const DaemonIndex index : indexes) {
+    const DaemonNode& daemon = graph_.daemons[index];
+    const auto is_impaired = [&](const Path& path) {
+      return path.has_flag(kImpairedFlags) && graph_.daemons[path.peer].is_active();
+    };
+    if (daemon.is_up() && daemon.entry->is_stalled && std::ranges::any_of(daemon.paths, is_impaired))
+      findings_[index].has_impaired_path = true;
+  }
 }
 
 }  // namespace

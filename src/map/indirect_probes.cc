@@ -14,6 +14,9 @@ namespace {
 
 // Of each group of candidates. Some of them have lost the same monitor as the suspect.
 constexpr std::size_t kProbersPerGroup = 2;
+// Of the suspect's rack and zone, where most may have. Only those heard during the inquiry count as the
+// above.
+constexpr std::size_t kMaxProbersPerDomain = 8;
 // Of each group. The loss of a zone makes a third of the cluster suspects at once.
 constexpr std::size_t kMaxCandidateCount = 64;
 
@@ -37,25 +40,34 @@ bool UnresponsiveDetector::may_be_cut(const Daemon& daemon, const Inquiry& inqui
 
 // The groups of candidates are the suspect's host, rack and zone, its peers, and the cluster. A cut is most
 // likely to spare the nearest ones, and the others are most likely to have a monitor.
-void UnresponsiveDetector::request_indirect_probes(DaemonIndex index) {
+void UnresponsiveDetector::request_indirect_probes(DaemonIndex index, const Inquiry& inquiry) {
   const Daemon& suspect = daemons_[index];
   std::vector<DaemonIndex> probers;
   std::vector<DaemonIndex> candidates;
-  const auto select_probers = [&] {
+  const auto get_contact_time = [this](DaemonIndex candidate) {
+    return std::max(daemons_[candidate].status_time, daemons_[candidate].report.arrival_time);
+  };
+  // A prober whose latest contact precedes `min_contact_time` does not replace another one.
+  const auto select_probers = [&](Duration min_contact_time = kNever) {
     std::erase_if(candidates, [&](DaemonIndex candidate) {
-      return candidate == index || !is_witness(candidate) || suspect.reporters.contains(candidate);
+      // One that was flagged for the same cut may be the first to have found another monitor.
+      const bool has_returned = flagged_.contains(candidate) && daemons_[candidate].return_time != kNever;
+      return candidate == index || !(is_witness(candidate) || has_returned) ||
+             suspect.reporters.contains(candidate);
     });
     // Those that have been heard last probably still have a monitor.
-    std::ranges::stable_sort(candidates, std::greater(), [this](DaemonIndex candidate) {
-      return std::max(daemons_[candidate].status_time, daemons_[candidate].report.arrival_time);
-    });
-    const std::size_t max_count = probers.size() + kProbersPerGroup;
+    std::ranges::stable_sort(candidates, std::greater(), get_contact_time);
+    const std::size_t max_count = probers.size() + kMaxProbersPerDomain;
+    std::size_t heard_count = 0;
     for (const DaemonIndex candidate : std::exchange(candidates, {})) {
-      const auto is_on_same_host = [&](DaemonIndex prober) {
-        return daemons_[prober].host == daemons_[candidate].host;
+      if (heard_count == kProbersPerGroup || probers.size() == max_count) break;
+      const auto is_equivalent = [&](DaemonIndex prober) {
+        return prober == candidate || (daemons_[prober].host == daemons_[candidate].host &&
+                                       get_contact_time(prober) >= min_contact_time);
       };
-      if (probers.size() < max_count && std::ranges::none_of(probers, is_on_same_host))
-        probers.push_back(candidate);
+      if (std::ranges::any_of(probers, is_equivalent)) continue;
+      probers.push_back(candidate);
+      heard_count += get_contact_time(candidate) >= min_contact_time ? 1 : 0;
     }
   };
   for (const Domain* domain : {suspect.host, suspect.rack, suspect.zone}) {
@@ -66,7 +78,7 @@ void UnresponsiveDetector::request_indirect_probes(DaemonIndex index) {
       candidates.push_back(*member);
       if (++member == domain->daemons.end()) member = domain->daemons.begin();
     }
-    select_probers();
+    select_probers(domain == suspect.host ? kNever : inquiry.start_time);
   }
   if (suspect.status != nullptr) {
     visit_path_reports(*suspect.status, [&](std::uint64_t peer_key, PathFlags flags) {
@@ -82,6 +94,7 @@ void UnresponsiveDetector::request_indirect_probes(DaemonIndex index) {
         static_cast<DaemonIndex>((offset + step * daemons_.size() / count) % daemons_.size()));
   select_probers();
   for (const DaemonIndex prober : probers) queries_[prober].neighbors.push_back(index);
+  queries_.try_emplace(index);  // It may have found another monitor since its latest query.
 }
 
 void UnresponsiveDetector::record_indirect_answers(const proto::ProbeReport& message, DaemonIndex reporter) {

@@ -353,7 +353,7 @@ void UnresponsiveDetector::judge_daemon(DaemonIndex index, Inquiry& inquiry, Fin
   if (may_be_cut(daemon, inquiry)) {
     if (!inquiry.indirect_probe_time) {
       inquiry.indirect_probe_time = clock_;
-      request_indirect_probes(index);
+      request_indirect_probes(index, inquiry);
     }
     if (clock_ - *inquiry.indirect_probe_time <
         std::max({kMinIndirectProbeTimeout, median_timeout_ / 2,

@@ -167,7 +167,7 @@ class UnresponsiveDetector {
 
   // indirect_probes.cc
   [[nodiscard]] bool may_be_cut(const Daemon& daemon, const Inquiry& inquiry) const;
-  void request_indirect_probes(DaemonIndex index);
+  void request_indirect_probes(DaemonIndex index, const Inquiry& inquiry);
   void record_indirect_answers(const proto::ProbeReport& message, DaemonIndex reporter);
 
   const DaemonMap& map_;

@@ -366,17 +366,23 @@ TEST(ConstantCutKnownIssueTest, CutThroughAZoneWithFewSessionsFlagsNoOtherZone) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(413780), std::nullopt), "4 of 9 daemons are unavailable");
 }
 
-// See journal/bug-850-stall-ends-and-returns.md.
-TEST(ConstantCutKnownIssueTest, MarkDownsOfOtherDaemonsEndNoStall) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(807752, 24), std::nullopt), "daemon.7 became stalled again");
+// Each mark-down changes the vertex cover of the remaining bad paths.
+TEST(ConstantCutTest, MarkDownsOfOtherDaemonsEndNoStall) {
+  EXPECT_EQ(replay_seed(807752, 24), std::nullopt);
+  EXPECT_EQ(replay_seed(203842), std::nullopt);
 }
 
-// See journal/bug-820-cut-daemon-without-monitor-is-flagged.md.
-TEST(ConstantCutKnownIssueTest, DaemonThatFewOthersWithAMonitorReachIsNotFlagged) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(700724, 100, draw_cut_with_monitors), std::nullopt),
-                          "the flag of daemon.4 ended");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(1000528, 100, draw_cut_with_monitors), std::nullopt),
-                          "healthy daemon.1 is flagged");
+// Most daemons of its zone have lost the same monitor.
+TEST(ConstantCutTest, DaemonThatFewOthersWithAMonitorReachIsNotFlagged) {
+  EXPECT_EQ(replay_seed(700724, 100, draw_cut_with_monitors), std::nullopt);
+}
+
+TEST(ConstantCutTest, DaemonThatHasFoundAMonitorSinceItsLatestQueryIsNotFlagged) {
+  EXPECT_EQ(replay_seed(1000528, 100, draw_cut_with_monitors), std::nullopt);
+}
+
+TEST(ConstantCutTest, DaemonThatOnlyFlaggedOnesWithAMonitorReachIsNotFlagged) {
+  EXPECT_EQ(replay_seed(2006675, 24, draw_cut_with_monitors), std::nullopt);
 }
 
 // Each host has one daemon.
