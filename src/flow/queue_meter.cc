@@ -35,10 +35,12 @@ constexpr int kHeadWaitFactor = 4;
 constexpr Duration kOverloadTimeout = 2s;
 // A turn's message takes about this long to arrive, so the room is given away once in that time.
 constexpr Duration kTurnInterval = 20ms;
-// Turns for each release, whatever the queue. Peers of release 0.5.0 wait for no turn, and can keep it full.
+// Turns for each release, whatever the queue. Forwards wait for no turn, and can keep it full.
 constexpr double kMinTurnRatio = 1.0 / 8;
 // Without a release for this long, the application may need more messages.
 constexpr Duration kStallTimeout = 1s;
+// The queue may hold the messages of the peers that obey no limit, and as many of the others.
+constexpr std::uint64_t kUnlimitedFactor = 2;
 
 }  // namespace
 
@@ -129,10 +131,19 @@ bool QueueMeter::finish_interval(const Counts& counts, TimePoint now) {
       1, (kLimitedTargetCount * target_delay_ + service_time_) /
              std::max({Duration(1), get_wait(1),
                        std::min(round_time, kHeadWaitFactor * (head_wait - get_wait(1)))}));
+  // While the unlimited messages alone stay within the limited wait, the limit keeps everyone's wait short.
+  const double excess_count =
+      static_cast<double>(counts.unlimited_count) -
+      releases_per_second_ * Seconds(kLimitedTargetCount * target_delay_ + service_time_).count();
+  is_held_by_unlimited_ = excess_count > 0;
+  if (is_held_by_unlimited_) {
+    backlog_limit_ = std::max(backlog_limit_, kUnlimitedFactor * static_cast<std::uint64_t>(excess_count) /
+                                                  std::max<std::uint64_t>(1, counts.source_count));
+  }
   // A session learns the limit from its next message. At the start, those messages would delay the backlog
   // further.
   return round_wait > (was_overloaded ? kLimitedTargetCount : 1) * target_delay_ &&
-         counts.source_count >= kMinTurnSourceCount;
+         counts.source_count >= std::max(kMinTurnSourceCount, kUnlimitedFactor * counts.unlimited_count);
 }
 
 std::uint64_t QueueMeter::take_turn_count(const Counts& counts, std::uint64_t waiter_count, TimePoint now) {
@@ -143,7 +154,8 @@ std::uint64_t QueueMeter::take_turn_count(const Counts& counts, std::uint64_t wa
   // The backlog limit alone then suffices, and refuses no light session.
   if (get_wait(std::max(queued_count, waiter_count)) <= target_delay_ * 3 / 2 + service_time_)
     return waiter_count;
-  const double room = std::max(1.0, releases_per_second_ * Seconds(target_delay_ + service_time_).count()) -
+  const double room = std::max({1.0, releases_per_second_ * Seconds(target_delay_ + service_time_).count(),
+                                static_cast<double>(kUnlimitedFactor * counts.unlimited_count)}) -
                       static_cast<double>(queued_count);
   // Nothing but ticks follows while the queue is empty or has stopped, so each of them doubles the turns.
   if (now - released_at_ >= (queued_count == 0 ? kTurnInterval : kStallTimeout)) {

@@ -11,6 +11,9 @@
 // each wait is the lowest of several estimates, and a message that a later one has overtaken does not count.
 // The release rate is a capacity only while messages wait for each other, so no overload starts while some
 // take no longer than in an empty queue.
+//
+// Some peers obey no limit, such as those of release 0.5.0. They would refill whatever room a limit makes, so
+// the other sources may queue as much as they do.
 #pragma once
 
 #include <cstdint>
@@ -44,6 +47,7 @@ class QueueMeter {
     std::uint64_t backlog_count = 0;  // The messages that wait for their source's turn.
     std::uint64_t source_count = 0;  // The tenants, and the sessions without one, that have a queued message.
     TimePoint passed_arrived_at;     // When that sampled message arrived.
+    std::uint64_t unlimited_count = 0;  // See ReceiveQueues::update_unlimited.
   };
 
   explicit QueueMeter(Duration target_delay = {}) : target_delay_(target_delay) {}
@@ -68,6 +72,10 @@ class QueueMeter {
   // The messages that each source may have queued. It is at least 1, and empty without an overload.
   [[nodiscard]] std::optional<std::uint64_t> get_backlog_limit(TimePoint now) const {
     return now < overloaded_until_ ? std::optional(backlog_limit_) : std::nullopt;
+  }
+  // Whether the peers that obey no limit keep the wait long by themselves.
+  [[nodiscard]] bool is_held_by_unlimited(TimePoint now) const {
+    return now < overloaded_until_ && is_held_by_unlimited_;
   }
 
  private:
@@ -107,6 +115,7 @@ class QueueMeter {
   TimePoint overloaded_since_;
   TimePoint overloaded_until_;
   std::uint64_t backlog_limit_ = 0;
+  bool is_held_by_unlimited_ = false;
   TimePoint turns_taken_at_;
   double turn_credit_ = 0;
   std::uint64_t idle_turn_count_ = 0;  // Of the last tick that has followed no release.

@@ -34,7 +34,8 @@ QueueMeter::Counts ReceiveQueues::Counters::load_counts() const {
           .unpassed_count = subtract_saturating(arrived, passed) + backlog_count,
           .backlog_count = backlog_count,
           .source_count = source_count,
-          .passed_arrived_at = passed_arrived_at};
+          .passed_arrived_at = passed_arrived_at,
+          .unlimited_count = unlimited_count};
 }
 
 ReceiveQueues::TenantQueues& ReceiveQueues::add_tenant_session(const Tenant& tenant) {
@@ -163,6 +164,8 @@ void ReceiveQueues::serve_waiters(Channel channel, TimePoint now) {
   }
   counters_[channel].is_limiting.store(
       !queue.waiters.empty() || queue.meter.get_backlog_limit(now).has_value(), std::memory_order_relaxed);
+  counters_[channel].is_held_by_unlimited.store(queue.meter.is_held_by_unlimited(now),
+                                                std::memory_order_relaxed);
 }
 
 // The other half of the limit is for the turns that are given and not yet used.

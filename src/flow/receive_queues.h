@@ -25,7 +25,8 @@ namespace seqlink::flow {
 // One session's part of a channel's queue. Guarded like its Peer.
 struct QueueEntry {
   std::uint64_t count = 0;
-  std::uint64_t backlog_count = 0;  // See ReceiveQueues::update_backlog.
+  std::uint64_t backlog_count = 0;    // See ReceiveQueues::update_backlog.
+  std::uint32_t unlimited_count = 0;  // See ReceiveQueues::update_unlimited.
   // One message at a time is sampled: its arrival number or 0. Its release, or a later one's, ends that.
   std::uint64_t ticket = 0;
   SequenceNumber sampled_sequence;
@@ -56,6 +57,11 @@ class ReceiveQueues {
   void update_backlog(Channel channel, QueueEntry& entry, std::uint64_t count) {
     if (count != entry.backlog_count)
       counters_[channel].backlog_count += count - std::exchange(entry.backlog_count, count);
+  }
+  // The entry's peer obeys no limit, and `count` of its messages are ahead of another source's next one.
+  void update_unlimited(Channel channel, QueueEntry& entry, std::uint32_t count) {
+    if (count != entry.unlimited_count)
+      counters_[channel].unlimited_count += count - std::exchange(entry.unlimited_count, count);
   }
   // `get_time` returns the current time. Precondition: entry.count > 0.
   template <typename GetTime>
@@ -91,6 +97,10 @@ class ReceiveQueues {
   [[nodiscard]] bool is_limiting(Channel channel) const {
     return counters_[channel].is_limiting.load(std::memory_order_relaxed);
   }
+  // See QueueMeter::is_held_by_unlimited.
+  [[nodiscard]] bool is_held_by_unlimited(Channel channel) const {
+    return is_limiting(channel) && counters_[channel].is_held_by_unlimited.load(std::memory_order_relaxed);
+  }
 
   // A tenant's part of each queue. It is opaque to the caller.
   struct TenantQueues {
@@ -120,7 +130,9 @@ class ReceiveQueues {
     std::atomic<TimePoint> released_at{};
     std::atomic<TimePoint> started_at{};          // When the queue last stopped being empty.
     std::atomic<std::uint32_t> source_count = 0;  // Of those with a queued message.
+    std::atomic<std::uint32_t> unlimited_count = 0;
     std::atomic<bool> is_limiting = false;
+    std::atomic<bool> is_held_by_unlimited = false;
 
     [[nodiscard]] QueueMeter::Counts load_counts() const;
     // Workers that share a FIFO queue also reorder a few messages.

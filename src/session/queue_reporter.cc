@@ -38,7 +38,9 @@ void QueueReporter::end_session(SessionState& session) {
   end_connection();
   member_.reset();
   held_channels_ = 0;
+  if (queues_ == nullptr) return;
   for (ChannelState& channel : session.channels) {
+    queues_->update_unlimited(channel.index, channel.queue_entry, 0);
     if (channel.queue_entry.count > 0)
       queues_->update_entry(channel.index, channel.queue_entry, tenant_, 0, {}, {});
   }
@@ -67,10 +69,12 @@ QueueReporter::ChannelReport& QueueReporter::use_report(Channel channel) {
 
 // A release can also wait for the queues of forwards. In an overload each of them multiplies the backlog that
 // forms before the first report, so the dispatch counts wherever no worker's queue follows it.
+// The windows of release 0.5.0 see only the dispatch, and would take the part of any that sees more.
 SequenceNumber QueueReporter::get_position(Channel channel) const {
   const ChannelState* state = context_.session->channels.find_channel(channel);
   if (state == nullptr) return {};
-  const bool ends_at_release = member_ && (may_have_worker_queue(*state) || queues_->is_limiting(channel));
+  const bool ends_at_release = member_ && !queues_->is_held_by_unlimited(channel) &&
+                               (may_have_worker_queue(*state) || queues_->is_limiting(channel));
   return ends_at_release ? state->receiver.get_last_released() : state->receiver.get_dispatched();
 }
 

@@ -35,7 +35,7 @@ class QueueReporter {
   }
   void record_dispatch(Channel channel) {
     held_channels_ |= static_cast<std::uint8_t>(1U << channel);
-    if ((backlog_channels_ >> channel & 1U) != 0)
+    if ((backlog_channels_ >> channel & 1U) != 0 || (queues_ != nullptr && !member_))
       update_backlog(context_.use_channel(*context_.session, channel));
     if (owes_report_) update_flags(context_.host.get_time());
   }
@@ -101,6 +101,14 @@ class QueueReporter {
                             has_backlog ? channel.receiver.get_undispatched_count() : 0);
     backlog_channels_ = static_cast<std::uint8_t>((backlog_channels_ & ~(1U << channel.index)) |
                                                   unsigned{has_backlog} << channel.index);
+    queues_->update_unlimited(channel.index, channel.queue_entry,
+                              member_ ? 0 : count_leading_messages(channel));
+  }
+  // Those that another source's next message waits for. Sessions take turns at the dispatch, so only one of
+  // the undispatched messages counts. Clients take turns at the worker too.
+  [[nodiscard]] std::uint32_t count_leading_messages(const ChannelState& channel) const {
+    const std::size_t count = channel.receiver.get_held_count() + (channel.receiver.can_dispatch() ? 1 : 0);
+    return static_cast<std::uint32_t>(context_.is_peer_client ? std::min<std::size_t>(count, 1) : count);
   }
   [[nodiscard]] ChannelReport& use_report(Channel channel);
   // The last message that has left the queue.

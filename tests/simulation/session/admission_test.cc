@@ -797,25 +797,39 @@ TEST(AdmissionKnownIssueTest, OverloadByTenantsThatWaitForCreditKeepsWaitsShort)
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
 }
 
-// Bug 855. Half of the daemons obey no limit, as those of release 0.5.0, and all offer the same load.
-TEST(AdmissionKnownIssueTest, DaemonsKeepTheirShareBesideSendersThatObeyNoLimit) {
-  constexpr std::size_t kHalfCount = 20;
-  LoadOptions options = make_options(1 + 2 * kHalfCount);
+// All senders offer the same load, together twice the capacity. The last `unlimited_count` obey no limit, as
+// those of release 0.5.0. They have no window either. Returns the results of the others and of those.
+std::pair<LoadResults, LoadResults> overload_beside_unlimited_senders(LoadOptions options,
+                                                                      std::size_t unlimited_count) {
+  const std::size_t sender_count = options.daemon_count + options.client_names.size() - 1;
   options.worker_time = 5ms;
-  options.first_unlimited_index = 1 + kHalfCount;
+  options.first_unlimited_index = 1 + sender_count - unlimited_count;
   LoadCluster cluster(1, options);
-  for (std::size_t index = 1; index < options.daemon_count; ++index) {
+  for (std::size_t index = 1; index <= sender_count; ++index) {
     cluster.add_source({.process_index = index,
-                        .stream_index = index > kHalfCount ? 1U : 0U,
+                        .stream_index = index >= options.first_unlimited_index ? 1U : 0U,
                         .pattern = LoadPattern::worker_call,
-                        .operations_per_second = 10,
+                        .operations_per_second = 400 / static_cast<double>(sender_count),
                         .target_index = 0});
   }
   cluster.run_for(20s);
-  const std::size_t completed_count = cluster.take_results().waits.size();
-  const std::size_t other_count = cluster.take_results(1).waits.size();
-  fmt::print("{} completed, and {} of the others\n", completed_count, other_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(completed_count, other_count / 2), "completed_count");
+  return {cluster.take_results(), cluster.take_results(1)};
+}
+
+// Bug 855.
+TEST(AdmissionTest, DaemonsKeepTheirShareBesideSendersThatObeyNoLimit) {
+  const auto [limited, unlimited] = overload_beside_unlimited_senders(make_options(41), 20);
+  EXPECT_GE(limited.waits.size(), unlimited.waits.size() / 2);
+}
+
+TEST(AdmissionTest, TenantsKeepTheirShareBesideSendersThatTakeNoTurns) {
+  const auto [limited, unlimited] = overload_beside_unlimited_senders(make_tenant_options(300), 150);
+  EXPECT_GE(limited.waits.size(), unlimited.waits.size() / 2);
+}
+
+TEST(AdmissionTest, FewSendersThatObeyNoLimitLeaveWaitsShort) {
+  const LoadResults limited = overload_beside_unlimited_senders(make_options(41), 10).first;
+  EXPECT_LE(limited.get_wait_percentile(99) / 1ms, kMaxAdmittedP99Ms);
 }
 
 // Daemon 2 offers twice the capacity of daemon 0, through the handler of daemon 1.
