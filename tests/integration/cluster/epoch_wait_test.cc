@@ -1,5 +1,6 @@
 // Messages that wait for their min_map_epoch, against real monitors.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "integration/cluster/member_fixture.h"
 #include "seqlink/cluster_client.h"
@@ -63,6 +64,22 @@ TEST_F(EpochWaitTest, WaitForABlockedMapChangeHandlerDoesNotExpire) {
   EXPECT_EQ(observers[0]->message_count, 1);
   unblock_task.set_value();
   EXPECT_TRUE(session.flush(kTimeout));
+}
+
+using EpochWaitKnownIssueTest = EpochWaitTest;
+
+// To the receiver, paused monitors are the same as a cut from a quorum that has the epoch.
+TEST_F(EpochWaitKnownIssueTest, SessionOutlastsAWaitForAnEpochWithoutAMonitor) {
+  join_member(load_config(0));
+  ClusterMember& sender = join_member(load_config(1));
+  send_and_confirm(1, 0);
+  const std::array monitor_names{"monitor.0", "monitor.1", "monitor.2"};
+  for (const char* name : monitor_names) pause_process(name);
+  const Session session = unwrap_result(sender.get_messenger().open_session(make_name(0)));
+  ASSERT_TRUE(session.send({.min_map_epoch = {1'000'000}}));
+  EXPECT_FALSE(session.flush(kTimeout));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(session.is_reset()), "is_reset");
+  for (const char* name : monitor_names) resume_process(name);
 }
 
 }  // namespace

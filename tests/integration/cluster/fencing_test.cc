@@ -401,30 +401,35 @@ TEST_F(FencingTest, MessageThatAWorkerDropsAfterARevocationIsNeverConfirmed) {
   EXPECT_TRUE(request.is_fenced());
 }
 
+// On a saturated machine, the removal can take longer than the call waits for it. The test repeats such an
+// attempt.
 TEST_F(FencingTest, DaemonThatLacksTheRemovalOfAnEntryDoesNotFenceACallWithItsEpoch) {
   Daemon& daemon = start_daemon(0);
-  const auto client = start_client();
-  const MapEpoch epoch = unwrap_result(get_client().blocklist_client(client->get_client_id()));
-  unwrap_result(daemon.member->wait_for_map_epoch(epoch, kTimeout));
-  EXPECT_EQ(start_call(open_session(client->get_messenger()), "refused", epoch).get(), "fenced");
+  std::uint64_t client_index = 0;
+  wait_until("a timely removal", [&] {
+    const auto client = start_client(++client_index);
+    const MapEpoch epoch = unwrap_result(get_client().blocklist_client(client->get_client_id()));
+    unwrap_result(daemon.member->wait_for_map_epoch(epoch, kTimeout));
+    EXPECT_EQ(start_call(open_session(client->get_messenger()), "refused", epoch).get(), "fenced");
 
-  // No dial precedes the call, because the address comes later.
-  MessengerConfig config = load_client_config().messenger;
-  config.peer_addresses.clear();
-  const auto messenger = unwrap_result(Messenger::create(config, {}));
-  const Session session = open_session(*messenger);
-  const TimePoint start_time = Clock::now();
-  const MapEpoch awaited_epoch{epoch.value + 3};  // The daemon's boot creates one more epoch.
-  std::future<std::string> call = start_call(session, "write", awaited_epoch);
-  messenger->update_peer(make_name(0), {.address = daemon.member->get_messenger().get_listen_address()});
-  wait_until("a refusal", [&] { return session.get_status().last_connection_error_code.has_value(); });
-  unwrap_result(get_client().unblocklist_client(client->get_client_id()));
-  for (const char* value : {"1", "2"}) unwrap_result(get_client().set_map_value("placement", value));
-  // On a saturated machine, the removal can take longer than the call waits for it.
-  const std::string result = call.get();
-  if (Clock::now() - start_time < kMapEpochTimeout / 2) {
-    EXPECT_EQ(result, std::to_string(awaited_epoch.value));
-  }
+    // No dial precedes the call, because the address comes later.
+    MessengerConfig config = load_client_config(client_index).messenger;
+    config.peer_addresses.clear();
+    const auto messenger = unwrap_result(Messenger::create(config, {}));
+    const Session session = open_session(*messenger);
+    const TimePoint start_time = Clock::now();
+    const MapEpoch awaited_epoch{epoch.value + 3};  // The daemon's boot creates one more epoch.
+    std::future<std::string> call = start_call(session, "write", awaited_epoch);
+    messenger->update_peer(make_name(0), {.address = daemon.member->get_messenger().get_listen_address()});
+    wait_until("a refusal", [&] { return session.get_status().last_connection_error_code.has_value(); });
+    unwrap_result(get_client().unblocklist_client(client->get_client_id()));
+    for (const char* value : {"1", "2"}) unwrap_result(get_client().set_map_value("placement", value));
+    const std::string result = call.get();
+    const std::string expected_result = std::to_string(awaited_epoch.value);
+    if (result != expected_result && Clock::now() - start_time >= kMapEpochTimeout / 2) return false;
+    EXPECT_EQ(result, expected_result);
+    return true;
+  });
 }
 
 TEST_F(FencingTest, BlocklistedClientThatNamesAMissingEpochIsFencedAfterTheTimeout) {

@@ -105,20 +105,28 @@ TEST_F(IdentityTest, ChangesDuringAWriteShareTheNextWrite) {
                                    "seqlink-peer-incarnations 1\ndaemon.1 6\ndaemon.2 7\n"));
 }
 
+// A dispatch after kMaxDispatchDelay may precede the write, so the test repeats such an attempt.
 TEST_F(IdentityTest, PeersIncarnationIsStoredBeforeItsFirstDispatch) {
   const std::filesystem::path path = make_config(2).data_directory / "peer-incarnations";
-  TimePoint start_time;
-  const TestNode receiver(make_config(2), {.on_message = [&](Delivery& delivery) {
-                            const std::string contents = read_file(path).value_or("");
-                            if (Clock::now() - start_time >= detail::PeerIncarnationFile::kMaxDispatchDelay)
-                              return;
-                            EXPECT_THAT(contents,
-                                        testing::HasSubstr(std::to_string(delivery.peer_incarnation.value)));
-                          }});
+  std::atomic<TimePoint> start_time;
+  std::atomic<bool> is_checked = false;
+  const auto check_file = [&](Delivery& delivery) {
+    const std::string contents = read_file(path).value_or("");
+    const bool is_stored =
+        contents.find(std::to_string(delivery.peer_incarnation.value)) != std::string::npos;
+    if (!is_stored && Clock::now() - start_time.load() >= detail::PeerIncarnationFile::kMaxDispatchDelay)
+      return;
+    EXPECT_TRUE(is_stored) << "incarnation " << delivery.peer_incarnation.value << " is not in " << contents;
+    is_checked = true;
+  };
+  const TestNode receiver(make_config(2), {.on_message = check_file});
   for (const int index : {1, 3, 1, 3}) {
-    const TestNode sender(make_config(index));
-    start_time = Clock::now();
-    establish_session(sender, receiver);
+    ASSERT_TRUE(wait_until([&] {
+      const TestNode sender(make_config(index));
+      start_time = Clock::now();
+      establish_session(sender, receiver);
+      return is_checked.exchange(false);
+    }));
   }
 }
 

@@ -101,6 +101,24 @@ TEST_F(LargeValueKnownIssueTest, DistantFollowerIsAtMostASecondLateAfterALargeVa
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_key(ids[1], "small")), "has_key");
 }
 
+// Values of this size are not staged, so heartbeats wait behind them.
+TEST_F(LargeValueKnownIssueTest, SmallWritesThatFillASlowLinkCauseNoElection) {
+  start_cluster();
+  set_byte_time(kSlowByteTime);
+  const auto count_elections_after_writes = [this](int write_count) {
+    for (int count = 0; count < write_count; ++count) {
+      submit_value(fmt::format("small{}", count), 1 << 10);
+      cluster->scheduler.run_for(10ms);
+    }
+    cluster->scheduler.run_for(20s);
+    return cluster->checker.coverage.election_count;
+  };
+  ASSERT_EQ(count_elections_after_writes(10), 1);
+  const std::uint64_t election_count = count_elections_after_writes(100);
+  ASSERT_EQ(cluster->scheduler.get_violation(), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(election_count, 1), "election_count");
+}
+
 class BurstSizerTest : public testing::Test {
  protected:
   monitor::BurstSizer sizer;

@@ -85,9 +85,10 @@ TEST_F(KeepaliveTest, SessionWithAMessageEvery5SecondsNeedsOnlyTheAcks) {
 // The first daemon answers the second one's request, and is then owed a lazy ack.
 class LazyAckTest : public KeepaliveTest {
  protected:
-  void SetUp() override {
-    // A burst would otherwise be timed, and the report would carry its ack.
-    connect_daemons({.limit_bytes = MessengerConfig().inbox_limit_bytes, .target_queueing_delay = {}});
+  void SetUp() override { connect_requester(MessengerConfig().target_queueing_delay); }
+  void connect_requester(Duration target_queueing_delay) {
+    connect_daemons(
+        {.limit_bytes = MessengerConfig().inbox_limit_bytes, .target_queueing_delay = target_queueing_delay});
     requester = &simulation->get_process(1).get_link("daemon.0");
   }
   void exchange_messages(int reply_count = 1, std::size_t reply_bytes = 100) const {
@@ -142,6 +143,8 @@ TEST_F(LazyAckTest, ShortAckConfirmsNoMessageThatHasCrossedIt) {
 }
 
 TEST_F(LazyAckTest, ManyMessagesOrMuchCreditNeedAFullAck) {
+  // With admission, the burst would be timed, and the report would carry the ack of its first messages.
+  connect_requester(/*target_queueing_delay=*/{});
   for (const auto& [reply_count, reply_bytes] : {std::pair(17, 10), std::pair(1, 20'000)}) {
     const std::uint64_t credit_bytes = get_status().send_credit_bytes;
     exchange_messages(reply_count, reply_bytes);

@@ -348,8 +348,8 @@ TEST(ReplayProgressTest, PathThatBecomesLongerTwiceCarriesItsLoad) {
 }
 
 // Returns the deliveries from `start` to `end` after the round trip has risen by `delay`, as a fraction of
-// those before the rise. Each of two daemons sends about 300 kB/s.
-double measure_rate_after_added_delay(Duration delay, Duration start, Duration end) {
+// those before the rise. An `outage` precedes the rise. Each of two daemons sends about 300 kB/s.
+double measure_rate_after_added_delay(Duration delay, Duration start, Duration end, Duration outage = {}) {
   Options options = make_options(Direction::none);
   options.daemon_count = 2;
   options.payload_bytes /= 8;
@@ -362,6 +362,9 @@ double measure_rate_after_added_delay(Duration delay, Duration start, Duration e
            std::chrono::duration<double>(duration).count();
   };
   const double initial_rate = measure_rate(5s);
+  simulation.set_isolated(0, outage > 0s);
+  simulation.run_for(outage);
+  simulation.set_isolated(0, false);
   simulation.get_process(0).world.network.set_added_latency(delay / 2);
   simulation.run_for(start);
   const double rate = measure_rate(end - start);
@@ -373,6 +376,13 @@ double measure_rate_after_added_delay(Duration delay, Duration start, Duration e
 TEST(ReplayProgressTest, BusySessionKeepsItsRateWhenItsPathBecomesLonger) {
   EXPECT_GT(measure_rate_after_added_delay(600ms, 2s, 10s), 0.8);
   EXPECT_GT(measure_rate_after_added_delay(1s, 2s, 10s), 0.5);
+}
+
+// An outage starts the replay's limit, which takes the longer path for a queue.
+TEST(ReplayKnownIssueTest, BusySessionKeepsItsRateOnAPathThatHasBecomeLongerDuringAnOutage) {
+  ASSERT_GT(measure_rate_after_added_delay(300ms, 5s, 15s, /*outage=*/7s), 0.8);
+  const double rate_fraction = measure_rate_after_added_delay(1s, 5s, 15s, /*outage=*/7s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(rate_fraction, 0.5), "rate_fraction");
 }
 
 // Returns the time from the first to the last delivery of 8 MB, on an idle link that loses 2% of its records.
@@ -447,13 +457,23 @@ TEST(OverloadedLinkTest, AdmissionLetsSessionsReconnectWithin10Seconds) {
   EXPECT_LE(early_count, 4U);
 }
 
+// Of the first of 16 seeds that has any, on a link with a third of the capacity.
+std::size_t count_disconnects_before_cut(Duration target_queueing_delay) {
+  std::size_t count = 0;
+  for (std::uint64_t seed = 1; seed <= 16 && count == 0; ++seed)
+    count = cut_loaded_link(kLinkBytesPerSecond / 3, target_queueing_delay, seed).before_cut;
+  return count;
+}
+
 // A session has seconds of this link's time in flight before admission has enough messages for a sample.
 TEST(OverloadedLinkKnownIssueTest, AdmissionKeepsEverySessionConnected) {
-  std::size_t disconnected_count = 0;
-  for (std::uint64_t seed = 1; seed <= 16 && disconnected_count == 0; ++seed) {
-    disconnected_count =
-        cut_loaded_link(kLinkBytesPerSecond / 3, MessengerConfig().target_queueing_delay, seed).before_cut;
-  }
+  const std::size_t disconnected_count =
+      count_disconnects_before_cut(MessengerConfig().target_queueing_delay);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disconnected_count, 0U), "disconnected_count");
+}
+
+TEST(OverloadedLinkKnownIssueTest, EverySessionStaysConnectedWithoutAdmission) {
+  const std::size_t disconnected_count = count_disconnects_before_cut({});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disconnected_count, 0U), "disconnected_count");
 }
 

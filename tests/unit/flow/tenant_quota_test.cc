@@ -81,6 +81,7 @@ INSTANTIATE_TEST_SUITE_P(Limits, TenantQuotaTest,
 struct TurnCounts {
   int other_loop_count = 0;
   int running_count = 0;
+  Duration max_running_gap{};
 };
 
 TurnCounts count_single_request_turns(std::size_t other_session_count, Duration round_time,
@@ -96,10 +97,12 @@ TurnCounts count_single_request_turns(std::size_t other_session_count, Duration 
   for (FakeSession& session : other_sessions) EXPECT_FALSE(try_charge(session));
   quota.set_limits({.max_requests = 1});
   TurnCounts counts;
+  Duration running_time{};
   for (Duration time = 10ms; time <= duration; time += 10ms) {
     charge = {};
     if (time % 250ms == 0ms) quota.handle_tick(0, TimePoint(time));
-    while (try_charge(running_session)) ++counts.running_count;
+    counts.max_running_gap = std::max(counts.max_running_gap, time - running_time);
+    for (; try_charge(running_session); running_time = time) ++counts.running_count;
     if (time % round_time != 0ms) continue;
     for (FakeSession& session : other_sessions) {
       while (try_charge(session)) ++counts.other_loop_count;
@@ -110,8 +113,11 @@ TurnCounts count_single_request_turns(std::size_t other_session_count, Duration 
 
 // Bug 757.
 TEST(TenantQuotaReservationTest, BlockedWaitersLeaveASingleRequestToOthers) {
-  for (const std::size_t session_count : {1, 16})
-    EXPECT_GE(count_single_request_turns(session_count, 1h, 5s).running_count, 400) << session_count;
+  for (const std::size_t session_count : {1, 16}) {
+    const TurnCounts counts = count_single_request_turns(session_count, 1h, 5s);
+    EXPECT_GE(counts.running_count, 400) << session_count;
+    EXPECT_LE(counts.max_running_gap / 1ms, 1000) << session_count;
+  }
 }
 
 TEST(TenantQuotaReservationTest, WaiterOfASlowLoopGetsTurns) {

@@ -240,6 +240,23 @@ TEST_F(CheckpointTest, KnownIssueRecordIsRepairedWithoutSpaceForASecondCopy) {
                           "entries_size");
 }
 
+// A change of access has no trial, so its entry commits and cannot be applied.
+TEST_F(CheckpointTest, KnownIssueChangeThatMeetsDamageWithoutSpaceForARebuildLeavesTheKeysAvailable) {
+  write_past_retained_log();
+  cluster.get_disk(0).set_available_bytes(cluster.get_node(0).get_store_state().digest.byte_count);
+  cluster.run_for(1s);
+  ASSERT_EQ(count_databases(), 3);
+  const MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
+  const auto& records = image.databases.at(get_store_id()).records;
+  cluster.get_disk(0).damage_record(get_store_id(),
+                                    records.lower_bound(make_store_key(Family::access, ""))->first);
+  client::proto::Request revocation = make_write(1, "key", "value");
+  revocation.mutable_change_access()->mutable_revoke_certificate()->set_key_fingerprint(std::string(64, 'a'));
+  cluster.submit_request(0, revocation);
+  cluster.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status().wait_reason(), ""), "applies no entry");
+}
+
 class MemberCountCheckpointTest : public CheckpointTest {
  protected:
   MemberCountCheckpointTest() : CheckpointTest(2) {}

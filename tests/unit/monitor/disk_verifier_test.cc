@@ -658,5 +658,42 @@ TEST(DamagedLogTest, OnlyIntactStoreTakesItsMissingEntryFromAPeer) {
   EXPECT_EQ(cluster.execute_request(cluster.wait_for_leader(), make_get(1, "key302")).entries_size(), 1);
 }
 
+// One monitor is cut off while the others write, and both of their stores are then damaged. Only one of their
+// logs still has the entries that it has missed. Returns whether the other monitor's store gets repaired.
+bool is_repaired_from_lagging_store(bool does_leader_have_entries) {
+  NodeCluster cluster(3, verify_often);
+  write_past_retained_log(cluster);
+  const std::size_t first_leader = cluster.wait_for_leader();
+  const std::size_t intact_id = (first_leader + 1) % 3;
+  const std::size_t leader = (first_leader + 2) % 3;  // The first one resigns because of its damage.
+  const std::size_t long_log_id = does_leader_have_entries ? leader : first_leader;
+  const std::size_t short_log_id = does_leader_have_entries ? first_leader : leader;
+  cluster.filter_packet = [&](const NodeCluster::Packet& packet) {
+    return packet.sender != intact_id && packet.recipient != intact_id;
+  };
+  cluster.stalled_lanes = {{long_log_id, Lane::maintenance}};  // Without a flush, it trims nothing.
+  write_past_retained_log(cluster);
+  for (const std::size_t id : {first_leader, leader}) cluster.get_disk(id).set_latent_damage(kStoreId, true);
+  cluster.run_until([&] { return reports_damage(cluster, first_leader) && reports_damage(cluster, leader); });
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.wait_for_leader(), leader);
+  const std::uint64_t last_index = cluster.get_node(intact_id).get_replica().get_metadata().last_index.value;
+  EXPECT_LE(cluster.get_node(long_log_id).get_status().log_base_index(), last_index);
+  EXPECT_GT(cluster.get_node(short_log_id).get_status().log_base_index(), last_index);
+  cluster.filter_packet = nullptr;
+  cluster.run_for(60s);
+  return !reports_damage(cluster, short_log_id);
+}
+
+TEST(DamagedLogTest, OnlyIntactStoreCatchesUpFromTheLogOfADamagedLeader) {
+  EXPECT_TRUE(is_repaired_from_lagging_store(/*does_leader_have_entries=*/true));
+}
+
+// See journal/bug-838-only-intact-store-lacks-an-entry.md.
+TEST(DamagedLogKnownIssueTest, OnlyIntactStoreCatchesUpFromAThirdLog) {
+  const bool is_repaired = is_repaired_from_lagging_store(/*does_leader_have_entries=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired), "is_repaired");
+}
+
 }  // namespace
 }  // namespace seqlink::monitor

@@ -1,4 +1,6 @@
 // The limits of leases in the state machine, and the leader's timers. The simulator checks their semantics.
+#include <gtest/gtest-spi.h>
+
 #include "monitor/offline/backup.h"
 #include "unit/monitor/node_cluster.h"
 
@@ -171,6 +173,35 @@ TEST(LeaseTableTest, OnlyOverdueFirstRenewalsDelayAnExpiryAndOnlyForALimitedTime
   EXPECT_EQ(measure_expiry_delay(5, 100ms), 1s);
   EXPECT_EQ(measure_expiry_delay(20, 100ms), 3s);
   EXPECT_EQ(measure_expiry_delay(1000, 100ms), LeaseTable::kMaxReconnectTime + 1s);
+}
+
+// After a restart of all monitors, one holder reconnects in each 100 ms, and then keeps renewing. The last
+// one's TTL is 1 s. Returns the number of leases that expire.
+std::uint64_t count_expiries_during_reconnects(std::uint64_t holder_count, std::uint32_t other_ttl_ms) {
+  LeaseTable table;
+  TimePoint now{1h};
+  for (std::uint64_t id = 1; id <= holder_count; ++id)
+    table.apply_changes({{LeaseId{id}, LeaseRecord{"client.0", id < holder_count ? other_ttl_ms : 1000}}},
+                        now);
+  table.restart_timers(now);
+  for (std::uint64_t connected_count = 1; connected_count <= holder_count; ++connected_count) {
+    now += 100ms;
+    for (std::uint64_t id = 1; id <= connected_count; ++id) table.extend_lease({id}, "client.0", now);
+    std::ignore = table.take_expired_leases(now, SIZE_MAX);
+  }
+  return table.get_expiry_count();
+}
+
+TEST(LeaseTableKnownIssueTest, ShortLeaseOutlastsTheReconnectsOfHoldersOfLongOnes) {
+  ASSERT_EQ(count_expiries_during_reconnects(30, 1000), 0);
+  const std::uint64_t expiry_count = count_expiries_during_reconnects(30, 10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expiry_count, 0), "expiry_count");
+}
+
+TEST(LeaseTableKnownIssueTest, LeasesOutlastReconnectsOfOverAMinute) {
+  ASSERT_EQ(count_expiries_during_reconnects(600, 1000), 0);
+  const std::uint64_t expiry_count = count_expiries_during_reconnects(700, 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expiry_count, 0), "expiry_count");
 }
 
 TEST(LeaseTableTest, PagesListEachAccessibleLeaseOnce) {

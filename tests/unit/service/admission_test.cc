@@ -90,6 +90,30 @@ class AdmissionTest : public testing::Test {
     return call_leader(make_get(++request_count, key)).entries_size() > 0;
   }
 
+  // `client_name` submits `request` 1,000 times, and then another tenant submits `get_count` gets. Returns
+  // how many responses to `client_name` precede the last get's.
+  int count_responses_before_gets(const Request& request, int get_count,
+                                  const std::string& client_name = kTenant) {
+    constexpr int kRequestCount = 1000;
+    for (int count = 0; count < kRequestCount; ++count) cluster.submit_request(leader, request, client_name);
+    for (int count = 0; count < get_count; ++count)
+      cluster.submit_request(leader, make_get(++request_count, "client.b/key"), kOtherTenant);
+    int response_count = 0;
+    int earlier_count = 0;
+    std::set<std::string> error_messages;
+    for (int count = 0; count < kRequestCount + get_count; ++count) {
+      const Response response = cluster.wait_for_response();
+      error_messages.insert(response.error_message());
+      if (response.request_number() == request.request_number()) {
+        ++response_count;
+      } else {
+        earlier_count = response_count;
+      }
+    }
+    EXPECT_THAT(error_messages, testing::ElementsAre(""));
+    return earlier_count;
+  }
+
   std::uint64_t get_last_index() {
     return cluster.get_node(leader).get_replica().get_metadata().last_index.value;
   }
@@ -397,11 +421,23 @@ TEST_F(AdmissionTest, RenewalsThatReachAnIsolatedLeaderExpireNoOtherLease) {
 TEST_F(AdmissionTest, LeaseListsOfOneTenantDelayAnotherReadByFewOfThem) {
   Request list;
   list.mutable_list_leases();
-  for (int count = 0; count < 1000; ++count) cluster.submit_request(leader, list, kTenant);
-  cluster.submit_request(leader, make_get(++request_count, "client.b/key"), kOtherTenant);
-  int list_count = 0;
-  while (cluster.wait_for_response().request_number() != request_count) ++list_count;
-  EXPECT_LE(list_count, 16);
+  EXPECT_LE(count_responses_before_gets(list, 1), 16);
+}
+
+TEST_F(AdmissionTest, ReadsOfThePolicyOrTheMapDelayAnotherReadByFewOfThem) {
+  Request policy_read;
+  policy_read.mutable_get_access();
+  Request map_read;
+  map_read.mutable_admin()->set_operation(map::proto::AdminRequest::LIST);
+  EXPECT_LE(count_responses_before_gets(policy_read, 1, "admin.0#1"), 16);
+  EXPECT_LE(count_responses_before_gets(map_read, 1), 16);
+}
+
+// A list costs its tenant as much as 8 gets.
+TEST_F(AdmissionTest, LeaseListsGetFewerTurnsThanTheGetsOfAnotherTenant) {
+  Request list;
+  list.mutable_list_leases();
+  EXPECT_LE(count_responses_before_gets(list, 400), 16 + 400 / 8);
 }
 
 TEST_F(AdmissionTest, ListsOfOneTenantDelayNoRenewalAndAnotherReadByOneBatch) {
