@@ -7,4 +7,5 @@ the next write. A watch from version 204 in between found everything through 262
 
 **Fix.** A follower cancels a watch that starts at or below the base of its log in memory. One write later, the base on disk would have cancelled it too.
 
-**Test.** `MonitorWatchTest.FollowerReturnsNoChangeOfTheLogThatASyncHasReplaced` runs that seed. It is not scripted, so a change of the simulator's schedule can make it pass without the fix.
+**Test.** `FollowerWatchTest.ReturnsNoChangeOfTheLogThatASyncHasReplaced`, which returns the uncommitted change without the fix. The first test ran that seed.
+Later changes of the simulator's schedule made it pass without the fix, so this scripted one has replaced it.

@@ -28,7 +28,7 @@ One difference is intended, and no seed shows it: a deferred handshake frame on 
 | --- | --- |
 | `client_session_idles`, `observation_is_ignored` | A scripted test detects each, and the mutation now names it |
 | `restart_records_uncommitted_incarnation` | Removed. Only a peer of 0.2.0 named an uncommitted incarnation |
-| `message_does_not_start_the_wait`, `each_stuck_client_has_its_own_timeout` | Open: they survive 40,000 seeds. In 0.4.0 they survive 6,000 too, and more were not run |
+| `message_does_not_start_the_wait`, `each_stuck_client_has_its_own_timeout` | They survive 40,000 seeds, and 6,000 in 0.4.0. A scripted test now detects each, and the mutation names it |
 
 **Instructions** for each empty message between two `Peer`s in one thread, by callgrind over 100,000 messages:
 

@@ -118,11 +118,6 @@ TEST(MonitorFenceTest, NoWriteFollowsTheFenceOfItsClient) {
   EXPECT_GT(total.blocklisted_write_count, kSeedCount);
 }
 
-// Bug 567. A watch reaches a deposed leader between the end of its sync and its next log write.
-TEST(MonitorWatchTest, FollowerReturnsNoChangeOfTheLogThatASyncHasReplaced) {
-  EXPECT_EQ(run_seed("node", 8002553).violation, "");
-}
-
 TEST(MonitorReplayTest, OneSeedReproducesEveryPacket) {
   for (const std::string subject : {"core", "node"}) {
     for (std::uint64_t seed = 1; seed <= 20; ++seed) {

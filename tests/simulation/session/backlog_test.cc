@@ -265,6 +265,24 @@ TEST_F(BacklogTest, SlowReadersThatStartInTurnStopNoWrite) {
   simulation_->finish_run();
 }
 
+// The clients answer probes and read nothing. The replies for a few of them fill the send limit, and those
+// for the next few fill it again after each eviction.
+TEST_F(BacklogTest, ClientsThatDoNotReadShareOneTimeout) {
+  options_.client_count = 160;
+  start_cluster();
+  const std::size_t process_count = options_.daemon_count + options_.client_count;
+  for (std::size_t index = options_.daemon_count; index < process_count; ++index) send_request(index, 1, 0);
+  simulation_->run_for(3s);
+  get_calls(kPrimaryIndex).worker_time = 10us;
+  for (std::size_t index = options_.daemon_count; index < process_count; ++index) {
+    get_process(index).application.pause_all_deliveries();
+    send_reads(index, 0);
+  }
+  EXPECT_LE(measure_writes(3s, /*payload_bytes=*/0, 0) / 1ms, kMaxWait / 1ms);
+  EXPECT_GT(simulation_->get_statistics().notices.count(ResetReason::evicted), 0U);
+  simulation_->finish_run();
+}
+
 using BacklogKnownIssueTest = BacklogTest;
 
 // Each backlog drains in 3 s, so none is slow, and no reply is refused.

@@ -144,5 +144,33 @@ TEST_F(FollowerServiceTest, ReadOfASnapshotThatIsAheadOfTheKnownPolicyObeysTheLa
   EXPECT_EQ(cluster.wait_for_response().code(), client::proto::PERMISSION_DENIED);
 }
 
+// Bug 567. The watch reaches a deposed leader between the end of its sync and its next log write.
+TEST(FollowerWatchTest, ReturnsNoChangeOfTheLogThatASyncHasReplaced) {
+  NodeCluster cluster;
+  const std::size_t deposed_id = cluster.wait_for_leader();
+  const std::uint64_t version = cluster.execute_request(deposed_id, make_write(1, "first", "")).index();
+  cluster.filter_packet = [&](const NodeCluster::Packet& packet) {
+    return packet.sender != deposed_id && packet.recipient != deposed_id;
+  };
+  cluster.submit_request(deposed_id, make_write(2, "uncommitted", ""));
+  cluster.run_for(10s);
+  ASSERT_NE(cluster.wait_for_response().code(), client::proto::OK);
+  cluster.write_keys(300);
+  cluster.run_for(6s);
+  cluster.filter_packet = nullptr;
+  Node& node = cluster.get_node(deposed_id);
+  cluster.run_until([&] { return node.get_replica().get_status().base.index.value > version; });
+  cluster.stalled_lanes = {{deposed_id, Lane::log}};
+  cluster.run_for(1s);
+  ASSERT_EQ(node.get_counters().sync_count, 1);
+
+  Request watch;
+  watch.mutable_watch()->set_after_version(version);
+  watch.mutable_local_read();
+  const client::proto::Response response = cluster.execute_request(deposed_id, watch);
+  EXPECT_EQ(response.entries_size(), 0);
+  EXPECT_THAT(response.error_message(), HasSubstr("the watch is cancelled"));
+}
+
 }  // namespace
 }  // namespace seqlink::monitor
