@@ -117,5 +117,24 @@ TEST_F(MonitorDiskTest, FlippedBitInStoreIsNeverServed) {
   EXPECT_TRUE(get_process("monitor.0").is_running());
 }
 
+TEST_F(MonitorDiskTest, FlippedBitInStoreIsRepairedFromTheCheckpointAndTheArchiveIsDeleted) {
+  start_monitors(1);
+  write_keys(64);
+  wait_for_log("monitor.0", "trimmed the log");
+  stop_process("monitor.0");
+  corrupt_file("monitor.0", "db-2", ".blob");
+  start_process("monitor.0");
+  wait_for_log("monitor.0", "the disk is damaged");
+  const auto client = create_client("admin.0");
+  for (const auto& [key, value] : confirmed_values) {
+    Result<GetResult> result;
+    wait_until("the value of " + key, [&] { return (result = client->get_value(key)).has_value(); });
+    EXPECT_TRUE(unwrap_result(result).entry.value().value == value) << key;
+  }
+  wait_for_log("monitor.0", "deleted archive 2");
+  EXPECT_FALSE(fs::exists(monitor::find_volume(get_layout().get_data_directory("monitor.0")) / "db-2"));
+  verify_cluster();
+}
+
 }  // namespace
 }  // namespace seqlink::test
