@@ -69,3 +69,15 @@ def test_history_of_the_previous_release_upgrades_and_takes_back_its_missing_mon
         cluster.start_monitor(index, BINARY_DIRECTORY)
         cluster.increment_counter()
         cluster.wait_for_health()
+
+
+def test_minority_returns_to_the_previous_release_with_an_empty_disk(process_group, tmp_path):
+    cluster = Cluster(process_group, tmp_path / "cluster", 3)
+    cluster.start_monitor(0, BINARY_DIRECTORY)
+    cluster.wait_for_health()
+    cluster.increment_counter()
+    cluster.wipe_disk(0)
+    cluster.start_monitor(0, PREVIOUS_DIRECTORY)
+    cluster.wait_for_health(PREVIOUS_DIRECTORY)
+    cluster.stop_monitor(1)
+    cluster.increment_counter()
