@@ -8,6 +8,6 @@
 
 **Fix.** Such a request ends the pass, and costs its tenant as much as a list of keys. So do the other reads that memory answers with thousands of items: the access policy and the map's queries.
 
-**Test.** `AdmissionTest.LeaseListsOfOneTenantDelayAnotherReadByFewOfThem`.
+**Tests.** In `AdmissionTest`: `LeaseListsOfOneTenantDelayAnotherReadByFewOfThem`, `LeaseListsGetFewerTurnsThanTheGetsOfAnotherTenant` and `ReadsOfThePolicyOrTheMapDelayAnotherReadByFewOfThem`.
 
 With the fix, three runs of the tester's script had no election. Their slowest requests took 0.15, 0.63 and 1.39 s on a machine with a load average of 60 to 100, so one missed the script's 1 s.

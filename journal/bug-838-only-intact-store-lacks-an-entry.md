@@ -10,7 +10,7 @@ A known issue of release 0.5.0, which the simulator had found ([disk repair](dis
 The last entry must have the position of its own log's base, so no provider's commit index matters. Abstaining, as `reinstate` does, was rejected on paper: it gives up a vote that the quorum may need.
 
 **What remains.** An intact store that is not behind its own log takes entries only from the leader. If that log starts too late and the leader's store is damaged, it waits although a third log has them.
-Seed 9204681 of the subject `damage` showed that, before this round's changes too, and later commits changed its schedule. It has no test.
+Seed 9204681 of the subject `damage` showed that, before this round's changes too, and later commits changed its schedule. `DamagedLogKnownIssueTest.OnlyIntactStoreCatchesUpFromAThirdLog` is its expected failure.
 
 **Tests.** `DamagedLogTest.OnlyIntactStoreTakesItsMissingEntryFromAPeer` was the expected failure. The subject `damage` no longer exempts the case.
 

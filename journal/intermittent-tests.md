@@ -29,7 +29,7 @@ So the real-process tests ran repeatedly, in random order, with three to six tes
 
 It failed once under AddressSanitizer, and then in 5 of 2,400 runs under load, against none of 1,200 on 0.5.0. `strace` showed the extra write on `seqlink-peers`.
 That thread stores a new peer's incarnation and then updates the link, which also writes the sends that another shard has queued. That is harmless, but the test counts writes.
-It now waits until that thread has ended, and its assertions are the same. It then passed 1,791 of 1,791 runs under load. Nobody else has reviewed that change.
+It now waits until that thread has ended, and its assertions are the same. It then passed 1,791 of 1,791 runs under load. [A review](changed-checks-0.5.1.md) found it as strict.
 
 ## `MultiHostTest.HostsDeriveTheSameFaultsAndTheirHistoriesMerge` (not confirmed)
 
@@ -54,11 +54,18 @@ from their log of 1 MiB. The log now has 8 MiB, and the assertions are the same.
 ## `MonitorServiceTest.ReadsStatusesOfADaemonThatReadsNothing`
 
 It failed in a full run, and in 1 of 64 repeats. It sent its boot request once, and a new leader ignores statuses until it serves the map. It now waits for that, and repeats the request as a daemon does.
-Each request still follows all the other statuses. 320 of 320 repeats under load passed. The cause comes from reading, and nobody else has reviewed the change.
+Each request still follows all the other statuses. 320 of 320 repeats under load passed. The cause comes from reading. [A review](changed-checks-0.5.1.md) found it as strict.
 
-## `BenchTest.ClientWriteFailsOverFromAPausedReplicaAndIsUnhealthyWhileItWaits` (open)
+## `BenchTest.ClientWriteFailsOverFromAPausedReplicaAndIsUnhealthyWhileItWaits` (needs CPU time)
 
-It had a refused write once, under `tsan` on a machine with a load average of over 100. 24 repeats under load passed. The cause is unknown, and the test is unchanged.
+It had a refused write once, under `tsan` on a machine with a load average of over 100. 24 repeats under load passed.
+
+Its workload shows the same symptom when the daemons, which run at nice 15, get too little CPU time. With four to six copies and six to eight busy loops on two cores, 18 of 19 runs refused writes of the
+failover stream. So did 8 of 8 runs of release 0.5.0. With three copies and four loops, none of 3 did. A build that logged each refusal's cause gave one cause for all 1,219:
+`send` refused the write, mostly for a healthy peer, and the load generator refuses a `client_write` that has waited for 0.5 s. None was a failed failover, an exhausted retry budget or a full queue.
+
+Both rules are documented, and those daemons were overloaded: their verdicts took 1.3 to 5.5 s. The test bounds a latency, so it needs CPU time, and is unchanged.
+The log of the original failure is gone, so that it had this cause is an inference.
 
 ## `ClusterMemberTest.ClosedMonitorConnectionCausesAnUrgentStatus`
 

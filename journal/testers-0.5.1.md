@@ -27,7 +27,7 @@ For 756, 757, 759 to 762 and 766 it only ran the existing scripts. The fixes of 
 
 ## Their review of changed tests
 
-The other changed tests are as strict as before, or stricter.
+[A later review](changed-checks-0.5.1.md) read all changed checks in one pass, and found one more that was weaker.
 
 | Test | Finding | State |
 | --- | --- | --- |
@@ -35,11 +35,11 @@ The other changed tests are as strict as before, or stricter.
 | `RevocationStopsQueuedMessagesUntilThePeerHasANewKey` | Lost its check of `Session::is_fenced` | `SessionIsFencedAndHasNoQueuedMessageAfterARevocation` has it |
 | The cluster simulator | `has_monitor_contact` ignores one-way contact, which alone makes seed 8007542 pass (bug 724). A pending probe that will fail counts as evidence | Only a probe that has failed counts. The checker now asks whether the monitors hear the daemon, so a one-way path toward them no longer excuses a mark-down. A one-way path from them still does, because the leader gets nothing over it |
 | `check_link_that_carries_part_of_its_load` | Runs with admission again, but without its bound of 25 s | `HostWithASlowLinkIsStalledInTimeAlthoughAdmissionKeepsItsQueuesShort` requires 15 s in simulated time. It models the session's refusals, so only the unbounded test covers those |
-| Three failover tests of `seqlink bench` | Stricter than in 0.5.0, but after 5 retries any number of refusals passes | Open |
-| `ForkTest.ChildHoldsNoDescriptorAndCannotAffectTheParent` | Waits for the write of the peers' incarnations, whose descriptors a child can inherit | Open |
-| `ChildHandlerFollowsOneThatWasRegisteredAfterALogCall` | Has another trigger | Open |
-| `DaemonThatLacksTheRemoval...`, `PeersIncarnationIsStoredBefore...` | Omit their main assertion on a slow machine | Open |
-| `test_last_copies.py` | No longer covers the deletion of an archived store, or the advice after an accepted recovery that cannot end | Open |
+| Three failover tests of `seqlink bench` | Stricter than in 0.5.0, but after 5 retries any number of refusals passes | [Reviewed](changed-checks-0.5.1.md): it stays |
+| `ForkTest.ChildHoldsNoDescriptorAndCannotAffectTheParent` | Waits for the write of the peers' incarnations, whose descriptors a child can inherit | [Reviewed](changed-checks-0.5.1.md): as strict as the promise |
+| `ChildHandlerFollowsOneThatWasRegisteredAfterALogCall` | Has another trigger | [Reviewed](changed-checks-0.5.1.md): as strict |
+| `DaemonThatLacksTheRemoval...`, `PeersIncarnationIsStoredBefore...` | Omit their main assertion on a slow machine | [Restored](changed-checks-0.5.1.md) |
+| `test_last_copies.py` | No longer covers the deletion of an archived store, or the advice after an accepted recovery that cannot end | Other tests [cover both](changed-checks-0.5.1.md) |
 | The monitor simulator | An unused disk of a replaced machine may abstain (bug 763). After a recovery that loses writes, a monitor that is added again never gets its former log (bug 764) | Accepted |
 
 Three outside scripts of offline exports (006 to 008) now need `--uncommitted include`. The outside history check must allow a gap in the event numbers at a recovery or a restore, and should then also require each event of an earlier list.
@@ -86,11 +86,11 @@ On fd60d5fb, 138 of 141 earlier scripts passed. 657 and the second script of 718
 
 | Check | Change | Review |
 | --- | --- | --- |
-| The session simulator's guaranteed share | It excuses a refusal while the product reports the receiver's limit | **Weaker, and still so.** It cannot see a stale or unfair limit, such as 790, 793 and 796, which have scripted tests |
+| The session simulator's guaranteed share | It excuses a refusal while the product reports the receiver's limit | Weaker. It could not see a stale or unfair limit, such as 790, 793 and 796, which have scripted tests. It has changed again, below |
 | The tests of 693 and 694 | Their sources wait as `send_wait` does | Easier. The old load of 693 is an expected failure, and that of 694 is gone |
 | `WaitingSenderFillsALongPathAndParallelWorkers` | A tenth of the rate, in more cases | The old case is restored beside it |
 | Two tests of `SendCoalescer` | Holds may end after 150 ms, and the sleeping loop is less often runnable | They follow the design |
-| `LazyAckTest` | Admission is off, because a report carried the ack | Not reviewed |
+| `LazyAckTest` | Admission is off, because a report carried the ack | [Restored](changed-checks-0.5.1.md) for four of its five tests |
 | The eviction check | It also samples its condition at the eviction (seed 7939) | The condition is the same |
 | `test_known_issue_cpu_shortage.py` | Twice the busy loops, because the handshake is cheaper | The assertion is the same |
 
@@ -133,14 +133,14 @@ Five more had 15 to 35 minutes each.
 
 | Check | Change | Review |
 | --- | --- | --- |
-| The session simulator's cause of `outcome_unknown` | A running replica's stall of 1.25 s suffices, not 9 s. It now also checks the call's age | Weaker, and follows the product |
-| `BlockedWaiterLeavesASingleRequestToOthers` | A share of the throughput replaces it, with a test on two real loops | Weaker |
+| The session simulator's cause of `outcome_unknown` | A running replica's stall of 1.25 s suffices, not 9 s. It now also checks the call's age | Weaker, and follows the product. [It stays](changed-checks-0.5.1.md) |
+| `BlockedWaiterLeavesASingleRequestToOthers` | A share of the throughput replaces it, with a test on two real loops | [Restored](changed-checks-0.5.1.md): a gap may have at most 1 s |
 | The tests of a handler's shares | The simulated loop uses the product's queue | The same bounds |
-| Three tests of the only monitor's damage | They run without space for a checkpoint | Narrower: they missed 841 |
+| Three tests of the only monitor's damage | They run without space for a checkpoint | Narrower: they missed 841. `CheckpointTest` now has those cases |
 | The test of 838 | It lost its half with `reinstate` | Stricter on the new behavior |
 | The sweep of zone cuts with monitors (new) | It excuses the flag of a daemon that no host with a monitor reaches | That flag can last for nearly the whole cut |
-| The session simulator's guaranteed share | It no longer asks the product for its limit | Not reviewed |
-| `FlippedBitInStoreIsNeverServed` | It also damages the checkpoint, which would repair the store | Not reviewed |
+| The session simulator's guaranteed share | It no longer asks the product for its limit | Stricter than before, and [still weaker](changed-checks-0.5.1.md) than in 0.5.0 |
+| `FlippedBitInStoreIsNeverServed` | It also damages the checkpoint, which would repair the store | As strict. [A second test](changed-checks-0.5.1.md) keeps the checkpoint |
 | The tests of withdrawals and of a follower's watch | [Their setup](intermittent-tests.md) | As strict |
 
 **Untried leads:**

@@ -18,3 +18,16 @@ These tests were first committed without a run in which they failed. Another fix
 | 102 | The extension for forwarded reads | `ForwardedReadsStayPendingDuringATransferUntilTheSessionIsReset` |
 | 102 | The leader's check of the timeout | `ReadThatHasWaitedPastItsTimeoutGetsNoValue` |
 | 102 | `handle_leader_reset` | None. By reading, the disconnect that follows it changes the follower's role, which expires the same requests |
+
+## Bugs 807, 808, 817 and 856
+
+These tests were first committed without such a run too. A reviewer, a model, disabled each part.
+
+| Bug | Disabled part | Test that fails |
+| --- | --- | --- |
+| 807 | The limit on the keys of expiring leases, the exemption of small leases, or the record of the revocations in progress | `LargeLeasesExpireInGroupsAndDelayNoSmallOne`, for each |
+| 808 | The record of the scanned prefixes | `PrefixDeletesScanEachRangeOnce` |
+| 817 | The end of the pass | `LeaseListsOfOneTenantDelayAnotherReadByFewOfThem` |
+| 817 | The cost of a list | None did. New: `LeaseListsGetFewerTurnsThanTheGetsOfAnotherTenant` |
+| 817 | The same rules for reads of the policy, or of the map | None did. New: `ReadsOfThePolicyOrTheMapDelayAnotherReadByFewOfThem`, for each |
+| 856 | The check of the signature scheme, or of the chain's size | `CredentialsThatWouldFailEveryHandshakeAreRefused`, for each |
