@@ -3,7 +3,7 @@
 //
 // Every function is safe from any thread. Handlers run on dispatch threads with no library lock held, and
 // handlers for one peer never overlap. Connections, acks and other threads' sends continue while a handler
-// blocks. A handler must not throw.
+// blocks, unless it runs in an ApplicationLoop. A handler must not throw.
 //
 // The channel rule: work for a message on channel c may wait only for channels above c. A program that
 // follows it cannot deadlock. send_or_defer, call and reply do the waiting.
