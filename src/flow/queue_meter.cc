@@ -25,6 +25,8 @@ constexpr double kMinDrainRatio = 1.0 / 16;
 // before.
 constexpr int kStallGapFactor = 4;
 constexpr Duration kStallLifetime = 4s;
+// At 0.8 times the capacity, the backlog of a stall drains in four times its duration.
+constexpr int kDrainTimePerStall = 5;
 // These two are in target delays.
 constexpr int kMinStallTargetCount = 3;
 constexpr int kLimitedTargetCount = 3;  // The wait of a session that uses its whole backlog limit.
@@ -48,8 +50,11 @@ bool QueueMeter::record_release(const Counts& counts, TimePoint started_at, Time
                                 TimePoint now) {
   now = std::max(now, released_at_);  // Threads read the clock before they take the owner's lock.
   const Duration gap = now - std::exchange(released_at_, now);
-  update_drain(counts, gap, now);
   const Duration busy_gap = std::clamp(now - started_at, Duration::zero(), gap);
+  if (busy_gap >= kMinStallTargetCount * target_delay_ && now - gap >= overloaded_until_)
+    stall_drained_at_ =
+        std::max(stall_drained_at_, now + kDrainTimePerStall * std::min(busy_gap, kStallLifetime));
+  update_drain(counts, gap, now);
   if (busy_gap < gap) record_service_time(busy_gap);
   interval_.idle_time += gap - busy_gap;
   interval_.max_gap = std::max(interval_.max_gap, busy_gap);
@@ -65,6 +70,14 @@ bool QueueMeter::record_release(const Counts& counts, TimePoint started_at, Time
           ? duration >= target_delay_ / 2
           : release_count >= kMinReleaseCount && duration - interval_.max_gap >= kLongInterval;
   return is_complete && finish_interval(counts, now);
+}
+
+QueueMeter::Counts QueueMeter::add_announced(Counts counts) const {
+  if (!counts_announced_) return counts;
+  counts.queued_count += counts.announced_count;
+  counts.unpassed_count += counts.announced_count;
+  counts.source_count += counts.announcing_source_count;
+  return counts;
 }
 
 void QueueMeter::record_service_time(Duration time) {
@@ -88,29 +101,37 @@ void QueueMeter::update_drain(const Counts& counts, Duration gap, TimePoint now)
   // A burst takes a while to arrive, and so does the backlog of a process that has been paused.
   if (is_stall || (get_wait(counts.queued_count) <= target_delay_ && now >= overloaded_until_))
     backlog_started_at_ = now;
-  const double threshold = kGrowthFactor * static_cast<double>(counts.queued_count) + 2 * kCountMargin;
+  const auto total_count =
+      static_cast<double>(counts.queued_count + (now >= stall_drained_at_ ? counts.announced_count : 0));
+  const double threshold = kGrowthFactor * total_count + 2 * kCountMargin;
   drain_ceiling_ = now - backlog_started_at_ < target_delay_
                        ? threshold
                        : std::min(drain_ceiling_ - kMinDrainRatio * release_count, threshold);
-  if (static_cast<double>(counts.queued_count) > drain_ceiling_) drain_ceiling_ = 0;
+  if (total_count > drain_ceiling_) drain_ceiling_ = 0;
 }
 
-bool QueueMeter::finish_interval(const Counts& counts, TimePoint now) {
+bool QueueMeter::finish_interval(const Counts& arrived_counts, TimePoint now) {
   queue_wait_ = get_state(now).queue_wait;
-  const Interval interval = std::exchange(interval_, {now, counts.released_count});
-  const auto release_count = static_cast<double>(counts.released_count - interval.initial_released_count);
+  const Interval interval =
+      std::exchange(interval_, {now, arrived_counts.released_count, arrived_counts.announced_arrived_count});
+  const auto release_count =
+      static_cast<double>(arrived_counts.released_count - interval.initial_released_count);
   const Duration busy_time =
       std::max<Duration>(now - interval.started_at - interval.idle_time - interval.max_gap, 1us);
   const bool was_overloaded = now < overloaded_until_;
-  const Duration previous_wait = get_wait(counts.queued_count);
+  const Duration previous_wait = get_wait(add_announced(arrived_counts).queued_count);
   // A limit can leave the application idle, which says nothing about its capacity.
   releases_per_second_ = std::max((release_count - 1) / Seconds(busy_time).count(),
                                   was_overloaded ? releases_per_second_ * 0.9 : 0);
   queue_wait_ = std::max(queue_wait_, get_wait(interval.max_unpassed_count));
-  const Duration wait = std::min(previous_wait, get_wait(counts.queued_count));  // One rate is noisy.
   const Duration max_service_time = kServiceTimeFactor * service_time_;
   const bool has_waited = interval.min_passed_age - max_service_time >= target_delay_ / 2 ||
-                          get_wait(counts.backlog_count) >= target_delay_;
+                          get_wait(arrived_counts.backlog_count) >= target_delay_;
+  const auto announced_arrived_count =
+      static_cast<double>(arrived_counts.announced_arrived_count - interval.initial_announced_arrived_count);
+  counts_announced_ = has_waited && now >= stall_drained_at_ && 2 * announced_arrived_count >= release_count;
+  const Counts counts = add_announced(arrived_counts);
+  const Duration wait = std::min(previous_wait, get_wait(counts.queued_count));  // One rate is noisy.
   if (!was_overloaded &&
       (drain_ceiling_ > 0 || !has_waited || wait - max_service_time <= kToleratedTargetCount * target_delay_))
     return false;
@@ -146,7 +167,9 @@ bool QueueMeter::finish_interval(const Counts& counts, TimePoint now) {
          counts.source_count >= std::max(kMinTurnSourceCount, kUnlimitedFactor * counts.unlimited_count);
 }
 
-std::uint64_t QueueMeter::take_turn_count(const Counts& counts, std::uint64_t waiter_count, TimePoint now) {
+std::uint64_t QueueMeter::take_turn_count(const Counts& arrived_counts, std::uint64_t waiter_count,
+                                          TimePoint now) {
+  const Counts counts = add_announced(arrived_counts);
   // New sessions would overtake the backlog with which the overload has started, and keep it from draining.
   const std::uint64_t queued_count = now - overloaded_since_ < kToleratedTargetCount * target_delay_
                                          ? counts.source_count

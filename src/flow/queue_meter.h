@@ -12,6 +12,10 @@
 // The release rate is a capacity only while messages wait for each other, so no overload starts while some
 // take no longer than in an empty queue.
 //
+// A full inbox moves the rest of the queue to the senders, who announce it with their requests for credit.
+// Those messages count only while they feed a queue of arrived ones. Otherwise they wait for memory that
+// something else holds.
+//
 // Some peers obey no limit, such as those of release 0.5.0. They would refill whatever room a limit makes, so
 // the other sources may queue as much as they do.
 #pragma once
@@ -48,6 +52,10 @@ class QueueMeter {
     std::uint64_t source_count = 0;  // The tenants, and the sessions without one, that have a queued message.
     TimePoint passed_arrived_at;     // When that sampled message arrived.
     std::uint64_t unlimited_count = 0;  // See ReceiveQueues::update_unlimited.
+    // The messages that wait for credit, and the sources that have no others. The counts above omit them.
+    std::uint64_t announced_count = 0;
+    std::uint64_t announcing_source_count = 0;
+    std::uint64_t announced_arrived_count = 0;  // Since the start.
   };
 
   explicit QueueMeter(Duration target_delay = {}) : target_delay_(target_delay) {}
@@ -58,7 +66,7 @@ class QueueMeter {
   [[nodiscard]] bool record_release(const Counts& counts, TimePoint started_at, TimePoint head_since,
                                     TimePoint now);
   // For how many of the waiting sessions the queue has room. Called at releases and ticks.
-  [[nodiscard]] std::uint64_t take_turn_count(const Counts& counts, std::uint64_t waiter_count,
+  [[nodiscard]] std::uint64_t take_turn_count(const Counts& arrived_counts, std::uint64_t waiter_count,
                                               TimePoint now);
   // A release has left sessions waiting, so the queue is short only because of the limit.
   void extend_overload(TimePoint now);
@@ -77,12 +85,15 @@ class QueueMeter {
   [[nodiscard]] bool is_held_by_unlimited(TimePoint now) const {
     return now < overloaded_until_ && is_held_by_unlimited_;
   }
+  // Whether the announced messages are a part of the queue.
+  [[nodiscard]] bool counts_announced() const { return counts_announced_; }
 
  private:
   // The releases from which the next rate is computed.
   struct Interval {
     TimePoint started_at;
     std::uint64_t initial_released_count = 0;
+    std::uint64_t initial_announced_arrived_count = 0;
     std::uint64_t max_unpassed_count = 0;
     Duration idle_time{};                       // With an empty queue.
     Duration max_gap{};                         // Without a release, and without that time.
@@ -91,9 +102,10 @@ class QueueMeter {
     Duration::rep head_wait_count = 0;
   };
 
+  [[nodiscard]] Counts add_announced(Counts counts) const;
   void record_service_time(Duration time);
   void update_drain(const Counts& counts, Duration gap, TimePoint now);
-  [[nodiscard]] bool finish_interval(const Counts& counts, TimePoint now);
+  [[nodiscard]] bool finish_interval(const Counts& arrived_counts, TimePoint now);
   [[nodiscard]] Duration get_wait(std::uint64_t count) const;
 
   Duration target_delay_;
@@ -101,6 +113,7 @@ class QueueMeter {
   std::uint64_t released_count_ = 0;
   Interval interval_;
   double releases_per_second_ = 1;
+  bool counts_announced_ = false;
   Duration queue_wait_{};  // As of interval_.started_at.
   // The lower of the last two samples counts, because one may have met a stall.
   Duration service_time_{};
@@ -110,7 +123,10 @@ class QueueMeter {
   Duration stall_duration_{};
   TimePoint stall_ended_at_;
   TimePoint backlog_started_at_;  // The end of a stall, or the last release from a short queue.
-  double drain_ceiling_ = 0;      // The backlog drains while it stays below this.
+  // A sender announces its backlog anew only with its next message, so the announced count can grow while the
+  // backlog of a stall shrinks. It is left out until then.
+  TimePoint stall_drained_at_;
+  double drain_ceiling_ = 0;  // The backlog drains while it stays below this.
 
   TimePoint overloaded_since_;
   TimePoint overloaded_until_;

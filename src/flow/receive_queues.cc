@@ -35,7 +35,10 @@ QueueMeter::Counts ReceiveQueues::Counters::load_counts() const {
           .backlog_count = backlog_count,
           .source_count = source_count,
           .passed_arrived_at = passed_arrived_at,
-          .unlimited_count = unlimited_count};
+          .unlimited_count = unlimited_count,
+          .announced_count = announced_count,
+          .announcing_source_count = announcing_source_count,
+          .announced_arrived_count = announced_arrived_count};
 }
 
 ReceiveQueues::TenantQueues& ReceiveQueues::add_tenant_session(const Tenant& tenant) {
@@ -65,6 +68,8 @@ void ReceiveQueues::update_entry(Channel channel, QueueEntry& entry, TenantQueue
       counters.arrived_count.fetch_add(count - previous_count, std::memory_order_relaxed) + 1;
   if (tenant != nullptr)
     tenant->queues[channel].message_count.fetch_add(count - previous_count, std::memory_order_relaxed);
+  if (entry.announced_count > 0) [[unlikely]]
+    counters.announced_arrived_count += count - previous_count;
   if (entry.ticket == 0) {
     entry.ticket = ticket;
     entry.sampled_sequence = {last_received.value + 1 - (count - previous_count)};
@@ -77,6 +82,22 @@ void ReceiveQueues::update_entry(Channel channel, QueueEntry& entry, TenantQueue
     return;
   if (counters.source_count.fetch_add(1, std::memory_order_relaxed) == 0)
     counters.started_at.store(now, std::memory_order_relaxed);
+}
+
+void ReceiveQueues::replace_announced(Channel channel, QueueEntry& entry, TenantQueues* tenant,
+                                      std::uint32_t count) {
+  Counters& counters = counters_[channel];
+  const std::uint32_t added_count = count - std::exchange(entry.announced_count, count);
+  counters.announced_count += added_count;
+  if (tenant != nullptr) tenant->queues[channel].announced_count += added_count;
+  const bool has_only_announced = count > 0 && entry.count == 0;
+  if (std::exchange(entry.has_only_announced, has_only_announced) == has_only_announced) return;
+  if (has_only_announced) {
+    if (tenant == nullptr || ++tenant->queues[channel].announcing_session_count == 1)
+      ++counters.announcing_source_count;
+  } else if (tenant == nullptr || --tenant->queues[channel].announcing_session_count == 0) {
+    --counters.announcing_source_count;
+  }
 }
 
 void ReceiveQueues::record_timed_release(Channel channel, const QueueEntry& entry, TenantQueues* tenant,
@@ -115,9 +136,7 @@ void ReceiveQueues::record_timed_release(Channel channel, const QueueEntry& entr
 void ReceiveQueues::stop_tenant_above_limit(Channel channel, TenantQueues& tenant, TimePoint now) {
   TenantQueues::Queue& queue = tenant.queues[channel];
   const std::optional<std::uint64_t> limit = queues_[channel].meter.get_backlog_limit(now);
-  if (!limit ||
-      std::min<std::uint64_t>(bound_by_unpassed(channel, queue.message_count), tenant.session_count) <=
-          *limit ||
+  if (!limit || std::min<std::uint64_t>(count_messages(channel, tenant), tenant.session_count) <= *limit ||
       now - queue.stopped_at < kMinStopInterval)
     return;
   queue.stopped_at = now;
@@ -135,6 +154,18 @@ void ReceiveQueues::stop_member(std::list<Member*>& waiters, Channel channel, Me
 // Requests that wait for a stuck replica must not use up the limit of their tenant's other sessions.
 std::uint64_t ReceiveQueues::bound_by_unpassed(Channel channel, std::uint64_t count) const {
   return std::min(count, counters_[channel].load_counts().unpassed_count);
+}
+
+std::uint64_t ReceiveQueues::count_messages(Channel channel, const TenantQueues& tenant) const {
+  const TenantQueues::Queue& queue = tenant.queues[channel];
+  return bound_by_unpassed(channel, queue.message_count) +
+         (queues_[channel].meter.counts_announced() ? queue.announced_count.load() : 0);
+}
+
+std::uint64_t ReceiveQueues::count_sessions(Channel channel, const TenantQueues& tenant) const {
+  const TenantQueues::Queue& queue = tenant.queues[channel];
+  return bound_by_unpassed(channel, queue.session_count) +
+         (queues_[channel].meter.counts_announced() ? queue.announcing_session_count.load() : 0);
 }
 
 QueueState ReceiveQueues::get_state(Channel channel, TimePoint now) const {
@@ -175,7 +206,7 @@ void ReceiveQueues::serve_tenant(Channel channel, TenantQueues& tenant, std::uin
   if (queue.waiters.empty()) return;
   const std::optional<std::uint64_t> limit = queues_[channel].meter.get_backlog_limit(now);
   const std::uint64_t room =
-      limit ? subtract_saturating((*limit + 1) / 2, bound_by_unpassed(channel, queue.message_count)) : 0;
+      limit ? subtract_saturating((*limit + 1) / 2, count_messages(channel, tenant)) : 0;
   give_turns(queue.waiters, channel, limit ? std::min(turn_count, room) : queue.waiters.size());
 }
 
@@ -210,10 +241,8 @@ std::optional<std::uint32_t> ReceiveQueues::Member::renew_limit(Channel channel,
       return std::nullopt;
     }
     if (tenant_ != nullptr) {
-      TenantQueues::Queue& tenant_queue = tenant_->queues[channel];
-      waiters = &tenant_queue.waiters;
-      *limit /= std::max<std::uint64_t>(
-          1, queues_.bound_by_unpassed(channel, tenant_queue.session_count) + waiters->size());
+      waiters = &tenant_->queues[channel].waiters;
+      *limit /= std::max<std::uint64_t>(1, queues_.count_sessions(channel, *tenant_) + waiters->size());
     }
     if (*limit > kMaxSessionLimit) return std::nullopt;
     if (*limit > 0) return *limit;

@@ -27,10 +27,12 @@ struct QueueEntry {
   std::uint64_t count = 0;
   std::uint64_t backlog_count = 0;    // See ReceiveQueues::update_backlog.
   std::uint32_t unlimited_count = 0;  // See ReceiveQueues::update_unlimited.
+  std::uint32_t announced_count = 0;  // See ReceiveQueues::update_announced.
   // One message at a time is sampled: its arrival number or 0. Its release, or a later one's, ends that.
   std::uint64_t ticket = 0;
   SequenceNumber sampled_sequence;
-  bool has_release = false;  // Since the entry was empty.
+  bool has_release = false;         // Since the entry was empty.
+  bool has_only_announced = false;  // As of the last update_announced.
   TimePoint sampled_at;
   TimePoint head_since;     // When the oldest message became the oldest.
   Duration service_time{};  // Of the last message that found the entry empty, if later arrivals passed it.
@@ -62,6 +64,11 @@ class ReceiveQueues {
   void update_unlimited(Channel channel, QueueEntry& entry, std::uint32_t count) {
     if (count != entry.unlimited_count)
       counters_[channel].unlimited_count += count - std::exchange(entry.unlimited_count, count);
+  }
+  // `count` further messages wait at their sender for credit. Call after each change of entry.count too.
+  void update_announced(Channel channel, QueueEntry& entry, TenantQueues* tenant, std::uint32_t count) {
+    if (count != 0 || entry.announced_count != 0) [[unlikely]]
+      replace_announced(channel, entry, tenant, count);
   }
   // `get_time` returns the current time. Precondition: entry.count > 0.
   template <typename GetTime>
@@ -107,6 +114,8 @@ class ReceiveQueues {
     struct Queue {
       std::atomic<std::uint64_t> message_count = 0;
       std::atomic<std::uint32_t> session_count = 0;  // Of those with a queued message.
+      std::atomic<std::uint32_t> announced_count = 0;
+      std::atomic<std::uint32_t> announcing_session_count = 0;  // Of those that have only announced messages.
       // The mutex guards the rest.
       TimePoint released_at;
       TimePoint stopped_at;
@@ -131,6 +140,9 @@ class ReceiveQueues {
     std::atomic<TimePoint> started_at{};          // When the queue last stopped being empty.
     std::atomic<std::uint32_t> source_count = 0;  // Of those with a queued message.
     std::atomic<std::uint32_t> unlimited_count = 0;
+    std::atomic<std::uint32_t> announced_count = 0;
+    std::atomic<std::uint32_t> announcing_source_count = 0;
+    std::atomic<std::uint64_t> announced_arrived_count = 0;
     std::atomic<bool> is_limiting = false;
     std::atomic<bool> is_held_by_unlimited = false;
 
@@ -161,12 +173,17 @@ class ReceiveQueues {
                                                       1, std::memory_order_relaxed) == 1))
       counters_[channel].source_count.fetch_sub(1, std::memory_order_relaxed);
   }
+  void replace_announced(Channel channel, QueueEntry& entry, TenantQueues* tenant, std::uint32_t count);
   void record_timed_release(Channel channel, const QueueEntry& entry, TenantQueues* tenant, TimePoint now);
   static void add_waiter(std::list<Member*>& waiters, Channel channel, Member& member);
   static void stop_member(std::list<Member*>& waiters, Channel channel, Member& member);
   void stop_tenant_above_limit(Channel channel, TenantQueues& tenant, TimePoint now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] std::uint64_t bound_by_unpassed(Channel channel, std::uint64_t count) const;
+  [[nodiscard]] std::uint64_t count_messages(Channel channel, const TenantQueues& tenant) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] std::uint64_t count_sessions(Channel channel, const TenantQueues& tenant) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   static void give_turns(std::list<Member*>& waiters, Channel channel, std::uint64_t count);
   void serve_waiters(Channel channel, TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void serve_tenant(Channel channel, TenantQueues& tenant, std::uint64_t turn_count, TimePoint now)

@@ -41,6 +41,7 @@ void QueueReporter::end_session(SessionState& session) {
   if (queues_ == nullptr) return;
   for (ChannelState& channel : session.channels) {
     queues_->update_unlimited(channel.index, channel.queue_entry, 0);
+    queues_->update_announced(channel.index, channel.queue_entry, tenant_, 0);
     if (channel.queue_entry.count > 0)
       queues_->update_entry(channel.index, channel.queue_entry, tenant_, 0, {}, {});
   }

@@ -27,9 +27,12 @@ class QueueReporter {
     const std::uint64_t count = channel.receiver.get_held_count() + channel.receiver.get_undispatched_count();
     if (queues_ == nullptr) return;
     update_backlog(channel);
-    if (count == channel.queue_entry.count) return;
-    queues_->update_entry(channel.index, channel.queue_entry, tenant_, count, channel.receiver.get_received(),
-                          now);
+    flow::QueueEntry& entry = channel.queue_entry;
+    const std::uint32_t announced_count = channel.receiver.count_announced_messages();
+    if (count == entry.count && announced_count == entry.announced_count) return;
+    if (count != entry.count)
+      queues_->update_entry(channel.index, entry, tenant_, count, channel.receiver.get_received(), now);
+    queues_->update_announced(channel.index, entry, tenant_, announced_count);
     if (queues_->is_limiting(channel.index) || limited_channels_ != 0) [[unlikely]]
       renew_limit(channel.index, now);
   }
@@ -50,6 +53,8 @@ class QueueReporter {
     queues_->record_release(channel.index, channel.queue_entry, tenant_, channel.receiver.get_last_released(),
                             timing, [this] { return context_.host.get_time(); });
     update_backlog(channel);
+    queues_->update_announced(channel.index, channel.queue_entry, tenant_,
+                              channel.receiver.count_announced_messages());
     if (owes_report_) update_flags(queues_->get_release_time(channel.index));
   }
   // A reply, a forward or a message of a handler is sent on `channel`. It may answer any message that is

@@ -15,6 +15,15 @@ std::size_t get_padding_bytes(std::size_t payload_size, std::size_t alignment_by
   return payload_size > alignment_bytes ? -payload_size & (alignment_bytes - 1) : 0;
 }
 
+// It takes all messages for as large as the next one. The bound limits that error, and what a peer can claim.
+std::uint16_t estimate_unsent_count(const wire::CreditRequest& request, std::size_t received_bytes) {
+  constexpr std::uint64_t kMaxCount = 32;
+  if (request.needed_bytes == 0) return 0;
+  const std::uint64_t unsent_bytes = flow::subtract_saturating(request.backlog_bytes, received_bytes);
+  return static_cast<std::uint16_t>(
+      std::clamp<std::uint64_t>(unsent_bytes / request.needed_bytes, 1, kMaxCount));
+}
+
 // Returns false if memory is short. The peer chooses the sizes, so they neither use the reserve nor wait.
 bool try_allocate_buffers(const wire::Data& data, const BufferPool& pool, std::size_t alignment_bytes,
                           PayloadBuffer& metadata, PayloadBuffer& payload) try {
@@ -66,6 +75,7 @@ wire::ChannelPosition ReceiveChannel::take_position() {
 void ReceiveChannel::revoke_credit() {
   granted_bytes_ = needed_bytes_ = 0;
   announced_cost_ = 0;
+  announced_count_ = 0;
   credit_charge_.reset();
   prompt_ack_end_ = {};
   account_.cancel_wait();
@@ -135,6 +145,7 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadl
 }
 
 inline void ReceiveChannel::add_entry(Entry&& entry) {
+  announced_count_ = 0;
   const std::size_t payload_bytes = entry.message.payload.size();
   if (credit_charge_) [[unlikely]]
     entry.verdict.charge =
@@ -209,6 +220,7 @@ void ReceiveChannel::handle_credit_request(const wire::CreditRequest& request,
   // Frames are ordered, so granted_bytes_ is the sender's credit plus the grants still on their way to it.
   announced_cost_ = static_cast<std::uint32_t>(request.needed_bytes);
   needed_bytes_ = announced_cost_ > granted_bytes_ ? announced_cost_ : 0;
+  announced_count_ = estimate_unsent_count(request, account_.get_used_bytes());
   if (account_.get_used_bytes() == 0) account_.record_progress();
   account_.set_stream(request.backlog_bytes / 2 > request.needed_bytes);
   serve_credit_request(peer);

@@ -72,6 +72,13 @@ class ReceiveChannel {
   // Looks for the memory for which the sender waits, if any.
   void serve_credit_request(const flow::PeerCondition& peer);
   [[nodiscard]] bool has_credit_request() const { return needed_bytes_ > 0; }
+  // An estimate of the messages that are still at the sender. It is 0 if only this session keeps them there.
+  [[nodiscard]] std::uint32_t count_announced_messages() const {
+    if (announced_count_ == 0 || (announced_cost_ == 0 && !partial_)) return 0;
+    const bool is_held =
+        is_paused_ || is_credit_withheld() || account_.get_stall_time() >= flow::kStuckTimeout;
+    return is_held ? 0 : announced_count_;
+  }
   // Whether write_ack has a frame that deserves a packet of its own.
   [[nodiscard]] bool is_ack_urgent() const {
     if (acked_ < std::min(held_.get_delivered(), prompt_ack_end_)) return true;
@@ -250,6 +257,7 @@ class ReceiveChannel {
   std::uint32_t needed_bytes_ = 0;      // What the sender waits for, or 0.
   std::uint32_t announced_cost_ = 0;    // Of the sender's next message, or 0 if that is unknown.
   std::uint32_t unadmitted_count_ = 0;  // The last of entries_, which have no TenantVerdict yet.
+  std::uint16_t announced_count_ = 0;   // From that next message on, as of its CreditRequest.
   bool is_paused_ = false;
   bool has_blocked_message_ = false;  // During this pause, one has been discarded or has waited for credit.
   std::uint64_t dispatch_work_number_ =

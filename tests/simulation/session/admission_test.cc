@@ -140,7 +140,7 @@ TEST(AdmissionTest, PlainMessagesForAWorkerKeepWaitsShort) {
 
 // One source offers ten times the capacity, and another sends one message at a time on channel 0, as with
 // send_wait. Returns the fewest that the second completes in an interval of 4 s.
-std::size_t measure_min_completion_count(Channel flooded_channel) {
+std::size_t measure_min_completion_count(Channel flooded_channel, bool is_waiting = true) {
   LoadCluster cluster(1, make_options(2));
   cluster.set_handler_cost(0, 1ms);
   cluster.enable_sender_threads(1);
@@ -153,7 +153,7 @@ std::size_t measure_min_completion_count(Channel flooded_channel) {
                       .stream_index = 1,
                       .pattern = LoadPattern::handler_message,
                       .concurrency = 1,
-                      .is_waiting = true});
+                      .is_waiting = is_waiting});
   std::size_t min_count = SIZE_MAX;
   for (int interval_index = 0; interval_index < 5; ++interval_index) {
     cluster.run_for(4s);
@@ -170,6 +170,7 @@ TEST(AdmissionTest, WaitingSenderContinuesBesideAFloodOfAnotherChannel) {
 // Bug 694. Senders that take turns complete a message within the admitted wait of 1 s.
 TEST(AdmissionTest, WaitingSenderContinuesBesideAFloodOfItsChannel) {
   EXPECT_GE(measure_min_completion_count(0), 4);
+  EXPECT_GE(measure_min_completion_count(0, /*is_waiting=*/false), 4);
 }
 
 // Five sources offer daemon 0 twice its capacity, and drop work only while is_overloaded is true.
@@ -781,20 +782,57 @@ TEST(AdmissionKnownIssueTest, FastCallsHideNoOverloadOfAWorker) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
 }
 
-// Bug 854. The requests wait for credit at their senders, where the receiver does not count them.
-TEST(AdmissionKnownIssueTest, OverloadByTenantsThatWaitForCreditKeepsWaitsShort) {
-  constexpr std::size_t kTenantCount = 100;
-  LoadOptions options = make_tenant_options(kTenantCount);
+// The clients together offer `load_factor` times the capacity of the worker.
+void add_client_calls(LoadCluster& cluster, const LoadOptions& options, double load_factor,
+                      std::size_t payload_bytes) {
+  const double capacity = std::chrono::duration<double>(1) / options.worker_time;
+  for (std::size_t index = 1; index <= options.client_names.size(); ++index) {
+    cluster.add_source(
+        {.process_index = index,
+         .pattern = LoadPattern::worker_call,
+         .operations_per_second = load_factor * capacity / static_cast<double>(options.client_names.size()),
+         .payload_bytes = payload_bytes});
+  }
+}
+
+// Bug 854. Most requests wait for credit at their senders.
+TEST(AdmissionTest, OverloadByTenantsThatWaitForCreditKeepsWaitsShort) {
+  LoadOptions options = make_tenant_options(100);
   options.limit_bytes = 32 << 20;
   LoadCluster cluster(1, options);
-  for (std::size_t index = 1; index <= kTenantCount; ++index) {
-    cluster.add_source({.process_index = index,
-                        .pattern = LoadPattern::worker_call,
-                        .operations_per_second = 4,
-                        .payload_bytes = 64 << 10});
-  }
-  const std::int64_t p99_ms = measure_p99_ms(cluster, 10s, 5s);
+  add_client_calls(cluster, options, 2, 64 << 10);
+  EXPECT_LE(measure_p99_ms(cluster, 10s, 5s), kMaxAdmittedP99Ms);
+}
+
+TEST(AdmissionTest, OverloadByOneTenantWhoseSessionsWaitForCreditKeepsWaitsShort) {
+  LoadOptions options = make_tenant_options(0);
+  options.client_names.assign(100, "client.0");
+  options.limit_bytes = 32 << 20;
+  LoadCluster cluster(1, options);
+  add_client_calls(cluster, options, 2, 64 << 10);
+  EXPECT_LE(measure_p99_ms(cluster, 10s, 5s), kMaxAdmittedP99Ms);
+}
+
+// An account that releases nothing for 750 ms counts as stuck, and announces no message.
+TEST(AdmissionKnownIssueTest, OverloadOfASlowWorkerByCallsThatWaitForCreditKeepsWaitsShort) {
+  LoadOptions options = make_tenant_options(20);
+  options.worker_time = 200ms;
+  LoadCluster cluster(1, options);
+  add_client_calls(cluster, options, 2, 4000 << 10);
+  const std::int64_t p99_ms = measure_p99_ms(cluster, 20s, 10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
+}
+
+// The announced count grows while this backlog drains.
+TEST(AdmissionTest, StallRefusesNoCallThatWaitsForCredit) {
+  LoadOptions options = make_tenant_options(100);
+  options.worker_time = 10ms;
+  LoadCluster cluster(1, options);
+  add_client_calls(cluster, options, 0.8, 512 << 10);
+  cluster.run_for(4s);
+  cluster.block_workers(2s);
+  cluster.run_for(12s);
+  EXPECT_EQ(cluster.take_results().refused_count, 0);
 }
 
 // All senders offer the same load, together twice the capacity. The last `unlimited_count` obey no limit, as
