@@ -24,6 +24,8 @@ constexpr double kStallGrowthFactor = 4;
 constexpr double kStallRateFraction = 0.5;
 // The rate may be that of other work than the batch for which the peer waits.
 constexpr double kMinStallGrowthFactor = 1.125;
+// While the backlog of a stopped peer drains, the waiters get the rest of the peer's rate.
+constexpr double kOutageDrainFraction = 0.2;
 constexpr Duration kBatchLimitLifetime = 60s;
 // Without a refusal, or without progress.
 constexpr Duration kLimitTimeout = 1s;
@@ -91,15 +93,18 @@ void AdmissionWindow::update_window(const Position& position, TimePoint now) {
   const bool has_new_message = position.accepted_count > position_.accepted_count;
   update_refusal(position, now);
   const std::uint64_t previous_count = completed_count_;
+  const bool was_peer_stopped = position_.is_peer_stopped;
   const bool has_progress = advance_position(position);
   throughput_.record_completions(completed_count_ - previous_count, now);
   update_burst(has_progress, now);
+  update_outage(was_peer_stopped, completed_count_ - previous_count, now);
   if (has_progress) {
-    sample_.max_gap = std::max(sample_.max_gap, now - std::max(progress_at_, sample_.started_at));
+    const Duration gap = now - std::max(progress_at_, sample_.started_at);
+    sample_.max_gap = std::max(sample_.max_gap, gap);
     progress_at_ = now;
     // Nothing of this session was ahead of its first message.
     if (!std::exchange(has_moved_, true) && has_sample()) waiter_base_delay_ = now - sample_.started_at;
-    if (has_sample()) update_sample(now);
+    if (has_sample()) update_sample(gap, now);
   } else if ((!is_open() || has_waiter_) && get_backlog_count() > 0) {
     if (now - progress_at_ >= get_stall_timeout()) handle_stall(now);
   }
@@ -140,7 +145,7 @@ bool AdmissionWindow::advance_position(const Position& position) {
   return count > std::exchange(completed_count_, std::max(completed_count_, count));
 }
 
-void AdmissionWindow::update_sample(TimePoint now) {
+void AdmissionWindow::update_sample(Duration gap, TimePoint now) {
   const Duration delay = std::max(now - sample_.started_at, Duration(1));
   reported_delay_ =
       std::max(std::min(get_idle_gap(kSharedRoundTimeFactor), kMaxPathDelay), get_service_time());
@@ -148,6 +153,11 @@ void AdmissionWindow::update_sample(TimePoint now) {
                        (has_dispatch_queue() && delay > target_delay_);
   const bool is_complete = completed_count_ >= sample_.end_count;
   update_waiter_limit(delay, is_complete, now);
+  // A peer that has stopped reports its last progress only with its next record. So after a gap, one step
+  // shows no queue.
+  if (is_late && !std::exchange(sample_.has_late_progress, true) && is_open() && !is_complete &&
+      gap > target_delay_)
+    return;
   if (is_late && !is_limited()) {
     // The margin is for the noise of small counts. Summed over many sessions it is seconds of work, so it
     // shrinks as the evidence grows.
@@ -220,7 +230,7 @@ void AdmissionWindow::update_waiter_limit(Duration delay, bool is_complete, Time
   const double rate =
       static_cast<double>(completed_count_ - sample_.initial_completed_count) / to_seconds(delay);
   const double timely_count = rate * to_seconds(allowed_delay);
-  if (delay > target_delay_ && sample_.max_gap <= delay * 2 / 3) waiter_rate_ = rate;
+  if (has_waiter_ && delay > target_delay_ && sample_.max_gap <= delay * 2 / 3) waiter_rate_ = rate;
   if (delay > allowed_delay) {
     waiter_limit_ =
         std::max({kMinLimit, timely_count, now < waiter_stall_.kept_until ? waiter_stall_.limit : 0});
@@ -312,6 +322,19 @@ void AdmissionWindow::update_burst(bool has_progress, TimePoint now) {
   ended_wait_.reset();
 }
 
+void AdmissionWindow::update_outage(bool was_peer_stopped, std::uint64_t completion_count, TimePoint now) {
+  const auto count = static_cast<double>(count_outstanding_messages(position_.accepted_count));
+  if ((was_peer_stopped || position_.is_peer_stopped) && !has_waiter_rate()) {
+    outage_count_ = count;
+  } else if (position_.is_peer_stopped) {
+    outage_count_ += waiter_rate_ * to_seconds(now - (was_peer_stopped ? outage_updated_at_ : progress_at_));
+  } else {
+    outage_count_ =
+        std::clamp(outage_count_ - kOutageDrainFraction * static_cast<double>(completion_count), 0.0, count);
+  }
+  outage_updated_at_ = now;
+}
+
 // An application that has released nothing yet may first need all of the messages.
 Duration AdmissionWindow::get_stall_timeout() const {
   if (!has_moved_) return target_delay_;
@@ -322,7 +345,7 @@ Duration AdmissionWindow::get_stall_timeout() const {
 }
 
 void AdmissionWindow::handle_stall(TimePoint now) {
-  if (has_waiter_) raise_waiter_limit(now);
+  if (has_waiter_ && !position_.is_peer_stopped) raise_waiter_limit(now);
   progress_at_ = now;
   if (!has_refusal_) state_ = State::open;
   last_delay_ = {};
@@ -332,11 +355,11 @@ void AdmissionWindow::handle_stall(TimePoint now) {
 }
 
 void AdmissionWindow::raise_waiter_limit(TimePoint now) {
-  const auto count = static_cast<double>(count_outstanding_messages(position_.accepted_count));
+  const double count = std::max(
+      1.0, static_cast<double>(count_outstanding_messages(position_.accepted_count)) - outage_count_);
   const double added_count = kStallRateFraction * waiter_rate_ * to_seconds(now - progress_at_);
-  waiter_limit_ = waiter_rate_ > 0 && !burst_started_at_
-                      ? std::max(kMinStallGrowthFactor * count, count + added_count) + kMinLimit
-                      : kStallGrowthFactor * count;
+  waiter_limit_ = has_waiter_rate() ? std::max(kMinStallGrowthFactor * count, count + added_count) + kMinLimit
+                                    : kStallGrowthFactor * count;
   if (burst_started_at_) waiter_limit_ = std::max<double>(waiter_limit_, kInitialWaiterLimit);
   const auto moved_count = static_cast<double>(completed_count_ - waiter_stall_.completed_count);
   if (now < waiter_stall_.kept_until) {
@@ -388,7 +411,9 @@ bool AdmissionWindow::try_admit_message(std::uint64_t accepted_count) {
 bool AdmissionWindow::has_room_for_waiter(std::uint64_t accepted_count, double limit_factor) const {
   const double limit = is_limited() ? std::min(waiter_limit_, limit_ / 2) : waiter_limit_;
   return has_waiter_turn_ || last_waiter_count_ <= completed_count_ ||
-         static_cast<double>(count_outstanding_messages(accepted_count)) < limit_factor * limit;
+         (position_.is_peer_stopped && !has_waiter_rate()) ||
+         static_cast<double>(count_outstanding_messages(accepted_count)) <
+             limit_factor * limit + outage_count_;
 }
 
 bool AdmissionWindow::try_admit_waiter(std::uint64_t accepted_count) {

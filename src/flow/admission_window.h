@@ -23,6 +23,9 @@
 // cut may need such batches, and keeps the higher limit unless it stalls there too. A rate belongs to one
 // burst: after the waiters have paused, their next messages may be other work, and start like the first ones.
 //
+// A waiting thread may have other peers, so a peer whose process has stopped must not slow it. A sender that
+// was waiting already keeps its rate, and any other one is not limited. That backlog then drains gradually.
+//
 // Invariant: a limit that does not shorten the delay does not last. TCP reports the path's part of the base
 // delay, and the peer its service time. A gap in the progress counts too, unless a shared queue explains it.
 // Any other part shows when messages stay late although the limit is far below the earlier throughput. And a
@@ -55,6 +58,7 @@ class AdmissionWindow {
     std::uint64_t inbox_count = 0;
     std::uint64_t inbox_dispatched_count = 0;
     bool has_memory_refusal = false;
+    bool is_peer_stopped = false;  // It is disconnected, or answers no probe.
   };
 
   AdmissionWindow(const Position& position, Duration target_delay, TimePoint now);
@@ -84,6 +88,11 @@ class AdmissionWindow {
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool has_refusal() const { return has_refusal_; }
   [[nodiscard]] bool has_waiter() const { return has_waiter_; }
+  // Whether a sender waits and the backlog has not moved for `duration`, or a stall has just ended its wait.
+  [[nodiscard]] bool has_stalled_waiter(Duration duration, TimePoint now) const {
+    return has_waiter_ ? now - progress_at_ >= duration : has_waiter_turn_ && sample_.has_stalled_waiter;
+  }
+  [[nodiscard]] bool has_outage() const { return position_.is_peer_stopped || outage_count_ > 0; }
   [[nodiscard]] bool has_sample() const { return sample_.end_count > 0; }
   // The accepted_count up to which the peer must report its dispatches without delay.
   [[nodiscard]] std::uint64_t get_report_end() const {
@@ -109,6 +118,7 @@ class AdmissionWindow {
     std::uint64_t initial_completed_count = 0;
     Duration max_gap{};  // Without progress.
     bool has_memory_refusal = false;
+    bool has_late_progress = false;
     bool has_stalled_waiter = false;  // The waiters' limit may have caused the delay.
   };
 
@@ -143,7 +153,8 @@ class AdmissionWindow {
   [[nodiscard]] Duration get_max_base_delay() const;
   [[nodiscard]] Duration get_tolerated_delay() const;
   void update_refusal(const Position& position, TimePoint now);
-  void update_sample(TimePoint now);
+  // `gap` is the time since the previous progress.
+  void update_sample(Duration gap, TimePoint now);
   // The part of the sample's longest gap that no queue explains.
   [[nodiscard]] Duration get_idle_gap(int round_time_factor) const;
   [[nodiscard]] Duration get_service_time() const;
@@ -159,6 +170,9 @@ class AdmissionWindow {
   [[nodiscard]] bool update_learned_delay(Duration delay);
   void update_limited_state(TimePoint now);
   void update_burst(bool has_progress, TimePoint now);
+  // Whether the waiters' current burst has had the peer's rate.
+  [[nodiscard]] bool has_waiter_rate() const { return waiter_rate_ > 0 && !burst_started_at_; }
+  void update_outage(bool was_peer_stopped, std::uint64_t completion_count, TimePoint now);
   [[nodiscard]] Duration get_stall_timeout() const;
   void handle_stall(TimePoint now);
   void raise_waiter_limit(TimePoint now);
@@ -178,7 +192,9 @@ class AdmissionWindow {
   ThroughputMeter throughput_;
   double waiter_limit_ = kInitialWaiterLimit;
   WaiterStall waiter_stall_;
-  double waiter_rate_ = 0;  // Messages per second, of the last sample that has waited in a moving queue.
+  double waiter_rate_ = 0;   // Messages per second, when a sender has last waited for a moving queue.
+  double outage_count_ = 0;  // What a stopped peer has added to waiter_limit_.
+  TimePoint outage_updated_at_;
   Duration waiter_base_delay_{};          // Unlike the base delay, it has no upper bound.
   std::optional<LateSample> waiter_cut_;  // The first of those that have cut waiter_limit_ without effect.
   std::uint64_t last_waiter_count_ = 0;   // accepted_count after the last message of a waiting sender.

@@ -18,6 +18,10 @@ constexpr int kMemoryRefusalTargetCount = 4;
 // Further refusals within this time belong to the same overload.
 constexpr Duration kMemoryOverloadTimeout = std::chrono::seconds(1);
 constexpr Duration kAnswerChannelsLifetime = std::chrono::seconds(1);
+// A peer is probed once a waiter's backlog has missed two reports, and counts as stopped two ticks later.
+// With the tick that starts the probe, that is within P3's 1 s.
+constexpr Duration kWaiterProbeDelay = std::chrono::milliseconds(100);
+constexpr Duration kStoppedPeerTimeout = flow::kProbeTimeout * 8 / 5;
 
 }  // namespace
 
@@ -42,6 +46,7 @@ void AdmissionController::end_session(SessionState& session) {
   channels_ = decltype(channels_)();
   next_sample_at_ = TimePoint::max();
   sending_channels_ = 0;
+  is_peer_stopped_ = false;
   update_flags();
 }
 
@@ -206,7 +211,8 @@ AdmissionWindow::Position AdmissionController::get_position(const ChannelAdmissi
                                      .peer_dispatched_count = peer_position.value,
                                      .confirmed_count = admission.get_released().value,
                                      .inbox_dispatched_count = admission.dispatched_count_offset,
-                                     .has_memory_refusal = is_connected && sender.has_refusal()};
+                                     .has_memory_refusal = is_connected && sender.has_refusal(),
+                                     .is_peer_stopped = is_peer_stopped_ && !peer_.is_responsive()};
   for (const ChannelState& channel : std::as_const(context_.session->channels)) {
     if (channel.index < admission.channel->index || (admission.answer_channels >> channel.index & 1U) == 0)
       continue;
@@ -284,7 +290,8 @@ void AdmissionController::write_requests(wire::FrameWriter& writer) {
 void AdmissionController::handle_local_pause() {
   for (ChannelAdmission& admission : channels_) {
     // A loop that is far behind also has long gaps between its polls.
-    if (admission.window && !admission.window->is_limited() && !admission.has_waiter())
+    if (admission.window && !admission.window->is_limited() && !admission.has_waiter() &&
+        !admission.window->has_outage())
       admission.window.reset();
   }
   update_flags();
@@ -296,8 +303,23 @@ void AdmissionController::handle_blocked_handler() {
   }
 }
 
+bool AdmissionController::needs_probe(TimePoint now) const {
+  return std::ranges::any_of(channels_, [&](const ChannelAdmission& admission) {
+    return admission.window && admission.window->has_stalled_waiter(kWaiterProbeDelay, now);
+  });
+}
+
+// The round-trip time costs a system call, so a session without a window does without it.
+void AdmissionController::update_peer_state() {
+  const Duration excess_time = peer_.unanswered_time - kStoppedPeerTimeout;
+  is_peer_stopped_ =
+      excess_time >= Duration::zero() &&
+      (!peer_.is_connected || (!channels_.empty() && excess_time >= context_.host.get_round_trip_time()));
+}
+
 void AdmissionController::handle_tick(TimePoint now) {
   reporter_.handle_tick(now);
+  update_peer_state();
   if (channels_.empty()) return;
   update_channels(now);
   const bool is_busy = std::ranges::any_of(channels_, [&](const ChannelAdmission& admission) {

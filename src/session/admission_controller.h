@@ -11,7 +11,8 @@ namespace seqlink::session {
 
 class AdmissionController {
  public:
-  explicit AdmissionController(PeerContext& context) : context_(context), reporter_(context) {}
+  AdmissionController(PeerContext& context, const flow::PeerCondition& peer)
+      : context_(context), peer_(peer), reporter_(context) {}
 
   [[nodiscard]] QueueReporter& get_reporter() { return reporter_; }
 
@@ -71,6 +72,8 @@ class AdmissionController {
   [[nodiscard]] bool needs_tick() const {
     return closed_channels_ != 0 || has_waiter_ || reporter_.needs_tick();
   }
+  // Whether a sender waits for a backlog that does not move.
+  [[nodiscard]] bool needs_probe(TimePoint now) const;
   // The pause has made the timed messages late, and the sources now send what it has delayed.
   void handle_local_pause();
   // A window cannot see this by itself: sends that outpace the growth of the inbox look like progress.
@@ -133,7 +136,7 @@ class AdmissionController {
     }
     [[nodiscard]] bool has_waiter() const { return window && window->has_waiter(); }
     [[nodiscard]] bool is_timing() const {
-      return is_closed() || has_waiter() || (window && window->has_sample());
+      return is_closed() || has_waiter() || (window && (window->has_sample() || window->has_outage()));
     }
   };
 
@@ -150,10 +153,12 @@ class AdmissionController {
   void update_memory_refusals(ChannelAdmission& admission, bool is_pending, TimePoint now) const;
   void update_channels(TimePoint now);
   void update_window(ChannelAdmission& admission, TimePoint now);
+  void update_peer_state();
   void update_flags();
   void write_requests(wire::FrameWriter& writer);
 
   PeerContext& context_;
+  const flow::PeerCondition& peer_;
   TimePoint next_sample_at_ = TimePoint::max();  // The maximum while this side has no windows.
   std::uint32_t new_message_count_ = 0;          // Since start_samples.
   std::uint8_t sending_channels_ = 0;            // Bit c: channel c has had a new message.
@@ -162,6 +167,7 @@ class AdmissionController {
   bool is_timing_ = false;
   bool has_waiter_ = false;
   bool has_output_ = false;
+  bool is_peer_stopped_ = false;  // At the last tick.
   QueueReporter reporter_;
   std::vector<ChannelAdmission> channels_;
 };

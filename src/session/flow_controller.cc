@@ -314,7 +314,7 @@ void FlowController::update_probe(TimePoint now) {
   const bool is_likely_target =
       recent_message_time_ > Duration::zero() &&
       (context_.settings.inbox_budget->is_under_pressure() || budget.is_under_pressure());
-  bool is_probing = is_likely_target || gate_ticket_ != 0;
+  bool is_probing = is_likely_target || gate_ticket_ != 0 || admission_.needs_probe(now);
   bool is_stalling = false;
   for (const ChannelState& channel : context_.session->channels) {
     const flow::MemoryAccount& inbox = channel.receiver.get_account();

@@ -154,7 +154,7 @@ class FlowController {
 
   PeerContext& context_;
   LivenessTracker& liveness_;
-  AdmissionController admission_{context_};
+  AdmissionController admission_{context_, liveness_.get_condition()};
   std::unique_ptr<flow::RequestScheduler::Client> tenant_client_;  // While a client has a session.
   wire::MessageLimits send_limits_ = context_.settings.limits;  // Includes the peer's, once they are known.
   Channel refused_deferral_channel_ = 0;   // The highest one on which try_charge_deferred has failed, or 0.

@@ -1,5 +1,4 @@
-// How soon send_wait delivers a batch that its receiver confirms only as a whole, and what that costs a
-// receiver that has stalled instead.
+// What send_wait does while its receiver confirms nothing: it waits for a batch, has stalled or is paused.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -102,6 +101,80 @@ TEST(SendWaitTest, BacklogOfAStallDuringALaterBurstDrainsFasterThanTheStallHasLa
   cluster.block_workers(8s);
   cluster.run_for(8s);
   EXPECT_LE(cluster.count_unfinished_operations(), 8s / 20ms);
+}
+
+// Returns the largest number of messages by which an open loop falls behind its rate.
+double measure_max_lag_count(LoadCluster& cluster, double rate, Duration duration) {
+  const TimePoint start_time = cluster.get_time();
+  const std::size_t start_count = cluster.count_accepted_operations();
+  double max_lag_count = 0;
+  while (cluster.get_time() - start_time < duration) {
+    cluster.run_for(10ms);
+    const auto count = static_cast<double>(cluster.count_accepted_operations() - start_count);
+    const std::chrono::duration<double> elapsed = cluster.get_time() - start_time;
+    max_lag_count = std::max(max_lag_count, rate * elapsed.count() - count);
+  }
+  return max_lag_count;
+}
+
+// Bug 865. The sender's thread may have healthy peers too. This also covers the backlog after the pause.
+TEST(SendWaitTest, PausedPeerDelaysASenderBelowItsCapacityByUnderASecond) {
+  constexpr double kRate = 700;
+  for (const bool has_earlier_wait : {false, true}) {
+    for (const Duration pause_duration : {2s, 8s, 20s}) {
+      LoadCluster cluster(1, make_options(1ms));
+      LoadSource source = make_send_wait_loop(2000);
+      if (has_earlier_wait) cluster.add_source(source);
+      cluster.run_for(2500ms);
+      source = make_send_wait_loop(SIZE_MAX);
+      source.concurrency = 0;
+      source.operations_per_second = kRate;
+      cluster.add_source(source);
+      cluster.run_for(2s);
+      cluster.pause_loop(0, pause_duration);
+      EXPECT_LE(measure_max_lag_count(cluster, kRate, 5 * pause_duration), kRate)
+          << "has_earlier_wait " << has_earlier_wait << ", pause_duration " << pause_duration / 1s << " s";
+      EXPECT_LE(cluster.count_unfinished_operations(), 100);
+    }
+  }
+}
+
+TEST(SendWaitTest, PausedPeerDelaysABurstByUnderASecond) {
+  for (const Duration start_time : {0ms, 60ms, 120ms, 180ms, 240ms}) {
+    LoadCluster cluster(1, make_options(1ms));
+    cluster.run_for(start_time);
+    cluster.pause_loop(0, 5s);
+    cluster.add_source(make_send_wait_loop(20'000));
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.count_accepted_operations(), 20'000) << "start_time " << start_time / 1ms << " ms";
+  }
+}
+
+// The peer handles 1,000 messages a second.
+TEST(SendWaitTest, LoopKeepsItsRateBesideAPausedPeerAndQueuesNoMore) {
+  for (const Duration pause_duration : {1s, 4s, 20s}) {
+    SCOPED_TRACE(fmt::format("pause_duration {} s", pause_duration / 1s));
+    LoadCluster cluster(1, make_options(1ms));
+    cluster.add_source(make_send_wait_loop(SIZE_MAX));
+    cluster.run_for(3s);
+    cluster.pause_loop(0, pause_duration);
+    EXPECT_LE(measure_max_lag_count(cluster, 750, 6 * pause_duration), 750);
+    EXPECT_LE(cluster.take_results().get_wait_percentile(100) / 1ms, (pause_duration * 1.1 + 1s) / 1ms);
+    EXPECT_LE(cluster.count_unfinished_operations(), 1000);
+  }
+}
+
+// Each probe stays unanswered for a round trip.
+TEST(SendWaitTest, DistantPeerDoesNotCountAsStopped) {
+  for (const Duration round_trip_time : {300ms, 600ms, 1500ms}) {
+    LoadCluster cluster(1, make_options(1ms));
+    cluster.add_source(make_send_wait_loop(SIZE_MAX));
+    cluster.run_for(3s);
+    cluster.set_round_trip_time(round_trip_time);
+    cluster.run_for(20s);
+    EXPECT_LE(cluster.take_results().get_wait_percentile(100) / 1ms, (4 * round_trip_time + 1s) / 1ms)
+        << "round_trip_time " << round_trip_time / 1ms << " ms";
+  }
 }
 
 }  // namespace
