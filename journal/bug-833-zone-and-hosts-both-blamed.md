@@ -1,13 +1,31 @@
-# Bug 833: a cut through one zone gets another, small one flagged
+# Bug 833: with few sessions, a healthy zone yielded
 
-**Open. Found by** `TopologySweepTest`, with seed 413780 and up to 100 hosts. It fails on da47d6c8 too. So does seed 906186, in which five of a zone's six hosts are cut off with one other, and all six are flagged.
+**Found by** `TopologySweepTest`. All five seeds fail without this fix.
 
-**Symptom.** Three of a zone's four hosts, in two racks, are cut off. The fourth has no session with another zone, of three daemons. That zone is flagged, and one of the cut-off daemons is marked down.
-So four of nine are unavailable, where three would explain every bad path.
+**Symptom.** A zone was flagged or marked down, and daemons of another zone too, although fewer daemons explained every bad path.
 
-**Cause.** No path between the two zones works, so the rule for zones applies. It prefers a zone to single daemons once their bad paths outnumber half of it, because sparse sessions hide most of a real cut.
+**Cause.** The rule for zones took the absence of a session for evidence, in three ways:
 
-**No code was attempted.** Requiring as many independent bad paths as the zone has daemons, once a daemon of the other zone has bad paths elsewhere, would lose the verdict about a real cut beside one faulty host.
-The leader could instead have daemons without a session probe across the link. One answer would refute the cut, and [indirect probes](bug-820-cut-daemon-without-monitor-is-flagged.md) have the messages for that.
+| Seeds | Fault | What the sessions hid | Fix |
+| --- | --- | --- | --- |
+| 413780, 906186 | Most hosts of a zone are cut off | Its last host still reaches the other zone | Daemons without a failed path probe across the link (`zone_link_probes.cc`) |
+| 3000113, 3009503 | A zone is isolated | It has lost its other links too, so the healthy zone must not yield to it | The links of both zones to third ones are probed too |
+| 2102261 | The same, with idle sessions | The flags saw the unanswered probes of only one link | The flags defer to the fault locator, which sees the silent paths |
 
-**Test.** `ConstantCutKnownIssueTest.CutThroughAZoneWithFewSessionsFlagsNoOtherZone` is an expected failure.
+The last three seeds were found while the first fix was tested.
+
+| Option | Result |
+| --- | --- |
+| Require as many independent bad paths as the zone has daemons | Rejected on paper. It loses the verdict about a real cut beside one faulty host |
+| An answer refutes the cut, as a working session does | Rejected on paper. A late answer would end verdicts during the fault. So an answer only prevents new ones |
+| Probes for the flags alone | Seed 413780 still failed, 0.5 s later. So both detectors request probes and get their answers |
+| Every daemon can probe | Rejected on paper. A small probe passes a link whose MTU is too small |
+
+The probes use the messages of [indirect probes](bug-820-cut-daemon-without-monitor-is-flagged.md), and run during the 1.75 s that a zone's flag waits anyway. A daemon of release 0.5.0 reports no answer,
+so a cluster of those behaves as before.
+
+**Cost.** While a cut is suspected and its zone has no verdict, the cluster makes up to 32 connects a second for each probed link, of which there are at most nine for one cut.
+In an MTU fault between two zones, one daemon without a session across it now prevents the flag, as one with small messages did before. The rules for hosts then apply.
+They also apply if a zone without a majority has no route to a third zone by design, and loses its link to a smaller zone that has one.
+
+**Tests.** `CutThroughAZoneWithFewSessionsFlagsNoOtherZone` was an expected failure. `ZoneDoesNotYieldToAnIsolatedOne` and `SmallZoneIsNotFlaggedForItsLinkToAnIsolatedIdleOne` are new.

@@ -40,7 +40,8 @@ struct BackgroundDetector::Detectors {
             .is_awaiting_refusal = failure_detector.is_awaiting_refusal(),
             .crash_step_time = failure_detector.get_crash_step_time(),
             .verification = failure_detector.verify_addresses(),
-            .heard_flagged_names = failure_detector.list_heard_flagged_daemons()};
+            .heard_flagged_names = failure_detector.list_heard_flagged_daemons(),
+            .suspected_links = failure_detector.get_suspected_links()};
   }
 
   DaemonMap map;
@@ -78,8 +79,10 @@ void BackgroundDetector::start_evaluation(TimePoint now) {
   if (auto query = std::exchange(*refused_query_, std::nullopt)) inputs_.emplace_back(std::move(*query));
   evaluation_ = std::make_shared<Evaluation>();
   host_.run_detector_task(
-      [detectors = detectors_, inputs = std::exchange(inputs_, {}), evaluation = evaluation_, now] {
+      [detectors = detectors_, inputs = std::exchange(inputs_, {}), evaluation = evaluation_,
+       answered_links = answered_links_, now] {
         detectors->record_inputs(inputs);
+        detectors->failure_detector.set_answered_links(answered_links);
         evaluation->result = detectors->evaluate_daemons(now);
       },
       [evaluation = evaluation_] { evaluation->is_done = true; });

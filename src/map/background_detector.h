@@ -32,6 +32,7 @@ struct DetectorResult {
   TimePoint crash_step_time = TimePoint::max();
   AddressVerification verification;
   std::set<std::string> heard_flagged_names;
+  SuspectedLinks suspected_links;
 };
 
 class BackgroundDetector {
@@ -40,6 +41,8 @@ class BackgroundDetector {
   BackgroundDetector(const DaemonMap& map, MapHost& host, TimePoint now);
 
   void record_status(std::shared_ptr<const proto::DaemonStatus> status, TimePoint now);
+  // For the evaluations that start later. See FailureDetector.
+  void set_answered_links(ZoneLinks links) { answered_links_ = std::move(links); }
   // Precondition: !is_evaluating().
   void start_evaluation(TimePoint now);
   // From start_evaluation until poll_result has returned its result.
@@ -61,6 +64,7 @@ class BackgroundDetector {
   const DaemonMap& map_;
   MapHost& host_;
   MapEpoch queued_epoch_;
+  ZoneLinks answered_links_;
   Inputs inputs_;                         // For the next task.
   std::shared_ptr<Detectors> detectors_;  // Only the tasks use it.
   std::shared_ptr<Evaluation> evaluation_;

@@ -60,11 +60,15 @@ class FailureDetector {
   // See SlowDetector::list_stalled_daemons.
   void set_stalled_slow_daemons(std::set<std::string> names) { stalled_slow_names_ = std::move(names); }
 
+  // See UnresponsiveDetector::get_answered_links.
+  void set_answered_links(ZoneLinks links) { locator_.set_answered_links(std::move(links)); }
+
   // Takes time linear in the number of daemons and reports.
   [[nodiscard]] std::vector<Verdict> evaluate_daemons(TimePoint now);
 
   // As of the last evaluation.
   [[nodiscard]] const Queries& get_queries() const { return queries_; }
+  [[nodiscard]] const SuspectedLinks& get_suspected_links() const { return locator_.get_suspected_links(); }
   // Likewise: whether a crash verdict lacks only a repeated report of a refusal.
   [[nodiscard]] bool is_awaiting_refusal() const { return is_awaiting_refusal_; }
   // Likewise: when a step toward a crash verdict is due, which must not wait for the next periodic

@@ -123,6 +123,7 @@ void MapLeader::start_evaluation_if_due(TimePoint now) {
   if (!is_due || detector_.is_evaluating()) return;
   last_evaluation_time_ = now;
   has_urgent_status_ = has_refusal_ = false;
+  detector_.set_answered_links(unresponsive_detector_.get_answered_links());
   detector_.start_evaluation(now);
 }
 
@@ -132,6 +133,7 @@ bool MapLeader::handle_tick(TimePoint now) {
   if (result) {
     result_ = std::move(*result);
     unresponsive_detector_.set_heard_flagged_daemons(std::exchange(result_.heard_flagged_names, {}));
+    unresponsive_detector_.set_silent_links(std::exchange(result_.suspected_links, {}));
   }
   const bool is_outdated = now - result_.start_time > kMaxVerdictAge;
   if (is_outdated) result_.verdicts.clear();

@@ -149,6 +149,7 @@ void UnresponsiveDetector::record_report(const proto::ProbeReport& message, Time
     report.answer_delay = now - query;
   }
   record_indirect_answers(message, *index);
+  record_link_answers(message, *index);
   std::vector<DaemonIndex> peers;
   const auto add_peers = [&](const auto& keys) {
     for (const std::uint64_t key : keys) {
@@ -161,6 +162,9 @@ void UnresponsiveDetector::record_report(const proto::ProbeReport& message, Time
   add_peers(message.unanswered_peers());
   std::vector<DaemonIndex> session_peers = peers;
   add_peers(message.unanswered_neighbors());
+  std::erase_if(peers, [&](DaemonIndex peer) {
+    return link_probes_.contains({*index, peer}) && !std::ranges::binary_search(session_peers, peer);
+  });
   if (report.is_isolated) peers.clear();
   set_unanswered_peers(*index, std::move(peers), std::move(session_peers));
 }
@@ -433,10 +437,14 @@ void UnresponsiveDetector::check_zone_links() {
   } else {
     bad_paths.clear();
   }
+  expire_link_probes();
   zone_cuts_ =
-      zone_links_.find_cuts({members, bad_paths, working_paths},
+      zone_links_.find_cuts({members, bad_paths, working_paths, answered_links_, silent_links_.explained},
                             kAttributionTime + std::max(kEvaluationInterval, median_timeout_), clock_);
   for (const auto& [index, peer] : zone_links_.get_refuting_paths()) queries_[index].peers.push_back(peer);
+  ZoneLinks links = zone_links_.get_suspected_links().to_probe;
+  links.insert(silent_links_.to_probe.begin(), silent_links_.to_probe.end());
+  for (const ZoneLink& link : links) probe_zone_link(link);
 }
 
 bool UnresponsiveDetector::is_running(const Daemon& daemon) const {

@@ -51,6 +51,11 @@ class UnresponsiveDetector {
   void record_client_suspect(std::uint64_t peer_key);
   // Takes FailureDetector::list_heard_flagged_daemons.
   void set_heard_flagged_daemons(std::set<std::string> names) { heard_flagged_names_ = std::move(names); }
+  // Takes FailureDetector::get_suspected_links. Unlike probes, its evidence includes the idle sessions and
+  // the daemons that are down.
+  void set_silent_links(SuspectedLinks links) { silent_links_ = std::move(links); }
+  // Those across which a probe has had an answer in the last kReportLifetime.
+  [[nodiscard]] const ZoneLinks& get_answered_links() const { return answered_links_; }
 
   // Call it at each tick. It takes time linear in the number of daemons that are reported or flagged.
   void evaluate_daemons(TimePoint now);
@@ -120,6 +125,12 @@ class UnresponsiveDetector {
     std::vector<DaemonIndex> neighbors;
   };
 
+  struct LinkProbe {
+    ZoneLink link;
+    Duration request_time{};
+    Duration answer_time = kNever;
+  };
+
   // What the inquiries have found in one evaluation.
   struct Findings {
     std::map<DaemonIndex, std::string> evidence;        // Against each daemon that should be flagged.
@@ -170,6 +181,12 @@ class UnresponsiveDetector {
   void request_indirect_probes(DaemonIndex index, const Inquiry& inquiry);
   void record_indirect_answers(const proto::ProbeReport& message, DaemonIndex reporter);
 
+  // zone_link_probes.cc
+  void expire_link_probes();
+  void probe_zone_link(const ZoneLink& link);
+  void add_link_probe_paths(const Domain& zone, const Domain& other_zone, std::set<DaemonPair>& paths) const;
+  void record_link_answers(const proto::ProbeReport& message, DaemonIndex reporter);
+
   const DaemonMap& map_;
   const std::uint64_t term_;
   const MapEpoch first_epoch_;
@@ -185,6 +202,9 @@ class UnresponsiveDetector {
   Domains zones_;
   ZoneLinkDetector zone_links_;
   std::vector<ZoneCut> zone_cuts_;  // As of the last periodic check.
+  SuspectedLinks silent_links_;
+  ZoneLinks answered_links_;
+  std::map<DaemonPair, LinkProbe> link_probes_;  // By prober and target.
   std::size_t up_host_count_ = 0;
   std::size_t max_flag_count_ = 0;
   std::set<DaemonIndex> flagged_;

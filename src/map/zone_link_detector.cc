@@ -10,6 +10,8 @@
 namespace seqlink::map {
 namespace {
 
+constexpr std::size_t kMaxProbedThirdZoneCount = 4;
+
 struct Zone {
   std::string_view name;
   std::vector<DaemonIndex> running_daemons;
@@ -75,6 +77,9 @@ class LinkSearch {
   // Nothing unless `path` is between two zones.
   [[nodiscard]] std::optional<ZoneNames> find_link(const DaemonPair& path) const;
   [[nodiscard]] bool is_explained_by_daemons(const ZoneNames& names, const Link& link) const;
+  // Adds the links whose answers it depends on to `links_to_probe`.
+  [[nodiscard]] bool is_explained_by_probes(const ZoneLink& names, const Link& link,
+                                            ZoneLinks& links_to_probe) const;
 
  private:
   [[nodiscard]] Link make_link(const ZoneNames& names) const;
@@ -194,16 +199,35 @@ bool LinkSearch::is_explained_by_daemons(const ZoneNames& names, const Link& lin
          has_common_domain(link, 0) || has_common_domain(link, 1);
 }
 
+// Sparse sessions can hide a working path across the link, and also the kept zone's loss of its other links.
+bool LinkSearch::is_explained_by_probes(const ZoneLink& names, const Link& link,
+                                        ZoneLinks& links_to_probe) const {
+  const auto has_answered = [&](std::string_view first, std::string_view second) {
+    return evidence_.answered_links.contains(*links_to_probe.emplace(std::minmax(first, second)).first);
+  };
+  bool is_explained = has_answered(names.first, names.second);
+  if (has_majority(*link.kept_zone)) return is_explained;
+  std::size_t third_zone_count = 0;
+  for (const auto& [name, zone] : zones_) {
+    if (&zone == link.kept_zone || &zone == link.yielding_zone || zone.available_count == 0) continue;
+    if (++third_zone_count > kMaxProbedThirdZoneCount) break;
+    const bool has_kept_zone_answered = has_answered(link.kept_zone->name, name);
+    is_explained |= has_answered(link.yielding_zone->name, name) && !has_kept_zone_answered;
+  }
+  return is_explained;
+}
+
 }  // namespace
 
 std::vector<ZoneCut> ZoneLinkDetector::find_cuts(const Evidence& evidence, Duration min_duration,
                                                  Duration time) {
   auto previous_suspicions = std::exchange(suspicions_, {});
   refuting_paths_.clear();
+  suspected_links_ = {};
   if (evidence.bad_paths.empty()) return {};
   const LinkSearch search(evidence);
   std::map<ZoneNames, Link> links = search.list_suspected_links([&](const ZoneNames& names) {
-    const auto suspicion = previous_suspicions.find(std::pair<std::string, std::string>(names));
+    const auto suspicion = previous_suspicions.find(ZoneLink(names));
     return suspicion != previous_suspicions.end() && suspicion->second.is_proven;
   });
   if (links.empty()) return {};
@@ -221,12 +245,20 @@ std::vector<ZoneCut> ZoneLinkDetector::find_cuts(const Evidence& evidence, Durat
 
   std::vector<ZoneCut> cuts;
   for (auto& [names, link] : links) {
-    if (is_wider_fault && !link.has_yielded()) continue;
-    const std::pair<std::string, std::string> key(names);
+    const ZoneLink key(names);
+    if (is_wider_fault && !link.has_yielded()) {
+      suspected_links_.explained.insert(key);
+      continue;
+    }
     suspicions_.insert(previous_suspicions.extract(key));
     Suspicion& suspicion = suspicions_.try_emplace(key, Suspicion{time}).first->second;
     const bool was_proven = std::exchange(suspicion.is_proven, false);
-    const bool is_explained = !link.is_refuted && search.is_explained_by_daemons(names, link);
+    bool is_explained = !link.is_refuted && search.is_explained_by_daemons(names, link);
+    if (is_explained) suspected_links_.explained.insert(key);
+    if (!link.is_refuted && !is_explained && link.yielding_zone->available_count > 0) {
+      is_explained = search.is_explained_by_probes(key, link, suspected_links_.to_probe) ||
+                     evidence.explained_links.contains(key);
+    }
     if (link.is_refuted || is_explained) suspicion.refutation_time = time;
     if (link.is_refuted || (is_explained && !link.has_yielded() && !was_proven)) continue;
     const Duration duration = time - suspicion.start_time;

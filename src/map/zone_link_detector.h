@@ -8,12 +8,22 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
 #include "map/path_graph.h"
 
 namespace seqlink::map {
+
+using ZoneLink = std::pair<std::string, std::string>;  // The sorted names of two zones.
+using ZoneLinks = std::set<ZoneLink>;
+
+// The links whose sessions have all failed, as far as one kind of evidence shows.
+struct SuspectedLinks {
+  ZoneLinks explained;  // By single daemons, or by a wider fault.
+  ZoneLinks to_probe;   // Only the answer to a probe can prevent a new verdict. See zone_link_probes.cc.
+};
 
 struct ZoneMember {
   const MapEntry* entry = nullptr;
@@ -40,6 +50,9 @@ class ZoneLinkDetector {
     std::span<const ZoneMember> daemons;  // By DaemonIndex.
     std::span<const DaemonPair> bad_paths;
     std::span<const DaemonPair> working_paths;
+    // These two can prevent a new verdict, and end none.
+    const ZoneLinks& answered_links;   // See zone_link_probes.cc.
+    const ZoneLinks& explained_links;  // SuspectedLinks::explained of another detector.
   };
 
   // Returns at most one cut, besides those whose yielding zone is already down or flagged. Several new ones
@@ -48,6 +61,8 @@ class ZoneLinkDetector {
                                                Duration time);
   // The working paths of the last call that alone refute a cut.
   [[nodiscard]] const std::vector<DaemonPair>& get_refuting_paths() const { return refuting_paths_; }
+  // Of the last call.
+  [[nodiscard]] const SuspectedLinks& get_suspected_links() const { return suspected_links_; }
 
  private:
   struct Suspicion {
@@ -56,8 +71,9 @@ class ZoneLinkDetector {
     bool is_proven = false;  // It has been that, and no path has worked since.
   };
 
-  std::map<std::pair<std::string, std::string>, Suspicion> suspicions_;  // By the sorted names of the zones.
+  std::map<ZoneLink, Suspicion> suspicions_;
   std::vector<DaemonPair> refuting_paths_;
+  SuspectedLinks suspected_links_;
 };
 
 }  // namespace seqlink::map

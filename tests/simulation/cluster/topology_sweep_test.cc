@@ -12,7 +12,6 @@
 // majority then is.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -361,9 +360,19 @@ TEST(ConstantCutTest, ChangeOfTheLeaderFlagsNoDaemonWhoseCutPathsCauseNoStall) {
     EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
 }
 
-// See journal/bug-833-zone-and-hosts-both-blamed.md.
-TEST(ConstantCutKnownIssueTest, CutThroughAZoneWithFewSessionsFlagsNoOtherZone) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(413780), std::nullopt), "4 of 9 daemons are unavailable");
+// The zone's one host that is not cut off has no session with the other zone.
+TEST(ConstantCutTest, CutThroughAZoneWithFewSessionsFlagsNoOtherZone) {
+  for (const std::uint64_t seed : {413780, 906186}) EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
+}
+
+// The sessions are idle, so only their silence shows that the larger zone has lost its other link too.
+TEST(ConstantCutTest, SmallZoneIsNotFlaggedForItsLinkToAnIsolatedIdleOne) {
+  EXPECT_EQ(replay_seed(2102261, 24), std::nullopt);
+}
+
+// The isolated zone has too few sessions with the other two to show that it has lost those links too.
+TEST(ConstantCutTest, ZoneDoesNotYieldToAnIsolatedOne) {
+  for (const std::uint64_t seed : {3000113, 3009503}) EXPECT_EQ(replay_seed(seed), std::nullopt) << seed;
 }
 
 // Each mark-down changes the vertex cover of the remaining bad paths.
