@@ -61,14 +61,16 @@ Result<void> validate_arguments(const ProcessConfig& config, const MonitorClient
                                 kMaxRequestTimeout.count()));
 }
 
-// A map that exceeded the application's limits would never arrive, so those apply only to the store. Returns
-// them if it has replaced them by the defaults.
+// A map or a directory that exceeded the application's limits would never arrive, so those apply only to the
+// store. Returns them if it has replaced them by the defaults.
 std::optional<std::array<std::uint32_t, kChannelCount>> raise_limits_for_map(MessengerConfig& config) {
   const auto configured_bytes =
       flow::derive_message_limits(std::min(config.send_queue_limit_bytes, config.inbox_limit_bytes),
                                   config.max_message_bytes, config.channel_max_message_bytes)
           .payload_bytes;
-  if (configured_bytes[0] >= kMaxConsensusMessageBytes) return std::nullopt;
+  if (configured_bytes[0] >= kMaxConsensusMessageBytes &&
+      configured_bytes[kControlChannel] >= kMaxChannelMessageBytes[kControlChannel])
+    return std::nullopt;
   const MessengerConfig defaults;
   config.send_queue_limit_bytes = defaults.send_queue_limit_bytes;
   config.inbox_limit_bytes = defaults.inbox_limit_bytes;

@@ -116,7 +116,8 @@ Result<void> Node::load_state() {
   write_marker_ = advance_marker(write_marker_, replica_->get_metadata());
   replica_->handle_store_durable(state->applied.index);
   directory_.emplace(config_.name, config_.monitor_addresses, *replica_, environment_);
-  membership_service_.emplace(config_.consensus.id, *replica_, *directory_, address_verifier_, environment_);
+  membership_service_.emplace(config_.consensus.id, *replica_, *directory_, address_verifier_, disk_repair_,
+                              environment_);
   recovery_gate_.emplace(*directory_, revocations_, environment_);
   client_service_.emplace(config_.watches, *replica_, entry_sender_, map_service_, *volume_, environment_,
                           static_cast<ClientServiceHost&>(*this));

@@ -167,7 +167,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   void handle_apply_error(const Error& error);
   void handle_client_read_error(const Error& error) override;
   [[nodiscard]] bool is_disk_damaged() const override { return disk_repair_.is_store_damaged(); }
-  [[nodiscard]] bool can_rebuild_store() const override { return disk_repair_.can_rebuild_store(); }
+  [[nodiscard]] bool can_rebuild_store() const override {
+    return disk_repair_.can_rebuild_store() && !disk_repair_.is_log_damaged();
+  }
   bool send_map_message(const std::string& peer_name, const Message& message) override;
   bool send_map_update(const std::string& peer_name, const Message& update, MapEpoch known_epoch) override {
     return environment_.send_map_update(peer_name, update, known_epoch);

@@ -5,6 +5,7 @@
 #include "common/address.h"
 #include "common/result.h"
 #include "config/config_loader.h"
+#include "monitor/repair/disk_repair.h"
 #include "monitor/storage/encoding.h"
 
 namespace seqlink::monitor {
@@ -217,11 +218,29 @@ Result<Membership> MembershipService::plan_addition(const PendingRequest& pendin
   return membership;
 }
 
+Result<void> MembershipService::check_remaining_stores(const std::string& name, const Membership& remaining,
+                                                       const std::set<MonitorId>& following) const {
+  const auto is_intact = [this](MonitorId id) {
+    return id == own_id_ ? !disk_repair_.is_store_damaged() : !disk_repair_.is_peer_damaged(id);
+  };
+  const auto is_intact_voter = [&](const auto& item) {
+    return item.second.is_voter && is_intact(item.first);
+  };
+  const MonitorId id = consensus::get_monitor_id(name);
+  if (std::ranges::any_of(remaining.members, is_intact_voter) || !replica_.get_membership().has_voter(id) ||
+      !following.contains(id) || !is_intact(id))
+    return {};
+  return make_error(
+      ErrorCode::would_block,
+      fmt::format("only {} has an intact store; repeat its removal after the repair of another", name));
+}
+
 Result<Membership> MembershipService::plan_removal(const PendingRequest& pending) {
   const std::string& name = pending.request.name();
   Membership membership = replica_.get_membership();
   std::erase_if(membership.members, [&](const auto& item) { return item.second.name == name; });
   std::set<MonitorId> following = list_following(pending.barrier_index);
+  SEQLINK_RETURN_IF_ERROR(check_remaining_stores(name, membership, following));
   std::erase_if(following, [&](MonitorId id) { return !membership.has_voter(id); });
   if (following.size() < membership.get_majority()) {
     return make_error(
@@ -258,6 +277,15 @@ Result<bool> MembershipService::advance_request(PendingRequest& pending, consens
   // After a retry, the list may have the change already.
   if (*membership != replica_.get_membership()) {
     SEQLINK_RETURN_IF_ERROR(check_expected_version(pending));
+    // The last periodic verification can be an hour old, and this store becomes the only copy.
+    if (membership->count_voters() == 1 && replica_.get_membership().count_voters() > 1 &&
+        !disk_repair_.verify_for_removal(change_index)) {
+      if (now < *pending.barrier_deadline) return false;
+      return make_error(
+          ErrorCode::would_block,
+          fmt::format("{} is verifying its disk before it becomes the only voter; repeat the removal",
+                      directory_.get_name(own_id_)));
+    }
     membership->change = {pending.request.name(), pending.client_name};
     const Result<consensus::Position> position = replica_.propose_membership(*membership);
     SEQLINK_RETURN_IF_ERROR(position);

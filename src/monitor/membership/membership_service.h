@@ -14,6 +14,8 @@
 
 namespace seqlink::monitor {
 
+class DiskRepair;
+
 class MembershipService {
  public:
   using Responder = std::function<void(Result<std::string>)>;
@@ -23,11 +25,13 @@ class MembershipService {
   static constexpr std::size_t kMaxPendingLists = 256;
 
   MembershipService(consensus::MonitorId own_id, consensus::Replica& replica, MemberDirectory& directory,
-                    const AddressVerifier& address_verifier, Environment& environment)
+                    const AddressVerifier& address_verifier, DiskRepair& disk_repair,
+                    Environment& environment)
       : own_id_(own_id),
         replica_(replica),
         directory_(directory),
         address_verifier_(address_verifier),
+        disk_repair_(disk_repair),
         environment_(environment) {}
 
   // Whether handle_request would act on it without a leader, whose log orders it with the revocations.
@@ -62,12 +66,17 @@ class MembershipService {
   [[nodiscard]] Result<void> check_expected_version(const PendingRequest& pending) const;
   [[nodiscard]] Result<consensus::Membership> plan_addition(const PendingRequest& pending) const;
   [[nodiscard]] Result<consensus::Membership> plan_removal(const PendingRequest& pending);
+  // Errors: would_block (only the voter `name` has an intact store, which the others are about to copy).
+  [[nodiscard]] Result<void> check_remaining_stores(const std::string& name,
+                                                    const consensus::Membership& remaining,
+                                                    const std::set<consensus::MonitorId>& following) const;
   [[nodiscard]] std::string encode_reply(consensus::LogIndex barrier_index) const;
 
   consensus::MonitorId own_id_;
   consensus::Replica& replica_;
   MemberDirectory& directory_;
   const AddressVerifier& address_verifier_;
+  DiskRepair& disk_repair_;
   Environment& environment_;
   std::list<PendingRequest> pending_;
   MemberEvents events_;

@@ -19,6 +19,8 @@ constexpr Duration kOfferLifetime = std::chrono::seconds(1);
 constexpr Duration kStoreRetryInterval = std::chrono::seconds(2);
 constexpr Duration kFirstResignationDelay = std::chrono::seconds(3);
 constexpr int kMaxResignationDoublings = 10;
+// The command that has started a long verification times out, and the operator repeats it.
+constexpr Duration kMaxRemovalVerificationAge = std::chrono::minutes(10);
 constexpr Duration kArchiveCheckInterval = std::chrono::seconds(10);
 
 Result<SyncedStore> build_store_from_log(Volume& volume, LogIndex last_index, bool needs_checkpoint) {
@@ -27,7 +29,9 @@ Result<SyncedStore> build_store_from_log(Volume& volume, LogIndex last_index, bo
   Database& store = *staging->database;
   const Result<StoreState> state =
       (needs_checkpoint ? load_checkpoint(volume, store) : Result<void>{})
-          .and_then([&] { return replay_entries(volume.get_log(), store, last_index); })
+          .and_then([&] {
+            return replay_entries(volume.get_log(), store, last_index).map_error(mark_as_log_error);
+          })
           .and_then([&] { return store.sync_writes(); })
           .and_then([&] { return read_store_state(*store.create_snapshot()); });
   if (state) return SyncedStore{*staging, *state};
@@ -47,9 +51,10 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
   if (damage.superblock) repair_superblock();
   if (damage.checkpoint) checkpoints_.handle_damage();
   checkpoints_.handle_tick(replica, progress.state, is_store_damaged() || is_unverified());
-  can_rebuild_store_ = !damage.log && (replica.get_status().base.index == LogIndex{} ||
-                                       checkpoints_.can_rebuild_store(replica, progress.state));
-  lacks_rebuild_space_ = !damage.log && !can_rebuild_store_ && checkpoints_.is_usable(replica);
+  // The log's damage can precede the checkpoint, which only an attempt shows.
+  can_rebuild_store_ = (!damage.log && replica.get_status().base.index == LogIndex{}) ||
+                       (!has_failed_replay_ && checkpoints_.can_rebuild_store(replica, progress.state));
+  lacks_rebuild_space_ = !has_failed_replay_ && !can_rebuild_store_ && checkpoints_.is_usable(replica);
   repair_store(replica, progress);
   repair_log(replica, progress);
   const consensus::ReplicaStatus status = replica.get_status();
@@ -117,6 +122,15 @@ void DiskRepair::handle_failed_apply(const Error& error) {
   store_condition_ = StoreCondition::blocked;
   apply_error_ = error.message;
   handle_failed_read(error);
+}
+
+bool DiskRepair::verify_for_removal(LogIndex list_index) {
+  const bool is_outdated =
+      !verifier_.is_unverified() &&
+      environment_.get_time() - verifier_.get_last_result_time() > kMaxRemovalVerificationAge;
+  if (std::exchange(verified_list_index_, list_index) != list_index || is_outdated)
+    verifier_.repeat_verification();
+  return !verifier_.is_unverified();
 }
 
 bool DiskRepair::may_extend_log(consensus::Position last) const {
@@ -195,8 +209,9 @@ void DiskRepair::repair_store(const consensus::Replica& replica, const StoreProg
   if (now >= pause_time_ + kOfferLifetime) return finish_store_replacement(false);
   if (progress.is_busy) return;
   const consensus::ReplicaStatus status = replica.get_status();
+  const bool needs_checkpoint = status.base.index != LogIndex{} || verifier_.get_damage().log;
   if (get_rebuild_limit() >= progress.submitted_index)
-    return rebuild_store(progress.submitted_index, /*needs_checkpoint=*/status.base.index != LogIndex{});
+    return rebuild_store(progress.submitted_index, needs_checkpoint);
   const std::optional<consensus::MonitorId> provider = choose_provider(status, progress.submitted_index);
   if (!provider) return;
   store_step_ = StoreStep::copying;
@@ -269,7 +284,10 @@ void DiskRepair::rebuild_store(LogIndex last_index, bool needs_checkpoint) {
       [this, needs_checkpoint](Result<SyncedStore> store) {
         if (store) return host_.complete_sync(std::move(*store));
         // Each attempt pauses the store, which still serves its readable keys.
-        if (needs_checkpoint && store.error().code == ErrorCode::corrupt_data) checkpoints_.handle_damage();
+        if (needs_checkpoint && store.error().code == ErrorCode::corrupt_data) {
+          has_failed_replay_ = is_log_error(store.error());
+          if (!has_failed_replay_) checkpoints_.handle_damage();
+        }
         environment_.write_log(LogLevel::warning,
                                "repair: rebuilding the store failed: " + store.error().message);
         finish_store_replacement(false);
@@ -287,7 +305,7 @@ void DiskRepair::finish_store_replacement(bool is_replaced) {
     next_attempt_time_ = environment_.get_time() + kStoreRetryInterval;
   if (!is_replaced) return;
   store_condition_ = StoreCondition::applying;
-  has_failed_transfer_ = false;
+  has_failed_transfer_ = has_failed_replay_ = false;
   scan_step_ = ScanStep::idle;
   resignation_count_ = 0;
   checkpoints_.handle_replaced_store();

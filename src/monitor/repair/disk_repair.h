@@ -67,6 +67,10 @@ class DiskRepair final : CheckpointHost {
   // Call at the end of every sync, also of one that the replica requested.
   void finish_store_replacement(bool is_replaced);
 
+  // Call repeatedly before this store becomes the only voter's. Returns whether a verification has ended
+  // recently that started during the member list `list_index`, and otherwise starts one if none is running.
+  [[nodiscard]] bool verify_for_removal(consensus::LogIndex list_index);
+
   // The archive for the live store, if a sync must not delete it.
   [[nodiscard]] std::optional<proto::Archive> plan_store_archive(
       const consensus::ReplicaStatus& status) const;
@@ -87,11 +91,14 @@ class DiskRepair final : CheckpointHost {
   // store has passed `last`, the end of this log.
   [[nodiscard]] bool may_extend_log(consensus::Position last) const;
   [[nodiscard]] bool has_intact_peer() const;
+  [[nodiscard]] bool is_peer_damaged(consensus::MonitorId id) const { return damaged_peers_.contains(id); }
   // Also while it is unknown whether a damaged store can be copied.
   [[nodiscard]] bool is_unverified() const {
     return verifier_.is_unverified() || is_scan_due() || scan_step_ == ScanStep::running;
   }
-  // Whether the log, alone or with the checkpoint, held every record at the last tick.
+  [[nodiscard]] bool is_log_damaged() const { return verifier_.get_damage().log.has_value(); }
+  // Whether the log, alone or with the checkpoint, held every record at the last tick. With a damaged log,
+  // it is true until an attempt has failed.
   [[nodiscard]] bool can_rebuild_store() const { return can_rebuild_store_; }
   // The log after it may be needed for the last readable copy of a record.
   [[nodiscard]] std::optional<consensus::LogIndex> get_needed_index(const consensus::Replica& replica) const {
@@ -153,9 +160,11 @@ class DiskRepair final : CheckpointHost {
   bool can_rebuild_store_ = false;
   bool lacks_rebuild_space_ = false;
   bool has_failed_transfer_ = false;
+  bool has_failed_replay_ = false;      // The log is damaged after the checkpoint.
   bool may_be_only_source_ = false;     // Of a forced recovery, at the last tick.
   bool is_verified_as_source_ = false;  // A verification has been running since this monitor lost its leader.
   consensus::LogIndex log_base_index_;  // At the last tick.
+  std::optional<consensus::LogIndex> verified_list_index_;  // See verify_for_removal.
   ScanStep scan_step_ = ScanStep::idle;
   TimePoint pause_time_;
   TimePoint next_attempt_time_;

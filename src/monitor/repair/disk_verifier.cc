@@ -47,6 +47,7 @@ void DiskVerifier::repeat_verification() {
 
 void DiskVerifier::record_result(VolumeDamage damage, Duration elapsed) {
   is_checking_log_error_ = false;
+  last_result_time_ = environment_.get_time();
   if (has_failed_read_) damage.store = damage_.store;
   damage_ = std::move(damage);
   const std::string description = describe_damage();

@@ -1,6 +1,6 @@
 // Schedules the verifications of this monitor's files, and keeps what they and failed reads have found. A
 // verification runs after the start, periodically, and after a failed read, a repair, a peer's damage or a
-// failed checkpoint, and before a forced recovery needs the store. Owned by the node's thread.
+// failed checkpoint, and before a forced recovery or a removal needs the store. Owned by the node's thread.
 #pragma once
 
 #include "monitor/environment.h"
@@ -30,6 +30,7 @@ class DiskVerifier {
   // not read the files.
   [[nodiscard]] bool is_unverified() const { return is_unverified_; }
   [[nodiscard]] const VolumeDamage& get_damage() const { return damage_; }
+  [[nodiscard]] TimePoint get_last_result_time() const { return last_result_time_; }
   // Empty if there is none.
   [[nodiscard]] std::string describe_damage() const;
 
@@ -43,6 +44,7 @@ class DiskVerifier {
   std::uint64_t verification_number_ = 0;
   bool is_running_ = false;
   TimePoint next_start_time_;
+  TimePoint last_result_time_;
 
   bool is_unverified_ = true;
   bool has_failed_read_ = false;

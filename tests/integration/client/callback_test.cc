@@ -139,5 +139,14 @@ TEST_F(ClientCallbackTest, MessageLimitOfAClusterClientAppliesToItsStoreAndNotTo
   unwrap_result(client->wait_for_map_epoch(epoch, kTimeout));
 }
 
+TEST_F(ClientCallbackTest, ClusterClientWithoutPayloadsOnTheChannelOfTheDirectoryGetsTheMap) {
+  ProcessConfig config = load_admin_config();
+  config.messenger.channel_max_message_bytes = {std::size_t{64} << 20, 0};
+  const MapEpoch epoch = unwrap_result(get_client().set_map_value("key", "value")).epoch;
+  const auto client = unwrap_result(ClusterClient::create(config, {}, {}, {kTimeout}));
+  unwrap_result(client->wait_for_map_epoch(epoch, kTimeout));
+  unwrap_result(client->get_monitor_client().put_value("key", "value"));
+}
+
 }  // namespace
 }  // namespace seqlink::test

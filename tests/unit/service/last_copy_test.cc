@@ -1,0 +1,127 @@
+// The last intact copy of a record, when a cluster shrinks to one voter and on that voter's disk.
+#include <gmock/gmock.h>
+
+#include "monitor/storage/encoding.h"
+#include "unit/monitor/admin_commands.h"
+
+namespace seqlink::monitor {
+namespace {
+
+using namespace std::chrono_literals;
+
+class LastCopyTest : public testing::Test {
+ protected:
+  // The log then keeps only the last few of the keys.
+  explicit LastCopyTest(std::size_t monitor_count) : cluster(monitor_count) {
+    cluster.write_keys(300);
+    cluster.run_for(6s);
+    for (std::size_t id = 0; id < monitor_count; ++id) require_value(cluster.get_node(id).finish_writes());
+  }
+
+  proto::Superblock read_superblock(std::size_t id) {
+    return require_value(Volume::read_owned_superblock(cluster.get_disk(id), std::nullopt));
+  }
+
+  void damage_store(std::size_t id) {
+    cluster.get_disk(id).damage_record({read_superblock(id).store_database()},
+                                       make_store_key(Family::key_value, "key1"));
+  }
+
+  client::proto::Response read_key(std::size_t id, const std::string& key = "key1") {
+    return cluster.execute_request(id, make_get(1, key));
+  }
+
+  NodeCluster cluster;
+};
+
+class ShrinkingClusterTest : public LastCopyTest {
+ protected:
+  ShrinkingClusterTest() : LastCopyTest(2) {}
+
+  client::proto::Response request_removal() {
+    client::proto::MembershipRequest removal;
+    removal.set_operation(client::proto::MembershipRequest::REMOVE);
+    removal.set_name(NodeCluster::get_name(removed_id));
+    client::proto::Request request;
+    request.set_membership(removal.SerializeAsString());
+    return cluster.execute_request(cluster.wait_for_leader(), request);
+  }
+
+  // Retries as a client does.
+  bool remove_monitor() {
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      if (request_removal().code() == client::proto::OK) return true;
+      cluster.run_for(500ms);
+    }
+    return false;
+  }
+
+  const std::size_t remaining_id = cluster.wait_for_leader();
+  const std::size_t removed_id = 1 - remaining_id;
+};
+
+TEST_F(ShrinkingClusterTest, RemainingVoterIsRepairedBeforeTheRemoval) {
+  damage_store(remaining_id);
+  ASSERT_TRUE(remove_monitor());
+  cluster.stop_monitor(removed_id);
+  cluster.run_for(5s);
+  EXPECT_EQ(read_key(remaining_id).entries_size(), 1);
+}
+
+TEST_F(ShrinkingClusterTest, IntactLeaderKeepsLeadingWhileTheOtherVoterCopiesItsStore) {
+  damage_store(remaining_id);
+  cluster.stalled_lanes = {{remaining_id, Lane::stage}};
+  EXPECT_FALSE(remove_monitor());
+  EXPECT_THAT(request_removal().error_message(), testing::HasSubstr("has an intact store"));
+  EXPECT_TRUE(cluster.get_node(removed_id).is_leader());
+  cluster.stalled_lanes.clear();
+  EXPECT_TRUE(remove_monitor());
+}
+
+TEST_F(ShrinkingClusterTest, RemovalThatIsRepeatedAfterALongVerificationNeedsNoOther) {
+  cluster.stalled_lanes = {{remaining_id, Lane::address_check}};  // It runs the verifications.
+  EXPECT_THAT(request_removal().error_message(), testing::HasSubstr("is verifying its disk"));
+  cluster.stalled_lanes.clear();
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_node(remaining_id).get_status().voter_names_size(), 2);
+  cluster.stalled_lanes = {{remaining_id, Lane::address_check}};
+  EXPECT_EQ(request_removal().code(), client::proto::OK);
+}
+
+class OnlyVoterTest : public LastCopyTest {
+ protected:
+  OnlyVoterTest() : LastCopyTest(1) {
+    cluster.write_keys(1);
+    cluster.run_for(1s);
+    require_value(cluster.get_node(0).finish_writes());
+  }
+
+  // The failed read starts a verification, which finds both.
+  void damage_store_and_log(std::uint64_t entry_index) {
+    damage_store(0);
+    cluster.get_disk(0).damage_record({read_superblock(0).log_database()}, encode_integer(entry_index));
+    read_key(0);
+    cluster.run_for(10s);
+  }
+};
+
+TEST_F(OnlyVoterTest, StoreIsRebuiltInSpiteOfADamagedEntryBeforeTheCheckpoint) {
+  const std::uint64_t checkpoint_index = read_superblock(0).checkpoint().index();
+  ASSERT_LT(cluster.get_node(0).get_status().log_base_index(), checkpoint_index);
+  damage_store_and_log(checkpoint_index);
+  EXPECT_EQ(read_key(0).entries_size(), 1);
+  EXPECT_EQ(cluster.get_node(0).get_status().disk_damage(), "");
+}
+
+TEST_F(OnlyVoterTest, DamagedEntryAfterTheCheckpointEndsTheAttemptsAndKeepsTheCheckpoint) {
+  const proto::Checkpoint checkpoint = read_superblock(0).checkpoint();
+  ASSERT_GT(cluster.get_node(0).get_status().applied_index(), checkpoint.index());
+  damage_store_and_log(checkpoint.index() + 1);
+  const std::string& log = cluster.get_log(0);
+  EXPECT_EQ(log.find("repair: rebuilding the store from"), log.rfind("repair: rebuilding the store from"));
+  EXPECT_EQ(read_key(0, "key2").entries_size(), 1);
+  EXPECT_EQ(read_superblock(0).checkpoint().database(), checkpoint.database());
+}
+
+}  // namespace
+}  // namespace seqlink::monitor
