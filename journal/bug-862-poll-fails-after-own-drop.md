@@ -5,7 +5,6 @@
 **Cause.** Such a caller decides by reads ([bug 748](bug-748-polling-callers-block-each-other.md)), which overtake the revocation that the destructor sends in the background.
 
 **Fix.** If the lock is taken, and the client had revocations pending before the read, the caller waits for those and reads again.
-A caller that gives up likewise waits only for the earlier revocations. Other threads' later ones could prolong that wait up to the request timeout.
 
 **Test.** `LockFaultTest.CallerWithoutATimeoutGetsTheLockThatItHasDestroyed`.
 

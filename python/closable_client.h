@@ -22,6 +22,12 @@ class ClosableClient {
   }
 
   explicit ClosableClient(std::shared_ptr<MonitorClient> client) : client_(std::move(client)) {}
+  ClosableClient(ClosableClient&&) = default;
+  ClosableClient& operator=(ClosableClient&&) = delete;
+  // The client waits for the revocations of its dropped leases.
+  ~ClosableClient() {
+    if (client_) close();
+  }
 
   // Returns the value of operation(client), which runs without the GIL.
   auto call_client(const auto& operation) const {

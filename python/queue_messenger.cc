@@ -120,7 +120,12 @@ QueueMessenger::~QueueMessenger() {
     leak_object(std::move(queue_));
     return;
   }
-  shut_down_messenger();
+  if (cluster_client_) {
+    const GilRelease release;  // It waits for the revocations of its dropped leases.
+    cluster_client_->shutdown();
+  } else {
+    shut_down_messenger();
+  }
   if (has_exited_context_) return;
   if (const std::string losses = describe_losses(); !losses.empty()) emit_warning(losses);
 }

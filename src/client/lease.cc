@@ -205,7 +205,7 @@ void Lease::State::finish_waiters(bool is_invalid) {
 }
 
 void Lease::State::start_revocation() {
-  if (stop_renewals() && purpose_ != Purpose::adopted) router_->send_revocation(make_revocation(id_));
+  if (stop_renewals() && purpose_ != Purpose::adopted) router_->send_revocation(id_, make_revocation(id_));
 }
 
 Result<void> Lease::State::revoke_lease() {

@@ -312,13 +312,14 @@ Result<Lock> MonitorClient::acquire_lock(std::string key, std::string value, con
       SEQLINK_RETURN_IF_ERROR(is_taken);
       if (*is_taken) SEQLINK_RETURN_IF_ERROR(wait.check_may_wait());
     }
+    const LeaseId lease_id = (*lease_state)->get_id();
     Result<std::optional<Lock>> lock =
         LockWaiter(*this, wait, key, value, std::move(*lease_state)).wait_for_lock();
     if (lock && *lock) return std::move(**lock);
     if (const Result<void> may_retry = lock ? wait.check_may_wait() : tl::make_unexpected(lock.error());
         !may_retry) {
       // The caller may exit next, and its key would delay the other waiters for one TTL.
-      state_->router->wait_for_revocations(kDepartureSilenceTimeout);
+      state_->router->wait_for_revocations(kDepartureSilenceTimeout, lease_id);
       return tl::make_unexpected(may_retry.error());
     }
   }

@@ -88,9 +88,10 @@ class RequestRouter {
   void send_renewal(proto::Request request, TimePoint deadline, Duration hedge_interval,
                     Completion completion);
   // Sends a lease's revocation in the background.
-  void send_revocation(proto::Request request);
-  // Waits for those so far, unless no quorum has answered for `silence_timeout` since the last one began.
-  void wait_for_revocations(Duration silence_timeout);
+  void send_revocation(LeaseId lease_id, proto::Request request);
+  // Waits for those, or only for that of `lease_id`, unless no quorum has answered for `silence_timeout`
+  // since the last of them began.
+  void wait_for_revocations(Duration silence_timeout, std::optional<LeaseId> lease_id = std::nullopt);
   // They are numbered from 1. Returns 0 if none is pending.
   [[nodiscard]] std::uint64_t get_last_pending_revocation();
   // Returns whether all through `last_number` have ended within `timeout`.
@@ -262,9 +263,12 @@ class RequestRouter {
   std::string last_leader_name_;  // The latest that a monitor has named or served for.
   std::map<std::string, std::size_t> hedged_renewal_counts_;  // The pending ones, by monitor.
   TimePoint hedge_dial_time_;                                 // Of the last dial for a renewal.
+  struct PendingRevocation {
+    LeaseId lease_id;
+    TimePoint send_time;
+  };
   std::uint64_t revocation_count_ = 0;
-  std::set<std::uint64_t> pending_revocation_numbers_;
-  TimePoint last_revocation_time_;
+  std::map<std::uint64_t, PendingRevocation> pending_revocations_;  // By number.
   std::condition_variable has_revocation_ended_;
   // The configured message limits, if the messenger has higher ones for the map. Constant after create.
   std::optional<std::array<std::uint32_t, kChannelCount>> max_store_bytes_;

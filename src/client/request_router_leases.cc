@@ -26,10 +26,6 @@ bool is_renewal_verdict(const Result<proto::Response>& response) {
          response.error().code == ErrorCode::fenced;
 }
 
-bool has_number_through(const std::set<std::uint64_t>& numbers, std::uint64_t last_number) {
-  return !numbers.empty() && *numbers.begin() <= last_number;
-}
-
 }  // namespace
 
 struct RequestRouter::Renewal {
@@ -132,30 +128,31 @@ void RequestRouter::send_hedged_renewal(const std::shared_ptr<Renewal>& renewal)
   schedule_hedged_renewal(renewal);
 }
 
-void RequestRouter::send_revocation(proto::Request request) {
+void RequestRouter::send_revocation(LeaseId lease_id, proto::Request request) {
   std::uint64_t number = 0;
   {
     const std::lock_guard lock(mutex_);
     number = ++revocation_count_;
-    pending_revocation_numbers_.insert(number);
-    last_revocation_time_ = Clock::now();
+    pending_revocations_[number] = {lease_id, Clock::now()};
   }
   send_to_leader(std::move(request), [this, number](Result<proto::Response>&&) {
     const std::lock_guard lock(mutex_);
-    pending_revocation_numbers_.erase(number);
+    pending_revocations_.erase(number);
     has_revocation_ended_.notify_all();
   });
 }
 
-void RequestRouter::wait_for_revocations(Duration silence_timeout) {
+void RequestRouter::wait_for_revocations(Duration silence_timeout, std::optional<LeaseId> lease_id) {
   if (CallbackScope::is_active() || fork_detector_.is_in_child()) return;
   detail::write_current_batch();
   const TimePoint deadline = Clock::now() + options_.request_timeout;
+  const auto is_awaited = [&](const auto& item) { return !lease_id || item.second.lease_id == *lease_id; };
   std::unique_lock lock(mutex_);
-  const std::uint64_t last_number = revocation_count_;
-  while (has_number_through(pending_revocation_numbers_, last_number) && !is_closed_) {
+  while (!is_closed_) {
+    const auto last = std::find_if(pending_revocations_.rbegin(), pending_revocations_.rend(), is_awaited);
+    if (last == pending_revocations_.rend()) return;
     const TimePoint end_time =
-        std::min(deadline, std::max(last_revocation_time_, quorum_time_) + silence_timeout);
+        std::min(deadline, std::max(last->second.send_time, quorum_time_) + silence_timeout);
     if (Clock::now() >= end_time) return;
     has_revocation_ended_.wait_until(lock, end_time);
   }
@@ -163,13 +160,13 @@ void RequestRouter::wait_for_revocations(Duration silence_timeout) {
 
 std::uint64_t RequestRouter::get_last_pending_revocation() {
   const std::lock_guard lock(mutex_);
-  return pending_revocation_numbers_.empty() ? 0 : *pending_revocation_numbers_.rbegin();
+  return pending_revocations_.empty() ? 0 : pending_revocations_.rbegin()->first;
 }
 
 bool RequestRouter::wait_for_revocations_through(std::uint64_t last_number, Duration timeout) {
   std::unique_lock lock(mutex_);
   return has_revocation_ended_.wait_for(lock, timeout, [&] {
-    return !has_number_through(pending_revocation_numbers_, last_number) || is_closed_;
+    return pending_revocations_.empty() || pending_revocations_.begin()->first > last_number || is_closed_;
   });
 }
 

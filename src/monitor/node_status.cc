@@ -277,7 +277,8 @@ client::proto::MonitorStatus Node::get_status() const {
   status.set_sync_received_keys(progress.copied.key_count);
   if (progress.manifest) status.set_sync_total_keys(progress.manifest->digest.key_count);
   // `seqlink status` then advises no repair of its own. An unreadable store has no key_count.
-  if (!progress.manifest && disk_repair_.is_store_damaged() && disk_repair_.can_rebuild_store())
+  if (!progress.manifest && disk_repair_.is_store_damaged() &&
+      (disk_repair_.can_rebuild_store() || disk_repair_.lacks_rebuild_space()))
     status.set_sync_total_keys(std::max<std::uint64_t>(store_state_.digest.key_count, 1));
   for (std::string& name : provider_.list_requesters()) status.add_sync_requesters(std::move(name));
 

@@ -101,11 +101,43 @@ Result<std::optional<StoreState>> find_blocked_state(Disk& disk) {
   });
 }
 
+// Whether the checkpoint and the log are intact, and together hold every entry.
+Result<bool> has_complete_checkpoint(Disk& disk) {
+  const Result<proto::Superblock> superblock = Volume::read_owned_superblock(disk, std::nullopt);
+  SEQLINK_RETURN_IF_ERROR(superblock);
+  if (!superblock->has_checkpoint()) return false;
+  const auto log = disk.open_log({superblock->log_database()}, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(log);
+  const Result<consensus::LogMetadata> metadata = (*log)->read_metadata();
+  SEQLINK_RETURN_IF_ERROR(metadata);
+  const consensus::Position position{{superblock->checkpoint().term()}, {superblock->checkpoint().index()}};
+  if ((*log)->get_damage() || metadata->is_abstaining || position.index < metadata->base.index ||
+      position.index > metadata->last_index)
+    return false;
+  bool is_continued = position == metadata->base;
+  SEQLINK_RETURN_IF_ERROR(visit_log(**log, {metadata->base.index.get_next(), metadata->last_index},
+                                    [&](const auto& entries) -> Result<void> {
+                                      for (const consensus::Entry& entry : entries)
+                                        is_continued |= entry.get_position() == position;
+                                      return {};
+                                    }));
+  return Volume::open_checkpoint(disk, superblock->checkpoint())
+      .and_then([](const auto& checkpoint) { return checkpoint->verify_checksums(); })
+      .map([&] { return is_continued; });
+}
+
 // Returns the state after the prefix, and sets the options with which a repair keeps it.
 Result<StoreState> select_prefix(Disk& disk, RepairOptions& options) {
   const auto blocked_state = find_blocked_state(disk);
   if (!blocked_state && blocked_state.error().code != ErrorCode::corrupt_data)
     return tl::make_unexpected(blocked_state.error());
+  if (blocked_state && !*blocked_state) SEQLINK_RETURN_IF_ERROR(check_disk_is_incomplete(disk));
+  if (has_complete_checkpoint(disk).value_or(false)) {
+    return make_error(
+        ErrorCode::not_found,
+        "the checkpoint and the log hold every write, so there is nothing to reinstate; free more "
+        "space than the store's size, and start the monitor");
+  }
   if (!blocked_state) {
     options.store_damage = blocked_state.error();
   } else if (*blocked_state) {
@@ -113,7 +145,6 @@ Result<StoreState> select_prefix(Disk& disk, RepairOptions& options) {
     options.max_last_index = (*blocked_state)->applied.index;
     return **blocked_state;
   } else {
-    SEQLINK_RETURN_IF_ERROR(check_disk_is_incomplete(disk));
     SEQLINK_RETURN_IF_ERROR(Volume::restore_latest_archive(disk));
   }
   return verify_readable_prefix(disk, options);

@@ -100,6 +100,8 @@ class DiskRepair final : CheckpointHost {
   // Whether the log, alone or with the checkpoint, held every record at the last tick. With a damaged log,
   // it is true until an attempt has failed.
   [[nodiscard]] bool can_rebuild_store() const { return can_rebuild_store_; }
+  // Whether only a shortage of free space prevents that.
+  [[nodiscard]] bool lacks_rebuild_space() const { return lacks_rebuild_space_; }
   // The log after it may be needed for the last readable copy of a record.
   [[nodiscard]] std::optional<consensus::LogIndex> get_needed_index(const consensus::Replica& replica) const {
     return is_store_damaged() || is_unverified() ? consensus::LogIndex{}

@@ -451,7 +451,20 @@ Result<void> Volume::switch_store(const NumberedDatabase& staging,
 }
 
 Result<std::shared_ptr<Database>> Volume::open_checkpoint() const {
-  return disk_.open_database({get_superblock().checkpoint().database()}, OpenMode::read_only);
+  return open_checkpoint(disk_, get_superblock().checkpoint());
+}
+
+// RocksDB takes a MANIFEST that has lost its end for an interrupted write. The position is written last.
+Result<std::shared_ptr<Database>> Volume::open_checkpoint(Disk& disk, const proto::Checkpoint& checkpoint) {
+  Result<std::shared_ptr<Database>> database =
+      disk.open_database({checkpoint.database()}, OpenMode::read_only);
+  SEQLINK_RETURN_IF_ERROR(database);
+  const Result<StoreState> state = read_store_state(*(*database)->create_snapshot());
+  SEQLINK_RETURN_IF_ERROR(state);
+  if (state->applied == consensus::Position{{checkpoint.term()}, {checkpoint.index()}}) return database;
+  return make_error(ErrorCode::corrupt_data,
+                    fmt::format("the checkpoint db-{} is at index {}, expected {}", checkpoint.database(),
+                                state->applied.index.value, checkpoint.index()));
 }
 
 Result<void> Volume::switch_checkpoint(const std::optional<proto::Checkpoint>& checkpoint,

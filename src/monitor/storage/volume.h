@@ -91,6 +91,8 @@ class Volume {
   [[nodiscard]] Result<std::uint64_t> get_available_bytes() const { return disk_.get_available_bytes(); }
   // Opens it read-only. Errors: corrupt_data, also if there is none.
   [[nodiscard]] Result<std::shared_ptr<Database>> open_checkpoint() const;
+  [[nodiscard]] static Result<std::shared_ptr<Database>> open_checkpoint(Disk& disk,
+                                                                         const proto::Checkpoint& checkpoint);
   // `checkpoint` must name a durable staging store. The old one is deleted unless `needs_archive`.
   [[nodiscard]] Result<void> switch_checkpoint(const std::optional<proto::Checkpoint>& checkpoint,
                                                bool needs_archive);

@@ -313,6 +313,26 @@ TEST_F(LockFaultTest, CallerWithoutATimeoutGetsTheLockThatItHasDestroyed) {
   }
 }
 
+TEST_F(LockFaultTest, CallerThatGivesUpWaitsForNoRevocationOfAnotherLease) {
+  start_cluster({.monitor_count = 1});
+  const Lock holder = acquire_first_lock();
+  std::atomic<std::uint64_t> delayed_id = 0;
+  const auto drop_response = [&](const Request& request, const Response&) {
+    return delayed_id == 0 ||
+           std::ranges::none_of(request.transaction().operations(),
+                                [&](const auto& operation) { return operation.lease_id() == delayed_id; });
+  };
+  const MonitorProxy proxy(*this, "client.0", {.filter_response = drop_response});
+  const auto client = proxy.create_client();
+  std::optional<Lease> lease = unwrap_result(client->grant_lease(kLongTtl));
+  delayed_id = lease->get_id().value;
+  const TimePoint revocation_deadline = Clock::now() + kTimeout;
+  lease.reset();
+  EXPECT_EQ(client->acquire_lock(kKey, "", {.timeout = 10ms}).error().code, ErrorCode::timed_out);
+  EXPECT_LT(Clock::now(), revocation_deadline);
+  delayed_id = 0;
+}
+
 TEST_F(LockFaultTest, CommandRenewsALeaseWithoutWaitingForResponses) {
   start_cluster({.monitor_count = 1});
   std::atomic<int> renewal_count = 0;

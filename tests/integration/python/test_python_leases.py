@@ -1,5 +1,6 @@
 """Leases, locks and elections against real monitors, through Python and the command."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -137,3 +138,38 @@ def test_wait_for_a_lock_ends_at_timeout_signal_and_close(
         assert isinstance(waiting.exception(), seqlink.ClosedError)
         assert lock.is_held
         assert len(holder.list_leases()) == 1
+
+
+@pytest.mark.parametrize("client_class", [seqlink.MonitorClient, seqlink.ClusterClient])
+def test_dropped_client_waits_for_its_revocation_without_the_gil(
+    process_group: ProcessGroup, tmp_path: Path, client_class: type
+) -> None:
+    monitors = process_group.start_monitors(tmp_path / "cluster")
+    client = client_class(get_config_path(tmp_path))
+    store = client.get_monitor_client() if client_class is seqlink.ClusterClient else client
+    wait_until(lambda: create_client(tmp_path).get_value("key") is None)
+    lock = store.acquire_lock("lock")
+    for monitor in monitors:
+        monitor.child.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, monitor.child.pid, os.WSTOPPED)
+    del lock, store
+    is_dropping, has_run = threading.Event(), threading.Event()
+
+    def resume_monitors() -> None:
+        is_dropping.wait()
+        has_run.set()
+        for monitor in monitors:
+            monitor.child.send_signal(signal.SIGCONT)
+
+    switch_interval = sys.getswitchinterval()
+    sys.setswitchinterval(1000)  # The thread then runs only while this one releases the GIL.
+    try:
+        thread = threading.Thread(target=resume_monitors)
+        thread.start()
+        is_dropping.set()
+        del client
+        has_run_during_drop = has_run.is_set()
+    finally:
+        sys.setswitchinterval(switch_interval)
+    thread.join()
+    assert has_run_during_drop

@@ -1,6 +1,7 @@
 // The last intact copy of a record, when a cluster shrinks to one voter and on that voter's disk.
 #include <gmock/gmock.h>
 
+#include "monitor/offline/archive_commands.h"
 #include "monitor/storage/encoding.h"
 #include "unit/monitor/admin_commands.h"
 
@@ -121,6 +122,42 @@ TEST_F(OnlyVoterTest, DamagedEntryAfterTheCheckpointEndsTheAttemptsAndKeepsTheCh
   EXPECT_EQ(log.find("repair: rebuilding the store from"), log.rfind("repair: rebuilding the store from"));
   EXPECT_EQ(read_key(0, "key2").entries_size(), 1);
   EXPECT_EQ(read_superblock(0).checkpoint().database(), checkpoint.database());
+}
+
+TEST_F(OnlyVoterTest, CheckpointThatOpensAsAnEmptyDatabaseIsWrittenAgain) {
+  const DatabaseId id{read_superblock(0).checkpoint().database()};
+  MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
+  image.databases.at(id) = {};
+  cluster.start_monitor(0, image);
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.get_node(0).get_disk_repair().has_found_damage());
+  EXPECT_NE(read_superblock(0).checkpoint().database(), id.value);
+}
+
+TEST_F(OnlyVoterTest, NoRepairGivesUpWritesWhileTheRebuildWaitsForSpace) {
+  MemoryDiskImage image = cluster.get_disk(0).get_durable_image();
+  MemoryDiskImage::Contents& store = image.databases.at({read_superblock(0).store_database()});
+  store.damaged_keys.insert(make_store_key(Family::key_value, "key1"));
+  ASSERT_TRUE(cluster.execute_request(0, make_write(1, "key1", "new", 'b')).is_applied());
+  const DatabaseId log_id{read_superblock(0).log_database()};
+  image.databases.at(log_id) = cluster.get_disk(0).get_durable_image().databases.at(log_id);
+  for (const bool is_unopenable : {false, true}) {
+    store.is_unopenable = is_unopenable;
+    MemoryDisk disk(image);
+    const Result<StoreState> state = reinstate_disk(disk);
+    ASSERT_FALSE(state);
+    EXPECT_THAT(state.error().message, testing::HasSubstr("the checkpoint and the log hold every write"));
+  }
+
+  cluster.get_disk(0).set_available_bytes(cluster.get_node(0).get_store_state().digest.byte_count);
+  cluster.run_for(1s);
+  cluster.get_disk(0).damage_record({read_superblock(0).store_database()},
+                                    make_store_key(Family::key_value, "key2"));
+  read_key(0, "key2");
+  cluster.run_for(3s);
+  const client::proto::MonitorStatus status = cluster.get_node(0).get_status();
+  EXPECT_THAT(status.disk_damage(), testing::HasSubstr("free more space"));
+  EXPECT_GT(status.sync_total_keys(), 0) << "`seqlink status` would advise a restore or `reinstate`";
 }
 
 }  // namespace
