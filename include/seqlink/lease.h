@@ -80,7 +80,9 @@ class Lease {
 
 struct LockOptions {
   Duration ttl = std::chrono::seconds(10);  // How long the lock outlives a holder that has stopped.
-  Duration timeout = Duration::max();       // How long to wait for other holders. May be 0.
+  // How long to wait for other holders. May be 0. While the lock is free, the call continues for up to 1 s
+  // more.
+  Duration timeout = Duration::max();
   // Runs on the calling thread at least every 100 ms while the call waits. Returning false cancels it.
   std::function<bool()> should_continue;
 };

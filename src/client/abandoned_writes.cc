@@ -4,6 +4,12 @@
 #include "map/admin_operations.h"
 
 namespace seqlink::client {
+namespace {
+
+constexpr Duration kMinCancellationTimeout = std::chrono::seconds(10);
+constexpr int kMaxTimeoutDoublings = 3;
+
+}  // namespace
 
 void AbandonedWrites::add_store_write(std::uint64_t request_number) {
   last_store_write_count_ = ++count_;
@@ -37,9 +43,18 @@ std::vector<proto::Request> AbandonedWrites::start_cancellations(std::uint64_t f
   return requests;
 }
 
+Duration AbandonedWrites::get_cancellation_timeout(Duration request_timeout) const {
+  return std::max(request_timeout, kMinCancellationTimeout * (1 << failed_round_count_));
+}
+
 bool AbandonedWrites::finish_cancellation(bool is_answered) {
   if (!is_answered) cancelled_count_ = settled_count_;
-  if (--pending_cancellation_count_ > 0 || is_settled(cancelled_count_)) return false;
+  if (--pending_cancellation_count_ > 0) return false;
+  if (is_settled(cancelled_count_)) {
+    failed_round_count_ = std::min(failed_round_count_ + 1, kMaxTimeoutDoublings);
+    return false;
+  }
+  failed_round_count_ = 0;
   settled_count_ = cancelled_count_;
   map_cancellations_.erase(map_cancellations_.begin(), map_cancellations_.upper_bound(settled_count_));
   return true;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/protocol.pb.h"
+#include "seqlink/types.h"
 
 namespace seqlink::client {
 
@@ -27,6 +28,9 @@ class AbandonedWrites {
   // Returns the requests that settle all. It returns none while earlier ones are pending, or while a write
   // that precedes an abandoned one is. Precondition: !is_empty().
   [[nodiscard]] std::vector<proto::Request> start_cancellations(std::uint64_t first_pending_number);
+  // The timeout of those. It can exceed the client's, and grows without an answer, because commits can be
+  // slower than the client's requests allow.
+  [[nodiscard]] Duration get_cancellation_timeout(Duration request_timeout) const;
   // Call once for each. A refusal is an answer too: it applies to the abandoned write as well, or comes from
   // a leader that cannot cancel. Returns whether more writes are settled now.
   [[nodiscard]] bool finish_cancellation(bool is_answered);
@@ -38,6 +42,7 @@ class AbandonedWrites {
   std::uint64_t highest_request_number_ = 0;                   // Of the store writes.
   std::map<std::uint64_t, proto::Request> map_cancellations_;  // The unsettled ones, by count_.
   std::size_t pending_cancellation_count_ = 0;
+  int failed_round_count_ = 0;         // Since the last settlement.
   std::uint64_t cancelled_count_ = 0;  // What the pending cancellations settle.
 };
 

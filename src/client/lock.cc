@@ -20,22 +20,34 @@ constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
 // A caller that gives up waits until it has left the queue, unless the monitors are silent for this long.
 constexpr Duration kDepartureSilenceTimeout = std::chrono::seconds(1);
 
+// How long after its timeout a waiter stays in the queue while nobody holds the lock. The first waiter of a
+// long queue is the nearest to its deadline, so each would otherwise leave before its commit.
+constexpr Duration kFreeLockGracePeriod = std::chrono::seconds(1);
+
 // Makes the requests of a call that waits for other processes, under its deadline and its cancellation. The
-// call's first requests are exempt from the deadline, which may be 0, and end it during an outage.
+// call's first requests are exempt from the deadline, which may be 0, and end it during an outage. A call
+// is overdue from its deadline on, and fails a grace period later.
 class LimitedWait {
  public:
   // MonitorClient::State::start_watch.
   using WatchStarter = std::function<Result<Watch>(std::string, std::uint64_t, std::function<void()>, bool)>;
 
   LimitedWait(MonitorClient& client, WatchStarter start_watch, std::string subject, Duration timeout,
-              std::function<bool()> should_continue)
+              std::function<bool()> should_continue, Duration grace_period = {})
       : client_(client),
         start_watch_(std::move(start_watch)),
         subject_(std::move(subject)),
         deadline_(timeout > kMaxTimeout ? TimePoint::max() : make_deadline(timeout)),
+        end_time_(deadline_ == TimePoint::max() ? deadline_ : deadline_ + grace_period),
         should_continue_(std::move(should_continue)) {}
 
+  enum class KeyEvent { none, write, deletion };
+
   [[nodiscard]] bool has_started() const { return has_started_; }
+  [[nodiscard]] bool is_overdue() const { return has_started_ && Clock::now() >= deadline_; }
+  [[nodiscard]] tl::unexpected<Error> make_timeout_error() const {
+    return make_error(ErrorCode::timed_out, "timed out waiting for " + subject_);
+  }
 
   // Call before each wait for another process, and after each wake-up. Errors: timed_out, cancelled.
   [[nodiscard]] Result<void> check_may_wait() {
@@ -65,10 +77,12 @@ class LimitedWait {
     return run_request<GetResult>([&](auto done) { client_.get_value_async(key, std::move(done)); });
   }
 
-  // Returns once exactly `key` has a change after `after_version`, the watch is cancelled, or
-  // `is_still_needed` returns false. The result is whether that change is a deletion.
-  [[nodiscard]] Result<bool> wait_for_key_change(const std::string& key, std::uint64_t after_version,
-                                                 const std::function<bool()>& is_still_needed = {}) {
+  // Returns once exactly `key` has a change after `after_version`. It returns KeyEvent::none at a change of
+  // `nested_key`, which must start with `key`, if the watch is cancelled, or if `is_still_needed` returns
+  // false.
+  [[nodiscard]] Result<KeyEvent> wait_for_key_change(const std::string& key, std::uint64_t after_version,
+                                                     const std::function<bool()>& is_still_needed = {},
+                                                     std::string_view nested_key = {}) {
     SEQLINK_RETURN_IF_ERROR(check_may_wait());
     // The whole wait counts as one watch, which a lower quota does not end.
     const Result<Watch> watch = start_watch_(key, after_version, {}, !std::exchange(has_watched_, true));
@@ -78,9 +92,11 @@ class LimitedWait {
       if (!change && change.error().code == ErrorCode::not_found) break;
       if (!change && change.error().code != ErrorCode::unavailable) SEQLINK_RETURN_IF_ERROR(change);
       SEQLINK_RETURN_IF_ERROR(check_limits());
-      if (change && *change && (*change)->key == key) return !(*change)->value;
+      if (!change || !*change) continue;
+      if ((*change)->key == key) return (*change)->value ? KeyEvent::write : KeyEvent::deletion;
+      if ((*change)->key == nested_key) break;
     }
-    return false;
+    return KeyEvent::none;
   }
 
   // Like a request, each revocation ends by its own timeout.
@@ -92,21 +108,23 @@ class LimitedWait {
 
  private:
   [[nodiscard]] Result<void> check_limits() const {
-    if (has_started_ && Clock::now() >= deadline_)
-      return make_error(ErrorCode::timed_out, "timed out waiting for " + subject_);
+    if (has_started_ && Clock::now() >= end_time_) return make_timeout_error();
     if (should_continue_ && !should_continue_())
       return make_error(ErrorCode::cancelled, "cancelled while waiting for " + subject_);
     return {};
   }
 
   [[nodiscard]] Duration get_wake_delay() const {
-    return has_started_ ? std::min(kCheckInterval, deadline_ - Clock::now()) : kCheckInterval;
+    if (!has_started_) return kCheckInterval;
+    const TimePoint now = Clock::now();
+    return std::min(kCheckInterval, (now < deadline_ ? deadline_ : end_time_) - now);
   }
 
   MonitorClient& client_;
   const WatchStarter start_watch_;
   const std::string subject_;
   const TimePoint deadline_;
+  const TimePoint end_time_;
   const std::function<bool()> should_continue_;
   bool has_started_ = false;
   bool has_watched_ = false;
@@ -179,6 +197,8 @@ class MonitorClient::LockWaiter {
   }
 
  private:
+  using KeyEvent = LimitedWait::KeyEvent;
+
   Result<Phase> run_step() {
     SEQLINK_RETURN_IF_ERROR(lease_.state_->check_not_ended());
     if (phase_ == Phase::unqueued) return join_queue();
@@ -208,17 +228,30 @@ class MonitorClient::LockWaiter {
     // The first attempt saves this read, and assumes that the lock is free.
     const Result<GetResult> holder = wait_.has_started() ? wait_.get_value(holder_.key) : GetResult{};
     SEQLINK_RETURN_IF_ERROR(holder);
+    const bool is_overdue = wait_.is_overdue();
+    if (is_overdue && holder->entry && !has_unknown_commit_) return wait_.make_timeout_error();
     const Result<QueuePosition> position = read_queue_position();
     SEQLINK_RETURN_IF_ERROR(position);
     if (!position->is_queued) return find_own_acquisition();
     const std::optional<KeyValue>& predecessor = position->predecessor;
     if (!predecessor && !holder->entry) return Phase::next;
-    const auto has_lease = [this] { return !lease_.has_ended(); };
-    const Result<bool> is_deleted =
-        predecessor ? wait_.wait_for_key_change(predecessor->key, position->index, has_lease)
-                    : wait_.wait_for_key_change(holder_.key, holder->index, has_lease);
-    SEQLINK_RETURN_IF_ERROR(is_deleted);
-    return !predecessor && *is_deleted ? Phase::next : Phase::queued;
+    if (is_overdue)
+      return holder->entry ? wait_.make_timeout_error() : wait_while_free(predecessor->key, holder->index);
+    const auto is_still_needed = [this] { return !lease_.has_ended() && !wait_.is_overdue(); };
+    const Result<KeyEvent> event =
+        predecessor ? wait_.wait_for_key_change(predecessor->key, position->index, is_still_needed)
+                    : wait_.wait_for_key_change(holder_.key, holder->index, is_still_needed);
+    SEQLINK_RETURN_IF_ERROR(event);
+    return !predecessor && *event == KeyEvent::deletion ? Phase::next : Phase::queued;
+  }
+
+  // The predecessors of an overdue waiter may be leaving. It gives up once one of them takes the lock.
+  Result<Phase> wait_while_free(const std::string& predecessor_key, std::uint64_t free_version) {
+    const Result<KeyEvent> event = wait_.wait_for_key_change(
+        holder_.key, free_version, [this] { return !lease_.has_ended(); }, predecessor_key);
+    SEQLINK_RETURN_IF_ERROR(event);
+    if (*event == KeyEvent::write) return wait_.make_timeout_error();
+    return Phase::queued;
   }
 
   Result<QueuePosition> read_queue_position() {
@@ -301,7 +334,8 @@ Result<Lock> MonitorClient::acquire_lock(std::string key, std::string value, con
   }
   SEQLINK_RETURN_IF_ERROR(client::check_may_block());
   LimitedWait wait(*this, std::bind_front(&State::start_watch, state_.get()),
-                   fmt::format("the lock {:?}", key), options.timeout, options.should_continue);
+                   fmt::format("the lock {:?}", key), options.timeout, options.should_continue,
+                   options.timeout > Duration::zero() ? kFreeLockGracePeriod : Duration::zero());
   while (true) {
     auto lease_state = Lease::State::create(state_->router, options.ttl, Lease::State::Purpose::lock);
     SEQLINK_RETURN_IF_ERROR(lease_state);
@@ -316,6 +350,7 @@ Result<Lock> MonitorClient::acquire_lock(std::string key, std::string value, con
     Result<std::optional<Lock>> lock =
         LockWaiter(*this, wait, key, value, std::move(*lease_state)).wait_for_lock();
     if (lock && *lock) return std::move(**lock);
+    if (lock && wait.is_overdue()) lock = wait.make_timeout_error();
     if (const Result<void> may_retry = lock ? wait.check_may_wait() : tl::make_unexpected(lock.error());
         !may_retry) {
       // The caller may exit next, and its key would delay the other waiters for one TTL.

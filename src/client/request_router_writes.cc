@@ -32,7 +32,7 @@ bool RequestRouter::start_cancellations(TimePoint now) {
   std::vector<proto::Request> requests = abandoned_writes_.start_cancellations(get_first_pending_number());
   for (proto::Request& request : requests) {
     add_request({.request = std::move(request),
-                 .deadline = now + options_.request_timeout,
+                 .deadline = now + abandoned_writes_.get_cancellation_timeout(options_.request_timeout),
                  .completion = [](Result<proto::Response>&&) {},
                  .is_cancellation = true});
   }

@@ -251,7 +251,15 @@ Result<Membership> MembershipService::plan_removal(const PendingRequest& pending
   }
   if (membership.members.contains(own_id_)) return membership;
   SEQLINK_RETURN_IF_ERROR(check_expected_version(pending));
-  replica_.resign_leadership(*following.begin());
+  // A damaged successor would hand the leadership back.
+  const auto successor =
+      std::ranges::find_if_not(following, [this](MonitorId id) { return disk_repair_.is_peer_damaged(id); });
+  if (successor == following.end() && !disk_repair_.is_store_damaged()) {
+    return make_error(
+        ErrorCode::would_block,
+        fmt::format("no follower of {} has an intact store; repeat its removal after a repair", name));
+  }
+  replica_.resign_leadership(successor != following.end() ? *successor : *following.begin());
   return make_error(ErrorCode::unavailable, "the leader has resigned, so that its successor removes it");
 }
 

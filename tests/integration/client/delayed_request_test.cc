@@ -1,9 +1,11 @@
 // Every request with an effect applies once, although a copy of it can arrive at any later time.
 #include <condition_variable>
 #include <future>
+#include <thread>
 
 #include "client/monitor_admin.h"
 #include "client/protocol.h"
+#include "integration/client/monitor_proxy.h"
 #include "seqlink/daemon_admin.h"
 #include "support/cluster/command_test.h"
 
@@ -212,6 +214,24 @@ TEST_F(DelayedRequestTest, CopyDoesNotRevertALaterChangeOfTheMembers) {
   unwrap_result(admin.add_member("monitor.1", address));
   proxy->replay_requests(proxy->take_requests());
   EXPECT_NE(unwrap_result(admin.list_members()).find_member("monitor.1"), nullptr);
+}
+
+using SlowCommitTest = CommandTest;
+
+TEST_F(SlowCommitTest, ReadFollowsATimedOutWriteAlthoughEachCommitExceedsTheTimeout) {
+  start_cluster({.monitor_count = 1});
+  constexpr Duration kRequestTimeout = 200ms;
+  const auto delay_commit = [&](const MonitorProxy::Request& request, const MonitorProxy::Response&) {
+    if (client::has_side_effect(request)) std::this_thread::sleep_for(kRequestTimeout + 50ms);
+    return true;
+  };
+  const MonitorProxy proxy(*this, "client.0", {.filter_response = delay_commit});
+  const auto client = proxy.create_client(kRequestTimeout);
+  wait_until("a write has an unknown outcome", [&] {
+    const Result<WriteResult> result = client->put_value("client.0/key", "value");
+    return !result && result.error().code == ErrorCode::outcome_unknown;
+  });
+  wait_until("a read succeeds", [&] { return client->get_value("client.0/key").has_value(); });
 }
 
 }  // namespace

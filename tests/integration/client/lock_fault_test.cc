@@ -330,7 +330,46 @@ TEST_F(LockFaultTest, CallerThatGivesUpWaitsForNoRevocationOfAnotherLease) {
   lease.reset();
   EXPECT_EQ(client->acquire_lock(kKey, "", {.timeout = 10ms}).error().code, ErrorCode::timed_out);
   EXPECT_LT(Clock::now(), revocation_deadline);
-  delayed_id = 0;
+  kill_process("monitor.0");  // The client's destructor then gives up the revocation.
+}
+
+// In a long queue, every waiter is overdue once its predecessors have left. A busy machine can exceed the
+// grace period, so one of the attempts suffices.
+TEST_F(LockFaultTest, OverdueWaiterGetsALockThatItsPredecessorLeavesFree) {
+  start_cluster({.monitor_count = 1});
+  const std::string predecessor_key = std::string(kKey) + "#waiter/0";
+  std::atomic<int> list_count = 0;
+  const auto delete_predecessor = [&](const Request& request, const Response&) {
+    if (request.has_list() && ++list_count == 2) unwrap_result(get_client().delete_key(predecessor_key));
+    return true;
+  };
+  const MonitorProxy proxy(*this, "client.0", {.filter_response = delete_predecessor});
+  const auto client = proxy.create_client();
+  bool is_acquired = false;
+  for (int attempt = 0; attempt < 20 && !is_acquired; ++attempt) {
+    unwrap_result(get_client().put_value(predecessor_key, ""));
+    list_count = 0;
+    is_acquired = client->acquire_lock(kKey, "", {.ttl = kLongTtl, .timeout = 1us}).has_value();
+  }
+  EXPECT_TRUE(is_acquired);
+}
+
+TEST_F(LockFaultTest, OverdueWaiterGivesUpOnceAnotherHasTakenTheLock) {
+  start_cluster({.monitor_count = 1});
+  const std::string predecessor_key = std::string(kKey) + "#waiter/0";
+  unwrap_result(get_client().put_value(predecessor_key, ""));
+  std::atomic<int> list_count = 0;
+  const auto take_and_release = [&](const Request& request, const Response&) {
+    if (!request.has_list() || ++list_count != 2) return true;
+    unwrap_result(get_client().put_value(kKey, ""));
+    for (const std::string& key : {std::string(kKey), predecessor_key})
+      unwrap_result(get_client().delete_key(key));
+    return true;
+  };
+  const MonitorProxy proxy(*this, "client.0", {.filter_response = take_and_release});
+  const Result<Lock> lock = proxy.create_client()->acquire_lock(kKey, "", {.ttl = kLongTtl, .timeout = 1us});
+  ASSERT_FALSE(lock);
+  EXPECT_EQ(lock.error().code, ErrorCode::timed_out);
 }
 
 TEST_F(LockFaultTest, CommandRenewsALeaseWithoutWaitingForResponses) {

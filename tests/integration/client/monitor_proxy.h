@@ -41,8 +41,9 @@ class MonitorProxy {
   }
 
   [[nodiscard]] Address get_address() const { return listener_->get_listen_address(); }
-  [[nodiscard]] std::unique_ptr<MonitorClient> create_client() const {
-    return unwrap_result(MonitorClient::create(client_config_, {ClusterTest::kTimeout}));
+  [[nodiscard]] std::unique_ptr<MonitorClient> create_client(
+      Duration request_timeout = ClusterTest::kTimeout) const {
+    return unwrap_result(MonitorClient::create(client_config_, {request_timeout}));
   }
 
  private:

@@ -10,6 +10,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
+client::proto::Request make_removal(std::size_t id) {
+  client::proto::MembershipRequest removal;
+  removal.set_operation(client::proto::MembershipRequest::REMOVE);
+  removal.set_name(NodeCluster::get_name(id));
+  client::proto::Request request;
+  request.set_membership(removal.SerializeAsString());
+  return request;
+}
+
 class LastCopyTest : public testing::Test {
  protected:
   // The log then keeps only the last few of the keys.
@@ -40,12 +49,7 @@ class ShrinkingClusterTest : public LastCopyTest {
   ShrinkingClusterTest() : LastCopyTest(2) {}
 
   client::proto::Response request_removal() {
-    client::proto::MembershipRequest removal;
-    removal.set_operation(client::proto::MembershipRequest::REMOVE);
-    removal.set_name(NodeCluster::get_name(removed_id));
-    client::proto::Request request;
-    request.set_membership(removal.SerializeAsString());
-    return cluster.execute_request(cluster.wait_for_leader(), request);
+    return cluster.execute_request(cluster.wait_for_leader(), make_removal(removed_id));
   }
 
   // Retries as a client does.
@@ -87,6 +91,33 @@ TEST_F(ShrinkingClusterTest, RemovalThatIsRepeatedAfterALongVerificationNeedsNoO
   EXPECT_EQ(cluster.get_node(remaining_id).get_status().voter_names_size(), 2);
   cluster.stalled_lanes = {{remaining_id, Lane::address_check}};
   EXPECT_EQ(request_removal().code(), client::proto::OK);
+}
+
+class LeaderRemovalTest : public LastCopyTest {
+ protected:
+  LeaderRemovalTest() : LastCopyTest(3) {}
+};
+
+TEST_F(LeaderRemovalTest, SuccessorHasAnIntactStore) {
+  for (const std::size_t offset : {1, 2}) {
+    const std::size_t leader_id = cluster.wait_for_leader();
+    const std::uint64_t term = cluster.get_node(leader_id).get_status().term();
+    std::vector<std::size_t> follower_ids{0, 1, 2};
+    std::erase(follower_ids, leader_id);
+    const std::size_t damaged_id = follower_ids.at(offset - 1);
+    damage_store(damaged_id);
+    cluster.stalled_lanes = {{damaged_id, Lane::stage}};
+    cluster.start_monitor(damaged_id);
+    cluster.run_for(3s);
+    ASSERT_TRUE(cluster.get_node(damaged_id).get_disk_repair().is_store_damaged());
+    cluster.execute_request(leader_id, make_removal(leader_id));
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.wait_for_leader(), follower_ids.at(2 - offset));
+    EXPECT_EQ(cluster.get_node(leader_id).get_status().term(), term + 1);
+    cluster.stalled_lanes.clear();
+    cluster.run_for(30s);
+    require_value(cluster.get_node(damaged_id).finish_writes());
+  }
 }
 
 class OnlyVoterTest : public LastCopyTest {
