@@ -621,11 +621,18 @@ class RaftReplica final : public Replica {
     return request.term == state_.get_term() && request.position >= state_.log.get_last_position();
   }
 
+  // Grants that wait for one write would leave together, so both candidates would start the same term.
+  [[nodiscard]] bool is_holding_pre_vote_of_other(MonitorId sender) const {
+    return granted_pre_vote_.candidate != sender &&
+           !state_.is_write_completed(granted_pre_vote_.write_number);
+  }
+
   void handle_pre_vote(MonitorId sender, const PeerMessage& request) {
     const bool has_leader = get_role() == Role::leader || (leader_ && !is_leader_silent());
     // The reply would leave together with the vote, and end the term that this vote may decide.
-    const bool is_granted =
-        !has_leader && !is_writing_vote() && is_eligible_candidate(request) && may_stand_for_election(sender);
+    const bool is_granted = !has_leader && !is_writing_vote() && is_eligible_candidate(request) &&
+                            may_stand_for_election(sender) && !is_holding_pre_vote_of_other(sender);
+    if (is_granted) granted_pre_vote_ = {sender, state_.get_covering_write()};
     // In a failover, leave time for the sender's vote request instead of competing with it.
     if (is_granted && election_timeout_ < state_.config.election_timeout) reset_election_timer(2);
     send_reply(sender, request, {.type = MessageType::pre_vote_reply, .is_accepted = is_granted});
@@ -719,6 +726,10 @@ class RaftReplica final : public Replica {
   Duration election_timeout_{};  // Below config.election_timeout only in a failover.
   TimePoint election_deadline_;
   std::uint64_t vote_write_ = 0;  // The write that holds the last vote.
+  struct {
+    MonitorId candidate = 0;
+    std::uint64_t write_number = 0;  // The reply waits for it.
+  } granted_pre_vote_;
 
   ReadId last_read_id_;
   LogIndex returned_index_;  // The last entry that a Ready has returned as committed.
