@@ -314,10 +314,10 @@ TEST_P(PauseOwnerTest, PausesThatAWorkerEndsInOrderAreNoStall) {
 
 INSTANTIATE_TEST_SUITE_P(Owners, PauseOwnerTest, testing::Bool());
 
-using PauseOwnerKnownIssueTest = DeliveryStallTest;
+using PauseOwnerProvenLimitTest = DeliveryStallTest;
 
 // The application would resume by the peer's name. To the library, it equals one that forgets ended sessions.
-TEST_F(PauseOwnerKnownIssueTest, HungWorkerShowsAlthoughNoHandleOfAnEndedSessionExists) {
+TEST_F(PauseOwnerProvenLimitTest, HungWorkerShowsAlthoughNoHandleOfAnEndedSessionExists) {
   start_server([](Delivery& delivery) { delivery.session.pause_delivery(0); });
   Duration stall{};
   for (int index = 0; index < 4; ++index) {
