@@ -23,6 +23,8 @@ constexpr int kMinReleaseCount = 32;
 constexpr int kMinSamplesPerBase = 2;
 constexpr int kMaxSamplesPerBase = 200;
 constexpr int kBaseGrowthFactor = 3;
+// With 40% of a FIFO worker's time for other requests, the delay falls to 70, 58 and 53% in three passes.
+constexpr int kMaxRepeatedSampleCount = 3;
 
 double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -38,6 +40,7 @@ void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
     ticket_interval_ += (std::min(gap / ticket_count, kMaxStallTimeout) - ticket_interval_) / 4;
   if (has_sample()) {
     ++sample_.release_count;
+    if (ticket_count == 0) ++sample_.overtaken_count;
     sample_.duration += gap;
     sample_.total_delay += gap * (position.request_count + 1);
     sample_.max_gap = std::max(sample_.max_gap, gap);
@@ -45,7 +48,7 @@ void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
     if (position.released_ticket < sample_.ticket) return;
     sample_.ticket_delay = std::min(sample_.ticket_delay, sample_.duration);
     if (sample_.release_count < kMinReleaseCount) return;
-    finish_sample();
+    finish_sample(position.other_release_count - sample_.initial_other_count);
     drained_ticket_ = position.last_ticket;
     return;  // The next sample starts once the waiters have filled a higher limit.
   }
@@ -53,7 +56,9 @@ void ConcurrencyLimit::record_release(const Position& position, TimePoint now) {
   // delay would include the wait for its ticket.
   const bool is_draining = position.request_count > limit_ && position.released_ticket < drained_ticket_;
   if (!is_draining && (position.has_waiter || position.request_count >= kMinLimit))
-    sample_ = {.ticket = position.last_ticket + 1, .starts_with_ticket = position.has_waiter};
+    sample_ = {.ticket = position.last_ticket + 1,
+               .starts_with_ticket = position.has_waiter,
+               .initial_other_count = position.other_release_count};
 }
 
 void ConcurrencyLimit::end_stall(const Position& position, TimePoint now) {
@@ -66,7 +71,19 @@ void ConcurrencyLimit::end_stall(const Position& position, TimePoint now) {
   if (now <= trial_ends_at_ && position.request_count <= limit_) limit_ += std::exchange(trial_count_, 0);
 }
 
-void ConcurrencyLimit::finish_sample() {
+// The other requests that have arrived during the longer wait are still ahead in a FIFO queue. A repetition
+// halves a parallel worker's throughput for longer, so anything that such a worker shows rules it out:
+// reordered releases, or the same delay as before. Only samples that start with their ticket can show that.
+bool ConcurrencyLimit::should_repeat_sample(const Sample& sample, std::uint64_t other_count, Duration delay,
+                                            Duration previous_delay) const {
+  const bool has_other_requests = 8 * other_count >= static_cast<std::uint64_t>(sample.release_count);
+  const bool is_reordered = 4 * sample.overtaken_count >= sample.release_count;
+  const bool is_unchanged = std::chrono::abs(delay - previous_delay) <= previous_delay / 50;
+  return repeatable_sample_count_ > 0 && sample.starts_with_ticket && has_other_requests && !is_reordered &&
+         !is_unchanged;
+}
+
+void ConcurrencyLimit::finish_sample(std::uint64_t other_count) {
   const Sample sample = std::exchange(sample_, {});
   if (sample.has_waiter) {
     // Releases that reach this class in one batch take no time.
@@ -82,6 +99,12 @@ void ConcurrencyLimit::finish_sample() {
       sample.starts_with_ticket ? Duration::max() : sample.total_delay / sample.release_count;
   const Duration delay = std::max(std::min(mean_delay, sample.ticket_delay), Duration(1));
   const Duration previous_delay = std::exchange(delay_before_halving_, {});
+  if (delay > previous_delay * 3 / 4 && should_repeat_sample(sample, other_count, delay, previous_delay)) {
+    --repeatable_sample_count_;
+    delay_before_halving_ = previous_delay;
+    return;
+  }
+  repeatable_sample_count_ = 0;
   if (delay <= kTargetDelay) samples_per_base_ = 0;
   if (remaining_base_sample_count_ == 0 || samples_per_base_ == 0) base_delay_ = {};
   // While the limit grows and the delay stays, the base is right.
@@ -102,6 +125,7 @@ void ConcurrencyLimit::finish_sample() {
   if (delay > target_delay) {
     limit_ = std::max(kMinLimit, std::min<std::uint64_t>(limit_, sample.total_delay / sample.duration) / 2);
     delay_before_halving_ = delay;
+    repeatable_sample_count_ = sample.starts_with_ticket ? kMaxRepeatedSampleCount : 0;
   } else if (sample.has_waiter && std::max(base_delay_, sample.max_gap) >= kStallTimeout &&
              delay <= std::max(base_delay_ * 9 / 8, sample.max_gap * 3 / 2)) {
     limit_ *= 2;  // The requests are slow without a queue, and samples are too rare for a smaller factor.

@@ -1,6 +1,7 @@
 #include "flow/request_scheduler.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace seqlink::flow {
 
@@ -33,15 +34,23 @@ bool RequestScheduler::record_worker_release(Channel channel, std::uint64_t tick
     }
     --counters.held_count;
   }
+  count_other_release(waiting_channels_ & ~(1U << channel));
   return has_waiter(channel) || counters.has_sample ||
          counters.count_requests() > 2 * ConcurrencyLimit::kMinLimit;
+}
+
+void RequestScheduler::count_other_release(unsigned channels) {
+  for (; channels != 0; channels &= channels - 1)
+    counters_[std::countr_zero(channels)].other_release_count.fetch_add(1, std::memory_order_relaxed);
 }
 
 void RequestScheduler::update_limit(Channel channel, TimePoint now) {
   const Counters& counters = counters_[channel];
   const MutexLock lock(mutex_);
   queues_[channel].limit.record_release(
-      {counters.last_ticket, counters.released_ticket, counters.count_requests(), has_waiter(channel)}, now);
+      {counters.last_ticket, counters.released_ticket, counters.count_requests(), has_waiter(channel),
+       counters.other_release_count},
+      now);
   serve_waiters(channel);
 }
 

@@ -32,6 +32,10 @@ class RequestScheduler {
     if (record_worker_release(channel, ticket)) update_limit(channel, get_time());
   }
   void return_ticket(Channel channel);
+  // A worker has released a daemon's request, which has no ticket.
+  void record_daemon_release() {
+    if (const unsigned channels = waiting_channels_; channels != 0) count_other_release(channels);
+  }
 
   [[nodiscard]] bool has_waiter() const { return waiting_channels_ != 0; }
 
@@ -66,6 +70,7 @@ class RequestScheduler {
     std::atomic<std::uint64_t> last_ticket = 0;
     std::atomic<std::uint64_t> released_ticket = 0;  // The highest that a worker has released.
     std::atomic<std::uint64_t> held_count = 0;
+    std::atomic<std::uint64_t> other_release_count = 0;  // While requests wait.
     std::atomic<std::uint64_t> limit = ConcurrencyLimit::kInitialLimit;
     std::atomic<bool> has_worker = false;
     std::atomic<bool> has_sample = false;
@@ -94,6 +99,7 @@ class RequestScheduler {
   }
   // Returns whether update_limit must follow.
   [[nodiscard]] bool record_worker_release(Channel channel, std::uint64_t ticket);
+  void count_other_release(unsigned channels);
   void update_limit(Channel channel, TimePoint now);
   // Precondition: a client waits.
   void serve_first_waiter(Channel channel, const Client* caller) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

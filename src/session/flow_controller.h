@@ -99,7 +99,11 @@ class FlowController {
                        ReleasedBy released_by) {
     ChannelState& state = context_.use_channel(session, channel);
     ReceiveChannel& receiver = state.receiver;
-    if (context_.is_peer_client) release_ticket(channel, receiver.take_ticket(sequence), released_by);
+    if (context_.is_peer_client) {
+      release_ticket(channel, receiver.take_ticket(sequence), released_by);
+    } else if (released_by == ReleasedBy::worker) {
+      context_.settings.request_scheduler->record_daemon_release();
+    }
     receiver.release_message(sequence, released_by);
     if (session.reset_reason) return;
     update_receiver(receiver);

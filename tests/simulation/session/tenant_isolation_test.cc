@@ -528,5 +528,62 @@ TEST(TenantIsolationTest, TenantWithOneSessionGetsItsWeight) {
   }
 }
 
+// Tenants with the weights 3 and 1 each offer a FIFO worker 1.5 times its capacity. A daemon takes
+// `daemon_load` of it on another channel. Returns the first tenant's share of the tenants' calls, over 16
+// seeds.
+std::size_t measure_share_beside_daemon_percent(Duration worker_time, double daemon_load,
+                                                Channel noisy_channel = 0) {
+  std::size_t gold_count = 0;
+  std::size_t total_count = 0;
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+    LoadOptions options = make_options(1);
+    options.daemon_count = 2;
+    options.client_names[0] = "client.gold";
+    options.worker_time = worker_time;
+    LoadCluster cluster(seed, options);
+    cluster.set_tenant_limits(0, {{"client.gold", {.weight = 3}}});
+    const auto add_calls = [&](std::size_t index, Channel channel, double load) {
+      cluster.add_source({.process_index = index,
+                          .stream_index = index,
+                          .pattern = LoadPattern::worker_call,
+                          .operations_per_second = load * (std::chrono::duration<double>(1) / worker_time),
+                          .payload_bytes = 100,
+                          .channel = channel,
+                          .target_index = 0});
+    };
+    add_calls(1, 1, daemon_load);
+    add_calls(2, 0, 1.5);
+    add_calls(3, noisy_channel, 1.5);
+    cluster.run_for(10s);
+    for (const std::size_t index : {2, 3}) std::ignore = cluster.take_results(index);
+    cluster.run_for(20s);
+    const std::size_t count = cluster.take_results(2).waits.size();
+    gold_count += count;
+    total_count += count + cluster.take_results(3).waits.size();
+  }
+  fmt::print("gold: {} of {} completed\n", gold_count, total_count);
+  return 100 * gold_count / total_count;
+}
+
+// The share by weight is 75%.
+constexpr std::size_t kMinGoldSharePercent = 68;
+
+// Bug 876.
+TEST(TenantIsolationTest, WeightsHoldBesideCallsOfADaemon) {
+  EXPECT_GE(measure_share_beside_daemon_percent(6ms, 0.4), kMinGoldSharePercent);
+}
+
+// Admission gives each tenant the same backlog limit, and the worker's queue holds most of it.
+TEST(TenantIsolationKnownIssueTest, WeightsHoldAtASlowWorkerBesideCallsOfADaemon) {
+  const std::size_t share_percent = measure_share_beside_daemon_percent(20ms, 0.4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share_percent, kMinGoldSharePercent), "share_percent");
+}
+
+// Each channel has a scheduler of its own.
+TEST(TenantIsolationKnownIssueTest, WeightsHoldAcrossChannelsThatShareAWorker) {
+  const std::size_t share_percent = measure_share_beside_daemon_percent(6ms, 0.01, /*noisy_channel=*/1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share_percent, kMinGoldSharePercent), "share_percent");
+}
+
 }  // namespace
 }  // namespace seqlink::session::simulation
