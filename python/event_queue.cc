@@ -10,6 +10,9 @@
 namespace seqlink::python {
 namespace {
 
+// A peer that waits in a reply of its own takes a few tenths of a second to receive again.
+constexpr Duration kHoldCheckInterval = std::chrono::milliseconds(500);
+
 std::atomic<std::uint64_t> last_call_id = 0;
 
 // Returns null for another kind of event.
@@ -33,12 +36,15 @@ std::size_t count_message_bytes(const Message& message) {
   return message.payload.size() + message.metadata.size();
 }
 
+bool is_client_instance(const std::string& peer_name) {
+  return get_certificate_name(peer_name).size() < peer_name.size();
+}
+
 // Returns null unless `event` is a delivery from a client instance.
 const Session* get_client_session(const Event& event) {
   const auto* delivery = get_event_if<QueuedDelivery>(event);
   if (delivery == nullptr) return nullptr;
-  const std::string& peer_name = delivery->session.get_peer_name();
-  return get_certificate_name(peer_name).size() < peer_name.size() ? &delivery->session : nullptr;
+  return is_client_instance(delivery->session.get_peer_name()) ? &delivery->session : nullptr;
 }
 
 // Returns null unless `event` is a reset notice, or a delivery, which precedes its session's notice. The
@@ -91,9 +97,9 @@ Handlers make_handlers(const std::shared_ptr<EventQueue>& queue) {
   const auto push_reset = [&queue](const Session& session, ResetNotice& notice) {
     queue->push_event(std::make_shared<SessionReset>(SessionReset{{session, queue}, std::move(notice)}));
   };
-  return {.on_message = push_delivery, .on_reset = push_reset, .on_writable = [&queue](const Session&) {
-            queue->record_writable();
-          }};
+  return {.on_message = push_delivery,
+          .on_reset = push_reset,
+          .on_writable = [&queue](const Session& session) { queue->record_writable(session); }};
 }
 
 CallCallback make_call_callback(std::shared_ptr<QueuedCallResult> result,
@@ -167,8 +173,59 @@ bool EventQueue::cancel_call(std::uint64_t call_id) {
   return node && node.mapped().handle.cancel();
 }
 
-void EventQueue::record_writable() {
+void EventQueue::record_reply(const QueuedDelivery& request, const Message& reply) {
+  const Session& session = request.session;
+  // A stuck client is evicted instead. Its own program holds this one's requests, which breaks their cycle.
+  if (is_client_instance(session.get_peer_name())) return;
   const std::lock_guard lock(mutex_);
+  if (is_closed_ || session.is_reset()) return;  // Its entry may have been erased already.
+  ReplyBacklog& backlog = reply_backlogs_[session.get_id()];
+  backlog.unchecked_bytes += count_message_bytes(reply);
+  if (backlog.unchecked_bytes < send_limit_bytes_ / 16) return;
+  backlog.unchecked_bytes = 0;
+  const SessionStatus status = session.get_status();
+  backlog.bytes = status.queued_bytes + status.deferred_bytes;
+  if (status.deferred_bytes == 0 || backlog.hold_check_time) return;
+  const SequenceNumber sequence = session.get_confirmed_sequence(reply.channel);
+  if (std::exchange(backlog.confirmed_sequence, sequence) == sequence) return;
+  events_.hold_values(session.get_peer_name(), request.message.channel);
+  schedule_hold_check(session, backlog);
+}
+
+void EventQueue::schedule_hold_check(const Session& session, ReplyBacklog& backlog) {
+  const TimePoint check_time = backlog.hold_check_time.emplace(Clock::now() + kHoldCheckInterval);
+  session.get_messenger().schedule_task(check_time, [weak_queue = weak_from_this(), session, check_time] {
+    if (const auto queue = weak_queue.lock()) queue->check_request_hold(session, check_time);
+  });
+}
+
+// The peer may have stopped, or other senders may keep its backlog filled.
+void EventQueue::check_request_hold(const Session& session, TimePoint check_time) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = reply_backlogs_.find(session.get_id());
+  if (entry == reply_backlogs_.end() || entry->second.hold_check_time != check_time) return;
+  const SessionStatus status = session.get_status();
+  const std::size_t bytes = status.queued_bytes + status.deferred_bytes;
+  if (status.deferred_bytes == 0 || bytes >= std::exchange(entry->second.bytes, bytes))
+    return end_request_hold(session, entry->second);
+  schedule_hold_check(session, entry->second);
+}
+
+void EventQueue::end_request_hold(const Session& session, ReplyBacklog& backlog) {
+  backlog.hold_check_time.reset();
+  events_.release_values(session.get_peer_name());
+  if (!is_receivable()) return;
+  signal_wakeup_descriptors();
+  event_available_.notify_all();
+}
+
+// The acceptance of a channel's last deferred message is such an event too.
+void EventQueue::record_writable(const Session& session) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = reply_backlogs_.find(session.get_id());
+  if (entry != reply_backlogs_.end() && entry->second.hold_check_time &&
+      session.get_status().deferred_bytes == 0)
+    end_request_hold(session, entry->second);
   ++writable_count_;
   session_writable_.notify_all();
 }
@@ -186,6 +243,7 @@ void EventQueue::wait_for_writable(std::uint64_t previous_count, Duration timeou
 void EventQueue::close() {
   const std::lock_guard lock(mutex_);
   is_closed_ = true;
+  events_.release_all_values();
   signal_wakeup_descriptors();
   event_available_.notify_all();
 }
@@ -258,6 +316,7 @@ void EventQueue::record_popped_event(const Event& event) {
     unreported_sends_.erase_session(reset->session);
     returned_bytes_ -= reset->count_bytes();
     std::erase(waiting_notices_, reset);
+    reply_backlogs_.erase(reset->session.get_id());
     overdraft_sequences_.erase(reset->session.get_id());
   }
 }

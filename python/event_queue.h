@@ -73,7 +73,7 @@ struct Timer {
 using Event = std::variant<std::shared_ptr<QueuedDelivery>, std::shared_ptr<SessionReset>,
                            std::shared_ptr<QueuedCallResult>, std::shared_ptr<Timer>>;
 
-class EventQueue {
+class EventQueue : public std::enable_shared_from_this<EventQueue> {
  public:
   explicit EventQueue(const MessengerConfig& config)
       : events_(config.channel_weights), send_limit_bytes_(config.send_queue_limit_bytes) {}
@@ -107,6 +107,13 @@ class EventQueue {
   // all sessions together 3/4.
   [[nodiscard]] bool try_grant_overdraft(Channel source_channel, const Session& target, Channel channel);
 
+  // Call after each reply. A deferred reply pauses its request's channel, but that stops no request which is
+  // queued here already. So after each 1/16 of the send limit in replies to a session that has deferred
+  // messages, its events up to the request's channel are held, until those messages are accepted or their
+  // backlog stops shrinking. The next request then finds room for its replies, and need not wait for a peer
+  // that waits likewise.
+  void record_reply(const QueuedDelivery& request, const Message& reply);
+
   [[nodiscard]] WithdrawalHolds& get_withdrawal_holds() { return withdrawal_holds_; }
 
   void add_call(const QueuedCallResult& result, CallHandle call);
@@ -125,7 +132,7 @@ class EventQueue {
   [[nodiscard]] std::size_t count_confirmed_messages();
 
   // Counts on_writable calls, for any session.
-  void record_writable();
+  void record_writable(const Session& session);
   [[nodiscard]] std::uint64_t get_writable_count();
   // Waits up to `timeout` for the count to exceed `previous_count`.
   void wait_for_writable(std::uint64_t previous_count, Duration timeout);
@@ -145,6 +152,19 @@ class EventQueue {
   // The IDs of the sessions with a call that is unfinished, or whose failure is queued.
   [[nodiscard]] std::unordered_set<std::uint64_t> list_sessions_with_calls();
 
+  struct ReplyBacklog {
+    std::size_t unchecked_bytes = 0;  // Replied since the last check for deferred messages.
+    // While requests are held: the time of the next check, and the session's bytes at the last one.
+    std::optional<TimePoint> hold_check_time;
+    std::size_t bytes = 0;
+    // Of the replies' channel, at the start of the last hold. A peer that reads nothing gets no further one.
+    std::optional<SequenceNumber> confirmed_sequence;
+  };
+
+  void schedule_hold_check(const Session& session, ReplyBacklog& backlog);
+  void check_request_hold(const Session& session, TimePoint check_time);
+  void end_request_hold(const Session& session, ReplyBacklog& backlog);
+
   struct UnfinishedCall {
     CallHandle handle;
     std::uint64_t session_id = 0;
@@ -162,6 +182,7 @@ class EventQueue {
   std::vector<const SessionReset*> waiting_notices_;  // Those that return messages, and wait for their turn.
   // By session ID and channel: the lowest confirmed sequence that allows another overdraft.
   std::unordered_map<std::uint64_t, std::array<std::uint64_t, kChannelCount>> overdraft_sequences_;
+  std::unordered_map<std::uint64_t, ReplyBacklog> reply_backlogs_;  // By session ID.
   std::deque<std::shared_ptr<QueuedCallResult>> withdrawals_;
   std::vector<int> wakeup_descriptors_;
   std::unordered_map<std::uint64_t, UnfinishedCall> unfinished_calls_;  // By call_id.

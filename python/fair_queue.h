@@ -25,6 +25,9 @@ class FairQueue {
   [[nodiscard]] bool is_empty() const { return front_values_.empty() && turns_.empty(); }
 
   void push_value(const std::string& peer_name, Channel channel, Value value) {
+    if (const auto hold = holds_.empty() ? holds_.end() : holds_.find(peer_name);
+        hold != holds_.end() && channel <= hold->second.max_channel)
+      return hold->second.entries.push_back({std::move(value), channel});
     PeerQueue& peer = find_or_add_peer(peer_name);
     const double time = std::max(peer.min_time, peer.next_times[channel]);
     peer.next_times[channel] = time + 1.0 / weights_[channel];
@@ -34,9 +37,42 @@ class FairQueue {
 
   // `value` follows all earlier values of the peer, and precedes all later ones.
   void push_barrier(const std::string& peer_name, Value value) {
+    release_values(peer_name);
     PeerQueue& peer = find_or_add_peer(peer_name);
     if (!peer.values.empty()) peer.min_time = std::max(peer.min_time, peer.values.rbegin()->first);
     peer.values.emplace(peer.min_time, Entry{std::move(value), kBarrierChannel});
+  }
+
+  // Until release_values or its next barrier, the peer's values up to `max_channel` do not count as queued.
+  // Precondition: the peer has no hold and no barrier.
+  void hold_values(const std::string& peer_name, Channel max_channel) {
+    Hold& hold = holds_.try_emplace(peer_name, Hold{max_channel}).first->second;
+    const auto peer = peers_.find(peer_name);
+    if (peer == peers_.end()) return;
+    auto& values = peer->second.values;
+    for (auto entry = values.begin(); entry != values.end();) {
+      if (entry->second.channel > max_channel) {
+        ++entry;
+        continue;
+      }
+      --peer->second.value_counts[entry->second.channel];
+      hold.entries.push_back(std::move(entry->second));
+      entry = values.erase(entry);
+    }
+    std::fill_n(peer->second.next_times.begin(), max_channel + 1, 0);  // They will be pushed again.
+    if (!values.empty()) return;
+    std::erase(turns_, &*peer);
+    peers_.erase(peer);
+  }
+
+  void release_values(const std::string& peer_name) {
+    auto node = holds_.extract(peer_name);
+    if (!node) return;
+    for (Entry& entry : node.mapped().entries) push_value(peer_name, entry.channel, std::move(entry.value));
+  }
+
+  void release_all_values() {
+    while (!holds_.empty()) release_values(std::string(holds_.begin()->first));
   }
 
   void move_peer_to_front(const std::string& peer_name) {
@@ -107,16 +143,19 @@ class FairQueue {
     turns_.pop_front();
   }
 
-  // Each peer's values come in the order of pop_front.
+  // Each peer's values come in the order of pop_front, and its held ones last.
   void visit_values(const auto& visitor) const {
     for (const Value& value : front_values_) visitor(value);
     for (const auto* peer : turns_) {
       for (const auto& [time, entry] : peer->second.values) visitor(entry.value);
     }
+    for (const auto& [peer_name, hold] : holds_) {
+      for (const Entry& entry : hold.entries) visitor(entry.value);
+    }
   }
 
-  // The first value of the peer, in the order of pop_front, that satisfies `predicate`, or null. `predicate`
-  // must reject the values of other peers.
+  // The first value of the peer, in the order of pop_front, that satisfies `predicate` and is not held, or
+  // null. `predicate` must reject the values of other peers.
   [[nodiscard]] const Value* find_first_value(const std::string& peer_name, const auto& predicate) const {
     if (const auto value = std::ranges::find_if(front_values_, predicate); value != front_values_.end())
       return &*value;
@@ -134,6 +173,11 @@ class FairQueue {
   struct Entry {
     Value value;
     Channel channel = 0;
+  };
+
+  struct Hold {
+    Channel max_channel = 0;
+    std::deque<Entry> entries{};
   };
 
   // Start-time fair queueing, in virtual time. Equal times keep the order of their insertion.
@@ -156,6 +200,7 @@ class FairQueue {
   std::deque<Value> front_values_;
   Peers peers_;  // Only those with a value.
   std::deque<typename Peers::value_type*> turns_;
+  std::unordered_map<std::string, Hold> holds_;
 };
 
 }  // namespace seqlink::python

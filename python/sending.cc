@@ -334,8 +334,10 @@ bool send_reply(const QueuedDelivery& delivery, py::handle payload, py::handle h
   } else if (had_ended || !has_error(result, ErrorCode::session_reset)) {
     raise_if_error("reply", delivery.session, result);
   }
-  if (result) record_send(delivery.session, message.channel);
-  return result.has_value();
+  if (!result) return false;
+  record_send(delivery.session, message.channel);
+  if (const auto queue = delivery.session.queue.lock()) queue->record_reply(delivery, message);
+  return true;
 }
 
 bool reject_call(const QueuedDelivery& delivery, std::string_view error_name) {

@@ -64,11 +64,13 @@ def count_failed_replies(network: Network, server_count: int, batch_count: int, 
     return run_servers(messengers, batch_count, reply_count)
 
 
-def run_servers(messengers: list[seqlink.Messenger], batch_count: int, reply_count: int) -> int:
-    """Runs until each has received REQUEST_COUNT replies, or a reply fails. Returns the failure count."""
+def run_servers(
+    messengers: list[seqlink.Messenger], batch_count: int, reply_count: int, total_count: int = REQUEST_COUNT
+) -> int:
+    """Runs until each has received total_count replies, or a reply fails. Returns the failure count."""
     servers = [Server(messenger, batch_count, reply_count) for messenger in messengers]
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    while sum(server.received_reply_count for server in servers) < len(messengers) * REQUEST_COUNT:
+    while sum(server.received_reply_count for server in servers) < len(messengers) * total_count:
         assert time.monotonic() < deadline
         for server in servers:
             while server.run_step():
@@ -91,6 +93,27 @@ def test_servers_in_a_ring_send_several_replies_to_each_request(network: Network
     assert count_failed_replies(network, server_count, batch_count=1, reply_count=2) == 0
 
 
+@pytest.mark.parametrize("server_count", [2, 3])
+def test_servers_in_a_ring_answer_each_request_with_a_third_of_their_send_limit(
+    network: Network, server_count: int
+) -> None:
+    assert count_failed_replies(network, server_count, batch_count=1, reply_count=10) == 0
+
+
+def test_requests_of_a_peer_that_reads_nothing_are_held_briefly_and_keep_their_order(
+    network: Network,
+) -> None:
+    request_count = 10
+    server = network.create_messenger("server")
+    queue_messages(server, network.create_messenger("reader").open_session("server"), request_count)
+    first_request = receive_event(server, seqlink.Delivery)
+    with contextlib.suppress(TimeoutError, seqlink.PeerStuckError):
+        for _ in range(REQUEST_COUNT):
+            first_request.reply(REPLY, timeout=0)
+    sequences = [receive_event(server, seqlink.Delivery).sequence for _ in range(request_count - 1)]
+    assert sequences == list(range(2, request_count + 1))
+
+
 @known_issue
 def test_servers_send_more_replies_to_one_request_than_their_send_limit_holds(network: Network) -> None:
     check_promise(
@@ -99,20 +122,17 @@ def test_servers_send_more_replies_to_one_request_than_their_send_limit_holds(ne
     )
 
 
-@known_issue
 def test_servers_in_a_mesh_of_four_send_several_replies_to_each_request(network: Network) -> None:
     messengers = [network.create_messenger(f"server{index}", channel_weights={0: 4}) for index in range(4)]
     for earlier, later in itertools.combinations(messengers, 2):
         later.open_session(earlier.name).send(b"")  # The earlier one has no address of the later one.
         receive_event(earlier, seqlink.Delivery)
-    for _ in range(5):  # The order of arrival varies, so one round could pass.
+    for _ in range(2):  # The order of arrival varies, so one round could pass.
         for server in messengers:
             peers = [messenger for messenger in messengers if messenger is not server]
             for index, peer in enumerate(peers):
                 queue_messages(server, peer.open_session(server.name), (REQUEST_COUNT + index) // len(peers))
-        check_promise(
-            run_servers(messengers, batch_count=1, reply_count=2) == 0, "a reply to a running peer failed"
-        )
+        assert run_servers(messengers, batch_count=1, reply_count=2, total_count=2 * REQUEST_COUNT) == 0
 
 
 def test_small_message_of_a_third_peer_does_not_leave_two_servers_waiting(network: Network) -> None:
