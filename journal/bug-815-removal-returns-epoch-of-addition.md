@@ -12,6 +12,6 @@ Answering with the previous epoch was rejected on paper: a repeated request gets
 
 **Test.** `MapValuesSimulationTest` now checks the epoch of each reply, and fails with its first seed without the fix.
 
-**Not covered.** By the code, a `daemon release` without a change can still share an epoch with a later `hold`.
+**Not covered.** Changes of daemons and settings, which are [bug 874](bug-874-hold-and-release-share-an-epoch.md).
 
 **Cost.** The addition in such a race takes one more epoch.

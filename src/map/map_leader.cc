@@ -7,6 +7,7 @@
 #include "common/result.h"
 #include "map/blocklist_operations.h"
 #include "map/daemon_requests.h"
+#include "map/requested_states.h"
 #include "map/timing.h"
 
 namespace seqlink::map {
@@ -301,6 +302,7 @@ void MapLeader::add_admin_calls(Proposal& proposal) {
   const Result<void> support =
       std::ranges::any_of(admin_calls_, is_fence) ? check_blocklist_support(map_) : Result<void>();
   std::set<std::string> answered_keys;
+  RequestedStates requested_states;
   for (AdminCall& call : std::exchange(admin_calls_, {})) {
     // An epoch identifies one version of a value, so its next change waits for the next proposal. The epoch
     // must also show what a call has found that changed nothing.
@@ -309,7 +311,9 @@ void MapLeader::add_admin_calls(Proposal& proposal) {
                             are_conditions_met(map_, proposal.changes, request);
     if (proposal.changes.values.contains(request.key()) ||
         proposal.changes.blocklist.contains(request.key()) ||
-        (may_change && (answered_keys.contains(request.key()) || needs_reservation(request)))) {
+        (may_change && (answered_keys.contains(request.key()) || needs_reservation(request) ||
+                        requested_states.has_conflict(request)))) {
+      requested_states.add_postponed_request(request);
       admin_calls_.push_back(std::move(call));
       continue;
     }
@@ -319,9 +323,10 @@ void MapLeader::add_admin_calls(Proposal& proposal) {
       add_request_events(map_.get_epoch().get_next(), proposal.changes, call.peer_name, call.request,
                          proposal.events);
     }
-    if (call.outcome && !call.outcome->is_prepared && !call.outcome->earlier_epoch &&
-        is_keyed_change(request))
-      answered_keys.insert(request.key());
+    if (call.outcome && !call.outcome->is_prepared && !call.outcome->earlier_epoch) {
+      if (is_keyed_change(request)) answered_keys.insert(request.key());
+      requested_states.add_request(request);
+    }
     proposal.admin_calls.push_back(std::move(call));
   }
 }

@@ -64,6 +64,50 @@ TEST_P(ClusterScenarioTest, HeldDaemonStaysDownAcrossARestartUntilItIsReleased) 
   EXPECT_TRUE(wait_until_state(0, DaemonState::up, 1s));
 }
 
+TEST_P(ClusterScenarioTest, EpochOfEachReplyShowsItsChangeAlthoughAnOppositeOneIsConcurrent) {
+  start_cluster();
+  MonitorGroup& monitors = world->get_monitors();
+  std::map<std::string, std::set<std::uint64_t>> epochs;
+  std::size_t pending_count = 0;
+  const auto send_request = [&](const AdminRequest& request, const std::string& label,
+                                const auto& shows_change) {
+    ++pending_count;
+    monitors.get_monitor(monitors.get_leader().value())
+        .service->handle_admin_request("admin.0#1", request, world->get_environment().get_time(),
+                                       [&, label, shows_change](const Result<map::proto::AdminReply>& reply) {
+                                         --pending_count;
+                                         ASSERT_TRUE(reply) << label;
+                                         EXPECT_TRUE(shows_change(monitors.get_history().at(reply->epoch())))
+                                             << label;
+                                         epochs[label].insert(reply->epoch());
+                                       });
+  };
+  // Its proposal makes the other requests wait together.
+  world->send_admin_request(AdminRequest::HOLD, {2});
+  for (const bool is_set : {false, true, false}) {
+    for (const std::string index : {"0", "1"}) {
+      AdminRequest request;
+      request.set_operation(is_set ? AdminRequest::HOLD : AdminRequest::RELEASE);
+      request.add_names("daemon." + index);
+      send_request(request, is_set ? "hold" : "release", [=](const map::DaemonMap& map) {
+        return map.find_entry("daemon." + index)->is_held == is_set;
+      });
+      const auto operation = is_set ? AdminRequest::START_MAINTENANCE : AdminRequest::END_MAINTENANCE;
+      send_request(make_maintenance_request(operation, {"host." + index}), is_set ? "start" : "end",
+                   [=](const map::DaemonMap& map) {
+                     return map.get_settings().maintenance_hosts.contains("host." + index) == is_set;
+                   });
+    }
+    const Duration timeout = is_set ? 70s : 80s;
+    send_request(make_timer_request("retirement_timeout_s", timeout), "timer",
+                 [=](const map::DaemonMap& map) { return map.get_settings().retirement_timeout == timeout; });
+  }
+  ASSERT_TRUE(world->run_until([&] { return pending_count == 0; }, 5s));
+  EXPECT_EQ(epochs["hold"].size(), 1) << "changes of different daemons share an epoch";
+  EXPECT_EQ(epochs["start"].size(), 1) << "so do those of different hosts";
+  EXPECT_FALSE(world->get_entry(0).is_held) << "the last request applies last";
+}
+
 TEST_P(ClusterScenarioTest, DaemonWithAFullDiskReportsItsRetirementOnce) {
   start_cluster();
   world->fill_disk(0, 20s);

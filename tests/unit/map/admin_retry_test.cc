@@ -32,13 +32,19 @@ class AdminRetryTest : public testing::Test, public MapHost {
     service->set_leader("monitor.0", 1, now);
   }
 
-  // All of `requests` share one proposal.
-  std::vector<Result<AdminReply>> execute_requests(const std::vector<AdminRequest>& requests) {
+  // All of `requests` arrive before the first proposal.
+  std::vector<Result<AdminReply>> execute_requests(const std::vector<AdminRequest>& requests,
+                                                   int proposal_count = 1) {
     std::vector<Result<AdminReply>> replies;
     for (const AdminRequest& request : requests) {
       service->handle_admin_request("admin.0#1", request, now,
                                     [&](Result<AdminReply> reply) { replies.push_back(std::move(reply)); });
     }
+    for (int index = 0; index < proposal_count; ++index) commit_proposal();
+    return replies;
+  }
+
+  void commit_proposal() {
     service->handle_tick(now += 100ms);
     for (const std::string& command : std::exchange(proposals, {})) {
       for (const StoreWrite& write : service->apply_command(command, now)) {
@@ -46,7 +52,6 @@ class AdminRetryTest : public testing::Test, public MapHost {
         if (write.value) store[write.key] = *write.value;
       }
     }
-    return replies;
   }
 
   Result<AdminReply> execute_request(const AdminRequest& request) {
@@ -89,9 +94,14 @@ TEST_F(AdminRetryTest, NextLeaderAnswersACopyWithTheEpochOfTheChange) {
   EXPECT_FALSE(is_in_maintenance());
 }
 
-TEST_F(AdminRetryTest, CopyInTheSameProposalChangesNothing) {
+TEST_F(AdminRetryTest, CopiesThatWaitTogetherChangeNothing) {
   const AdminRequest start = prepare_start();
-  EXPECT_EQ(execute_requests({start, make_request(false), start}).size(), 3);
+  const auto replies = execute_requests({start, start, make_request(false), start}, 3);
+  ASSERT_EQ(replies.size(), 4);
+  const std::uint64_t epoch = replies[0].value().epoch();
+  EXPECT_EQ(replies[1].value().epoch(), epoch);
+  EXPECT_EQ(replies[2].value().epoch(), epoch + 1);
+  EXPECT_EQ(replies[3].value().epoch(), epoch);
   EXPECT_FALSE(is_in_maintenance());
 }
 
