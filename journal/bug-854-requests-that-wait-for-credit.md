@@ -29,7 +29,9 @@ The tester's script now has a p99 of 0.44 s.
 **Open.**
 
 - The first 4 s of such an overload still have a simulated p99 of 1.2 to 2.5 s, and a backlog of 4 MB requests reaches 4.9 s before it shrinks ([bug 776](bug-776-sudden-overload.md)).
-- An overload that starts within those five stall durations is refused only after them. Before a worker of 200 ms for each request of 4 MB, the p99 stays at 5 to 12 s, against 21 s.
+- An overload that starts within those five stall durations is refused only after them.
+- Before a worker of 200 ms for each request of 4 MB, waits reach 4 to 21 s, and in 5 of 16 runs they are still above 4 s after 20 s. Counting stalled accounts for 10 s instead of 750 ms left 4 such runs.
+  By reading, the few arrived messages wait for less than three service times, so they look like parallel work.
 
 **Tests.** `AdmissionTest.OverloadByTenantsThatWaitForCreditKeepsWaitsShort` and `OverloadByOneTenantWhoseSessionsWaitForCreditKeepsWaitsShort` fail without the fix. `StallRefusesNoCallThatWaitsForCredit` guards against the second attempt.
 `AdmissionKnownIssueTest.OverloadOfASlowWorkerByCallsThatWaitForCreditKeepsWaitsShort` is the expected failure.

@@ -54,7 +54,7 @@ bool QueueMeter::record_release(const Counts& counts, TimePoint started_at, Time
   if (busy_gap >= kMinStallTargetCount * target_delay_ && now - gap >= overloaded_until_)
     stall_drained_at_ =
         std::max(stall_drained_at_, now + kDrainTimePerStall * std::min(busy_gap, kStallLifetime));
-  update_drain(counts, gap, now);
+  update_drain(counts, gap, gap - busy_gap, now);
   if (busy_gap < gap) record_service_time(busy_gap);
   interval_.idle_time += gap - busy_gap;
   interval_.max_gap = std::max(interval_.max_gap, busy_gap);
@@ -86,7 +86,7 @@ void QueueMeter::record_service_time(Duration time) {
   service_time_ = released_at_ < overloaded_until_ ? time : std::min(previous, time);
 }
 
-void QueueMeter::update_drain(const Counts& counts, Duration gap, TimePoint now) {
+void QueueMeter::update_drain(const Counts& counts, Duration gap, Duration idle_time, TimePoint now) {
   const auto release_count =
       static_cast<double>(counts.released_count - std::exchange(released_count_, counts.released_count));
   bool is_stall = false;
@@ -99,8 +99,10 @@ void QueueMeter::update_drain(const Counts& counts, Duration gap, TimePoint now)
     }
   }
   // A burst takes a while to arrive, and so does the backlog of a process that has been paused.
-  if (is_stall || (get_wait(counts.queued_count) <= target_delay_ && now >= overloaded_until_))
-    backlog_started_at_ = now;
+  // Its first release can already find a long queue.
+  const bool was_short =
+      get_wait(counts.queued_count) <= target_delay_ || idle_time >= kMinStallTargetCount * target_delay_;
+  if (is_stall || (was_short && now >= overloaded_until_)) backlog_started_at_ = now;
   const auto total_count =
       static_cast<double>(counts.queued_count + (now >= stall_drained_at_ ? counts.announced_count : 0));
   const double threshold = kGrowthFactor * total_count + 2 * kCountMargin;

@@ -104,7 +104,7 @@ class QueueMeter {
 
   [[nodiscard]] Counts add_announced(Counts counts) const;
   void record_service_time(Duration time);
-  void update_drain(const Counts& counts, Duration gap, TimePoint now);
+  void update_drain(const Counts& counts, Duration gap, Duration idle_time, TimePoint now);
   [[nodiscard]] bool finish_interval(const Counts& arrived_counts, TimePoint now);
   [[nodiscard]] Duration get_wait(std::uint64_t count) const;
 

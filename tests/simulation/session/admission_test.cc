@@ -585,6 +585,43 @@ TEST(AdmissionKnownIssueTest, DaemonsThatOverloadAHandlerKeepWaitsShort) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
 }
 
+// Each burst of 20 daemons is about 3 s of a handler's time, and the mean load is about 0.75 times the
+// capacity.
+std::size_t count_refusals_in_bursts(Duration burst_duration) {
+  constexpr std::size_t kSenderCount = 20;
+  LoadOptions options = make_options(1 + kSenderCount);
+  options.has_standby_thread = true;
+  LoadCluster cluster(1, options);
+  for (std::size_t index = 1; index <= kSenderCount; ++index) cluster.enable_sender_threads(index);
+  for (int burst_index = 0; burst_index < 20; ++burst_index) {
+    for (std::size_t index = 1; index <= kSenderCount; ++index) {
+      cluster.add_source({.process_index = index,
+                          .pattern = LoadPattern::handler_call,
+                          .operations_per_second = std::chrono::duration<double>(28) / burst_duration,
+                          .payload_bytes = 100,
+                          .target_index = 0,
+                          .added_handler_cost = 5ms});
+    }
+    cluster.run_for(burst_duration);
+    cluster.remove_sources();
+    cluster.run_for(3700ms);
+  }
+  const LoadResults results = cluster.take_results();
+  fmt::print("{} completed, {} refused\n", results.waits.size(), results.refused_count);
+  return results.refused_count;
+}
+
+// Bug 882.
+TEST(AdmissionTest, RepeatedBurstsBelowTheCapacityRefuseNoCall) {
+  EXPECT_EQ(count_refusals_in_bursts(28ms), 0);
+}
+
+// A backlog that still grows after one target delay looks like a sudden overload.
+TEST(AdmissionKnownIssueTest, LongerBurstsBelowTheCapacityRefuseNoCall) {
+  const std::size_t refused_count = count_refusals_in_bursts(400ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+}
+
 // Bug 811. Each group needs more messages than a waiting sender may queue at first.
 TEST(AdmissionTest, WaitingSenderStallsOnlyOnceForAReceiverThatConfirmsWholeGroups) {
   for (const std::size_t group_size : {100, 200, 1000}) {
@@ -813,13 +850,13 @@ TEST(AdmissionTest, OverloadByOneTenantWhoseSessionsWaitForCreditKeepsWaitsShort
   EXPECT_LE(measure_p99_ms(cluster, 10s, 5s), kMaxAdmittedP99Ms);
 }
 
-// An account that releases nothing for 750 ms counts as stuck, and announces no message.
+// The inbox often holds too few of these calls to tell their queue from parallel work.
 TEST(AdmissionKnownIssueTest, OverloadOfASlowWorkerByCallsThatWaitForCreditKeepsWaitsShort) {
   LoadOptions options = make_tenant_options(20);
   options.worker_time = 200ms;
   LoadCluster cluster(1, options);
   add_client_calls(cluster, options, 2, 4000 << 10);
-  const std::int64_t p99_ms = measure_p99_ms(cluster, 20s, 10s);
+  const std::int64_t p99_ms = measure_p99_ms(cluster, 3s, 27s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
 }
 
