@@ -17,6 +17,6 @@ that an idle start avoids it, was wrong: it only lets the test's one seed pass.
 
 10,000 new `core` seeds passed. Of 10,000 new `node` seeds, 7103845 and 7106875 ended with a request that had no answer yet, under a stable leader. The second fails without this fix too.
 
-**Test.** `SlowLeaderGetsASuccessorInTimeWithEverySeed` was an expected failure. It now runs 100 seeds, of which seed 80 fails without the fix.
+**Test.** `SlowLeaderGetsASuccessorInTimeWithEverySeed` was an expected failure. It now requires 15 s of each of 100 seeds, which seed 80 misses without the fix, and 9 s of 95 of them.
 
 **Cost.** If the first candidate fails during that write, the second one needs a further pre-vote after it.

@@ -21,4 +21,4 @@ Counting the program's handles at the reset would separate those two tests, but 
 
 Any rule that stalls the hung program therefore stalls a healthy one. The choice between them is a policy, and release 0.5.0 prefers to miss a stall.
 
-**Test.** `ClosedSessionProvenLimitTest.PausedChannelStallsItsReceiverAlthoughNoHandleIsKept` is an expected failure. It has the traffic and the handler of the test of 0.4.0.
+**Test.** `ClosedSessionKnownIssueTest.PausedChannelStallsItsReceiverAlthoughNoHandleIsKept` is an expected failure. It has the traffic and the handler of the test of 0.4.0.

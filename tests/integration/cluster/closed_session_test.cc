@@ -9,7 +9,7 @@ namespace seqlink::test {
 namespace {
 
 using ClosedSessionTest = ClusterMemberTest;
-using ClosedSessionProvenLimitTest = ClusterMemberTest;
+using ClosedSessionKnownIssueTest = ClusterMemberTest;
 
 // The daemons share a host, so no neighbor probes their addresses.
 TEST_F(ClosedSessionTest, OneUnconfirmedMessageShowsABadPathAndNoGoodOne) {
@@ -117,7 +117,7 @@ TEST_F(ClosedSessionTest, PausedChannelStallsItsReceiverAlthoughEachSessionIsClo
 }
 
 // The same, but the program keeps no handle, and would resume the channel by the peer's name.
-TEST_F(ClosedSessionProvenLimitTest, PausedChannelStallsItsReceiverAlthoughNoHandleIsKept) {
+TEST_F(ClosedSessionKnownIssueTest, PausedChannelStallsItsReceiverAlthoughNoHandleIsKept) {
   constexpr Duration kStallThreshold = std::chrono::seconds(3);
   start_cluster({.monitor_count = 1, .daemon_count = 2});
   start_member(load_config(0));

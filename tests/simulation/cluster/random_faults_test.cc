@@ -287,6 +287,10 @@ TEST(ClusterSimulationRegressionTest, SeedsThatFailedInRelease050Pass) {
     EXPECT_EQ(RandomRun(seed).run_faults().get_environment().get_violation(), std::nullopt) << seed;
 }
 
+TEST(ClusterSimulationRegressionTest, ReportOfAWitnessThatPausesRightAfterItIsEvidence) {
+  EXPECT_EQ(RandomRun(9305596).run_faults().get_environment().get_violation(), std::nullopt);
+}
+
 TEST(ClusterSimulationDeterminismTest, OneSeedGivesOneHistory) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     RandomRun first(seed);

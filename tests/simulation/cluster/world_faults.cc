@@ -68,10 +68,12 @@ void World::start_daemon(std::size_t index, Disk disk) {
 }
 
 void World::kill_daemon(std::size_t index, bool is_power_loss) {
+  record_flag_evidence();  // It may have reported a peer since the last sample.
   for (const auto& process : slots_[index].processes) process->kill_process(is_power_loss);
 }
 
 void World::pause_daemon(std::size_t index, Duration duration) {
+  record_flag_evidence();  // As in kill_daemon.
   record_daemon_fault(index, duration);
   DaemonProcess* process = &get_process(index);
   process->add_pause(1);

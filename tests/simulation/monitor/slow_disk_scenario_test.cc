@@ -43,16 +43,19 @@ TEST_F(SlowDiskScenarioTest, SlowLeaderThatEveryQuorumNeedsGetsASuccessor) {
 
 // Each split vote costs another write of the slow disk.
 TEST_F(SlowDiskScenarioTest, SlowLeaderGetsASuccessorInTimeWithEverySeed) {
+  int late_count = 0;
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     start_cluster(seed);
     for (const MonitorId id : {ids[3], ids[4]}) cluster->kill_monitor(id);
     delay_log(ids[0], 3s);
     wait_until([&] { return get_role(ids[0]) != Role::leader; });
     const consensus::LogIndex index = cluster->checker.get_commit_index();
-    ASSERT_TRUE(
-        cluster->scheduler.run_until([&] { return cluster->checker.get_commit_index() > index; }, 15s))
-        << "seed " << seed;
+    const auto has_committed = [&] { return cluster->checker.get_commit_index() > index; };
+    if (cluster->scheduler.run_until(has_committed, 9s)) continue;
+    ++late_count;
+    ASSERT_TRUE(cluster->scheduler.run_until(has_committed, 15s - 9s)) << "seed " << seed;
   }
+  EXPECT_LE(late_count, 5);
 }
 
 // Every commit needs both slow disks. Each of them would resign in favor of the fast one after 4 s.
