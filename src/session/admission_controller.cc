@@ -128,17 +128,26 @@ bool AdmissionController::try_admit_to_channel(const Message& message, bool is_w
     const SendChannel& sender = context_.use_channel(*context_.session, message.channel).sender;
     if (sender.get_queued_count() < AdmissionWindow::kInitialWaiterLimit) return true;
   }
+  if (try_admit_within_limits(message, is_waiter)) return true;
+  // A window's position can be a sample interval old, and a refusal updates it. If that has ended the wait
+  // already, the sender must not start it, because a wait writes the thread's SendBatch.
+  if (is_waiter && !use_channel(message.channel).has_waiter() && try_admit_within_limits(message, is_waiter))
+    return true;
+  ++context_.counters.would_block_count;
+  if (!is_waiter) ++context_.counters.overload_refusal_count;
+  return false;
+}
+
+bool AdmissionController::try_admit_within_limits(const Message& message, bool is_waiter) {
   ChannelAdmission& admission = use_channel(message.channel);
   admission.last_cost = flow::get_message_cost(message);
   if (admission.is_at_peer_limit()) {
     admission.has_peer_refusal = true;
-  } else if (try_admit_to_window(admission, is_waiter)) {
-    if (admission.peer_limit) admission.peer_limit->has_turn = false;
-    return true;
+    return false;
   }
-  ++context_.counters.would_block_count;
-  if (!is_waiter) ++context_.counters.overload_refusal_count;
-  return false;
+  if (!try_admit_to_window(admission, is_waiter)) return false;
+  if (admission.peer_limit) admission.peer_limit->has_turn = false;
+  return true;
 }
 
 bool AdmissionController::try_admit_to_window(ChannelAdmission& admission, bool is_waiter) {

@@ -147,6 +147,7 @@ class AdmissionController {
   [[nodiscard]] flow::AdmissionWindow::Position get_position(const ChannelAdmission& admission) const;
   void set_answer_channels(ChannelAdmission& admission, std::uint8_t channels, TimePoint now);
   [[nodiscard]] bool try_admit_to_channel(const Message& message, bool is_waiter);
+  [[nodiscard]] bool try_admit_within_limits(const Message& message, bool is_waiter);
   [[nodiscard]] bool try_admit_to_window(ChannelAdmission& admission, bool is_waiter);
   [[nodiscard]] bool is_exempt(const ChannelAdmission& admission) const;
   [[nodiscard]] bool is_overloaded_by_memory(const ChannelAdmission& admission) const;

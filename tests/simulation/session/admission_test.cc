@@ -372,6 +372,16 @@ TEST(AdmissionTest, FastWaitingSenderFillsALongPathAndParallelWorkers) {
   }
 }
 
+// Bug 885.
+TEST(AdmissionTest, WaitingSenderWithFewOpenMessagesNeverWaits) {
+  LoadCluster cluster(1, {.record_cost = 5us, .handler_cost = 5us});
+  cluster.add_source({.process_index = 1, .concurrency = 5, .target_index = 0, .is_waiting = true});
+  cluster.run_for(2s);
+  const LoadResults results = cluster.take_results();
+  EXPECT_GE(results.waits.size(), 10'000U);
+  EXPECT_EQ(results.blocked_count, 0U);
+}
+
 // Bugs 792 and 795. The delay is there from the start, or begins during the stream.
 TEST(AdmissionTest, WaitingSenderFillsALongPathAndParallelWorkers) {
   for (const bool is_path : {true, false}) {

@@ -361,6 +361,7 @@ class LoadProcess final : public SocketOwner {
                                 source.is_waiting ? Retry::by_waiting : Retry::when_writable)
                   .has_value();
     if (has_sender_threads) write_output(link);
+    if (source.is_waiting && !is_accepted) ++cluster.results_[source.stream_index].blocked_count;
     source.running_count += is_accepted ? 1 : 0;
     source.operation_count -= is_accepted ? 1 : 0;
     cluster.accepted_count_ += is_accepted ? 1 : 0;

@@ -70,6 +70,7 @@ struct LoadResults {
   std::vector<Duration> waits;             // Of the completed operations, from their scheduled times.
   std::vector<TimePoint> scheduled_times;  // One for each wait.
   std::size_t refused_count = 0;
+  std::size_t blocked_count = 0;   // The attempts after which a waiting source had to wait.
   std::size_t rejected_count = 0;  // By a tenant's limit. A closed loop does not replace such a call.
   std::set<std::pair<std::size_t, std::string>> served_sessions;
 };
