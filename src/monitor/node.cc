@@ -254,6 +254,7 @@ Result<void> Node::dispatch_monitor_message(consensus::MonitorId sender, const M
 
 void Node::handle_consensus_message(consensus::MonitorId sender, const consensus::PeerMessage& message) {
   if (message.lists) directory_->add_contacts(message.lists->latest);
+  entry_sender_.record_run_id(sender, message.run_id);
   replica_->handle_message(sender, message, environment_.get_time());
   handle_role_change();
 }

@@ -114,6 +114,14 @@ void EntrySender::handle_reply(MonitorId sender, const proto::StagingRound& repl
   release_appends(sender, follower);
 }
 
+// Otherwise each append with such an entry would be dropped once, and wait for the next heartbeat.
+void EntrySender::record_run_id(MonitorId sender, const consensus::RunId& run_id) {
+  const auto found = followers_.find(sender);
+  if (found == followers_.end()) return;
+  Follower& follower = found->second;
+  if (std::exchange(follower.run_id, run_id).value_or(run_id) != run_id) follower.transfers.clear();
+}
+
 void EntrySender::advance_transfers(const consensus::Replica& replica) {
   const auto is_idle = [](const auto& item) {
     return item.second.transfers.empty() && item.second.held_appends.empty();

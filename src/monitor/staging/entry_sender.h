@@ -43,6 +43,8 @@ class EntrySender {
   // Takes every message of the replica.
   void send_consensus_message(consensus::MonitorId recipient, consensus::PeerMessage message);
   void handle_reply(consensus::MonitorId sender, const proto::StagingRound& reply);
+  // Call for each consensus message. A follower that has restarted has lost its staged entries.
+  void record_run_id(consensus::MonitorId sender, const consensus::RunId& run_id);
   // Call after the messages of each Ready.
   void advance_transfers(const consensus::Replica& replica);
   void handle_tick();
@@ -71,6 +73,7 @@ class EntrySender {
     std::map<const std::byte*, Transfer> transfers;  // By the address of their data.
     std::deque<consensus::PeerMessage> held_appends;
     std::optional<Round> round;
+    std::optional<consensus::RunId> run_id;
     BurstSizer burst_sizer;
     // Until then, it has bytes in flight, or needs the link free for an empty burst.
     TimePoint link_use_deadline;
