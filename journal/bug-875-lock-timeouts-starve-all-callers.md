@@ -16,4 +16,4 @@ The same clients now get it 85 and 76 times.
 
 **Tests.** `LockFaultTest.OverdueWaiterGetsALockThatItsPredecessorLeavesFree` and `OverdueWaiterGivesUpOnceAnotherHasTakenTheLock`.
 
-**Cost.** A timeout ends one read later. During an outage, or behind a dead waiter, it ends 1 s later. A timeout of 0 is unchanged.
+**Cost.** A timeout ends one read later. Behind a dead waiter, it ends 1 s later. A timeout of 0 is unchanged.

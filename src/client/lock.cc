@@ -44,6 +44,8 @@ class LimitedWait {
   enum class KeyEvent { none, write, deletion };
 
   [[nodiscard]] bool has_started() const { return has_started_; }
+  // When the request began that a limit has interrupted, or else TimePoint::max().
+  [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
   [[nodiscard]] bool is_overdue() const { return has_started_ && Clock::now() >= deadline_; }
   [[nodiscard]] tl::unexpected<Error> make_timeout_error() const {
     return make_error(ErrorCode::timed_out, "timed out waiting for " + subject_);
@@ -67,9 +69,11 @@ class LimitedWait {
   // Calls `start` with a callback, and returns that callback's argument. A request outlasts a limit.
   template <typename T>
   [[nodiscard]] Result<T> run_request(const auto& start) {
+    unanswered_time_ = Clock::now();
     std::future<Result<T>> result = client::start_call<T>(start);
     while (result.wait_for(get_wake_delay()) != std::future_status::ready)
       SEQLINK_RETURN_IF_ERROR(check_limits());
+    unanswered_time_ = TimePoint::max();
     return result.get();
   }
 
@@ -126,6 +130,7 @@ class LimitedWait {
   const TimePoint deadline_;
   const TimePoint end_time_;
   const std::function<bool()> should_continue_;
+  TimePoint unanswered_time_ = TimePoint::max();
   bool has_started_ = false;
   bool has_watched_ = false;
 };
@@ -354,7 +359,7 @@ Result<Lock> MonitorClient::acquire_lock(std::string key, std::string value, con
     if (const Result<void> may_retry = lock ? wait.check_may_wait() : tl::make_unexpected(lock.error());
         !may_retry) {
       // The caller may exit next, and its key would delay the other waiters for one TTL.
-      state_->router->wait_for_revocations(kDepartureSilenceTimeout, lease_id);
+      state_->router->wait_for_revocations(kDepartureSilenceTimeout, lease_id, wait.get_unanswered_time());
       return tl::make_unexpected(may_retry.error());
     }
   }

@@ -90,8 +90,9 @@ class RequestRouter {
   // Sends a lease's revocation in the background.
   void send_revocation(LeaseId lease_id, proto::Request request);
   // Waits for those, or only for that of `lease_id`, unless no quorum has answered for `silence_timeout`
-  // since the last of them began.
-  void wait_for_revocations(Duration silence_timeout, std::optional<LeaseId> lease_id = std::nullopt);
+  // since the last of them began, or since an earlier request at `unanswered_time`.
+  void wait_for_revocations(Duration silence_timeout, std::optional<LeaseId> lease_id = std::nullopt,
+                            TimePoint unanswered_time = TimePoint::max());
   // They are numbered from 1. Returns 0 if none is pending.
   [[nodiscard]] std::uint64_t get_last_pending_revocation();
   // Returns whether all through `last_number` have ended within `timeout`.

@@ -142,7 +142,8 @@ void RequestRouter::send_revocation(LeaseId lease_id, proto::Request request) {
   });
 }
 
-void RequestRouter::wait_for_revocations(Duration silence_timeout, std::optional<LeaseId> lease_id) {
+void RequestRouter::wait_for_revocations(Duration silence_timeout, std::optional<LeaseId> lease_id,
+                                         TimePoint unanswered_time) {
   if (CallbackScope::is_active() || fork_detector_.is_in_child()) return;
   detail::write_current_batch();
   const TimePoint deadline = Clock::now() + options_.request_timeout;
@@ -151,8 +152,8 @@ void RequestRouter::wait_for_revocations(Duration silence_timeout, std::optional
   while (!is_closed_) {
     const auto last = std::find_if(pending_revocations_.rbegin(), pending_revocations_.rend(), is_awaited);
     if (last == pending_revocations_.rend()) return;
-    const TimePoint end_time =
-        std::min(deadline, std::max(last->second.send_time, quorum_time_) + silence_timeout);
+    const TimePoint start_time = std::min(last->second.send_time, unanswered_time);
+    const TimePoint end_time = std::min(deadline, std::max(start_time, quorum_time_) + silence_timeout);
     if (Clock::now() >= end_time) return;
     has_revocation_ended_.wait_until(lock, end_time);
   }

@@ -121,9 +121,15 @@ Result<bool> has_complete_checkpoint(Disk& disk) {
                                         is_continued |= entry.get_position() == position;
                                       return {};
                                     }));
-  return Volume::open_checkpoint(disk, superblock->checkpoint())
-      .and_then([](const auto& checkpoint) { return checkpoint->verify_checksums(); })
-      .map([&] { return is_continued; });
+  // The monitor rebuilds only from a checkpoint that passes both checks.
+  const auto checkpoint = Volume::open_checkpoint(disk, superblock->checkpoint());
+  SEQLINK_RETURN_IF_ERROR(checkpoint);
+  SEQLINK_RETURN_IF_ERROR((*checkpoint)->verify_files([] { return Result<void>{}; }));
+  const std::shared_ptr<const Snapshot> snapshot = (*checkpoint)->create_snapshot();
+  const Result<StoreState> state = read_store_state(*snapshot);
+  SEQLINK_RETURN_IF_ERROR(state);
+  return compute_digest(*snapshot).map(
+      [&](const Digest& digest) { return is_continued && digest == state->digest; });
 }
 
 // Returns the state after the prefix, and sets the options with which a repair keeps it.

@@ -372,6 +372,26 @@ TEST_F(LockFaultTest, OverdueWaiterGivesUpOnceAnotherHasTakenTheLock) {
   EXPECT_EQ(lock.error().code, ErrorCode::timed_out);
 }
 
+// The grace period and the wait for the departure take 1 s each. A busy machine can delay one attempt.
+TEST_F(LockFaultTest, WaiterWhoseMonitorsWereSilentThroughItsGracePeriodDoesNotWaitAgain) {
+  start_cluster({.monitor_count = 1});
+  unwrap_result(get_client().put_value(kKey, ""));
+  Duration elapsed = Duration::max();
+  for (int attempt = 0; attempt < 10 && elapsed >= 2s; ++attempt) {
+    std::atomic<bool> is_silent = false;
+    const auto drop_responses = [&](const Request& request, const Response&) {
+      is_silent = is_silent || request.has_get();
+      return !is_silent;
+    };
+    const MonitorProxy proxy(*this, "client.0", {.filter_response = drop_responses});
+    const auto client = proxy.create_client();
+    const TimePoint start_time = Clock::now();
+    ASSERT_FALSE(client->acquire_lock(kKey, "", {.timeout = 1us}));
+    elapsed = Clock::now() - start_time;
+  }
+  EXPECT_LT(elapsed, 2s);
+}
+
 TEST_F(LockFaultTest, CommandRenewsALeaseWithoutWaitingForResponses) {
   start_cluster({.monitor_count = 1});
   std::atomic<int> renewal_count = 0;

@@ -179,6 +179,10 @@ TEST_F(OnlyVoterTest, NoRepairGivesUpWritesWhileTheRebuildWaitsForSpace) {
     ASSERT_FALSE(state);
     EXPECT_THAT(state.error().message, testing::HasSubstr("the checkpoint and the log hold every write"));
   }
+  store.is_unopenable = false;
+  MemoryDisk disk(image);
+  disk.damage_record({read_superblock(0).checkpoint().database()}, make_store_key(Family::key_value, "key2"));
+  EXPECT_TRUE(reinstate_disk(disk)) << "a damaged checkpoint rebuilds nothing";
 
   cluster.get_disk(0).set_available_bytes(cluster.get_node(0).get_store_state().digest.byte_count);
   cluster.run_for(1s);

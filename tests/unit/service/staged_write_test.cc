@@ -16,7 +16,9 @@ TEST(StagedWriteTest, RestartedFollowerGetsTheBytesAgainBeforeTheirAppend) {
   bool is_majority_blocked = true;
   int append_count = 0;
   cluster.filter_packet = [&](const NodeCluster::Packet& packet) {
-    if (packet.recipient != restarted) return !is_majority_blocked || packet.sender == restarted || !packet.has_kind(PeerMessageKind::staging_reply);
+    if (packet.recipient != restarted)
+      return !is_majority_blocked || packet.sender == restarted ||
+             !packet.has_kind(PeerMessageKind::staging_reply);
     append_count += packet.has_kind(PeerMessageKind::staged_append) ? 1 : 0;
     return true;
   };
