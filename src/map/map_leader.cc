@@ -344,10 +344,16 @@ bool MapLeader::needs_reservation(const proto::AdminRequest& request) const {
 // Precondition: `proposal` has all of its other changes.
 void MapLeader::add_reservation(Proposal& proposal) const {
   if (!host_.are_epoch_reservations_enabled()) return;
-  const auto is_prepared = [](const AdminCall& call) {
-    return is_value_change(call.request) && call.outcome && call.outcome->is_prepared;
+  // The loser of a race would leave its reservation unused, and the next leader would create an empty epoch.
+  const auto may_change_value = [&changes = proposal.changes](const AdminCall& call) {
+    const proto::AdminRequest& request = call.request;
+    return is_value_change(request) && !(request.has_expected_map_epoch() && changes.has_records()) &&
+           !(request.has_expected_value_epoch() && changes.values.contains(request.key()));
   };
-  const bool has_waiting_value = std::ranges::any_of(admin_calls_, is_value_change, &AdminCall::request);
+  const auto is_prepared = [&](const AdminCall& call) {
+    return may_change_value(call) && call.outcome && call.outcome->is_prepared;
+  };
+  const bool has_waiting_value = std::ranges::any_of(admin_calls_, may_change_value);
   proposal.reserves_next_epoch = has_waiting_value || std::ranges::any_of(proposal.admin_calls, is_prepared);
   const MapEpoch epoch = map_.get_epoch().get_next();
   // An epoch needs a record.

@@ -151,6 +151,27 @@ TEST_F(RecoveredMapTest, ElectionBetweenChangesAddsNoEpoch) {
   EXPECT_EQ(reply.epoch(), epoch + 1);
 }
 
+TEST_F(RecoveredMapTest, ElectionAfterARaceAddsNoEpoch) {
+  for (const auto set_condition :
+       {&AdminRequest::set_expected_map_epoch, &AdminRequest::set_expected_value_epoch}) {
+    const std::uint64_t epoch = execute_request(make_change("first")).epoch();
+    AdminRequest change = make_change("raced");
+    (change.*set_condition)(epoch);
+    // The first changes nothing, and makes the others wait for one proposal.
+    AdminRequest deletion = make_change("", "absent");
+    deletion.clear_value();
+    deletion.set_request_id(request_count + 100);
+    for (const AdminRequest& request : {deletion, prepare_change(change), prepare_change(change)})
+      cluster.submit_request(leader, wrap_request(request));
+    for (int index = 0; index < 3; ++index) cluster.wait_for_response();
+    ASSERT_EQ(read_value().epoch.value, epoch + 1);
+    restart_monitors();
+    AdminRequest next_change = make_change("next");
+    next_change.set_expected_map_epoch(epoch + 1);
+    EXPECT_FALSE(execute_request(prepare_change(next_change)).has_failed_condition());
+  }
+}
+
 TEST_F(RecoveredMapTest, EpochThatAnEarlierLeaderHasReservedHasNoValue) {
   const AdminRequest change = prepare_change(make_change("value"));
   restart_monitors();
