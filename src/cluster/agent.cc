@@ -55,6 +55,7 @@ Agent::Agent(AgentConfig config, AgentHost& host, TimePoint now)
 void Agent::handle_message(const std::string& monitor_name, const Message& message, TimePoint now) {
   const MapSubscriber::Event event = subscriber_.handle_message(monitor_name, message, now);
   if (event.changes) handle_map_changes(*event.changes, now);
+  while (const auto changes = subscriber_.apply_deferred_update()) handle_map_changes(*changes, now);
   // A monitor ignores the close of a connection whose latest echo is old, and so would miss a crash.
   if (event.is_echo_outdated) next_status_time_ = now;
   if (event.probe_message) {

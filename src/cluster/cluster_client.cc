@@ -77,14 +77,8 @@ class ClientRuntime final : public MapRuntime {
 
   void handle_map_message(const std::string& monitor_name, const Message& message) override {
     const MapSubscriber::Event event = subscriber_->handle_message(monitor_name, message, Clock::now());
-    if (event.changes) {
-      router_->record_subscribed_map(get_map().get_epoch(), subscriber_->get_map_digest());
-      for (const map::DaemonRow* row : event.changes->contact_changes) {
-        messenger_->update_peer(row->name, {row->get_address_for_clients(), row->incarnation,
-                                            row->get_state() == DaemonState::retired});
-      }
-      queue_map_changes(*event.changes);
-    }
+    if (event.changes) handle_map_changes(*event.changes);
+    while (const auto changes = subscriber_->apply_deferred_update()) handle_map_changes(*changes);
     // A cluster without daemons sends only heartbeats.
     if (event.heartbeat && event.heartbeat->epoch() == 0 && get_map().get_epoch() == MapEpoch{})
       queue_map_changes({});
@@ -92,6 +86,15 @@ class ClientRuntime final : public MapRuntime {
       SEQLINK_LOG(error, "the map no longer changes: {}", *event.history_error);
       fail_waits({ErrorCode::unavailable, *event.history_error});
     }
+  }
+
+  void handle_map_changes(const MapChanges& changes) {
+    router_->record_subscribed_map(get_map().get_epoch(), subscriber_->get_map_digest());
+    for (const map::DaemonRow* row : changes.contact_changes) {
+      messenger_->update_peer(row->name, {row->get_address_for_clients(), row->incarnation,
+                                          row->get_state() == DaemonState::retired});
+    }
+    queue_map_changes(changes);
   }
 
   void handle_connection_change(const std::string& monitor_name, bool is_connected) override {

@@ -110,12 +110,13 @@ bool MapRuntime::is_blocklisted(std::string_view client_id) const {
   return map_.get_blocklist().find_entry(client_id) != nullptr;
 }
 
-void MapRuntime::fetch_map_epoch(MapEpoch epoch) {
+void MapRuntime::fetch_map_epoch(MapEpoch epoch, bool is_expected_to_exist) {
   {
     const std::lock_guard lock(mutex_);
     // A client can receive a message before monitor_messenger_ exists.
     if (epoch <= map_.get_epoch() || (process_config_.messenger.is_client && !reported_epoch_)) return;
     awaited_epoch_ = std::max(awaited_epoch_, epoch);
+    if (is_expected_to_exist) expected_epoch_ = std::max(expected_epoch_, epoch);
     if (std::exchange(is_epoch_request_scheduled_, true)) return;
   }
   post_protocol_task([this] { request_awaited_epoch(); });
@@ -124,6 +125,7 @@ void MapRuntime::fetch_map_epoch(MapEpoch epoch) {
 void MapRuntime::request_awaited_epoch() {
   std::unique_lock lock(mutex_);
   const MapEpoch epoch = std::exchange(awaited_epoch_, {});
+  const MapEpoch expected_epoch = std::exchange(expected_epoch_, {});
   is_epoch_request_scheduled_ = epoch > map_.get_epoch();
   if (!is_epoch_request_scheduled_) return;
   lock.unlock();
@@ -134,7 +136,8 @@ void MapRuntime::request_awaited_epoch() {
     body.mutable_subscription()->set_map_epoch(map_.get_epoch().value);
     get_subscriber().send_request(std::move(body));
   }
-  get_subscriber().await_epoch(epoch, Clock::now());
+  get_subscriber().await_epoch(expected_epoch, Clock::now());
+  if (epoch > expected_epoch) get_subscriber().await_next_epoch(Clock::now());
   monitor_messenger_->schedule_task(Clock::now() + kEpochRequestInterval, [this] {
     request_awaited_epoch();
     run_protocol();
@@ -147,8 +150,10 @@ Result<void> MapRuntime::wait_for_map_epoch(MapEpoch epoch, Duration timeout) {
   std::unique_lock lock(mutex_);
   const auto is_finished = [&] { return wait_error_ || reported_epoch_ >= epoch; };
   if (!is_finished()) {
+    // A caller that names the next epoch may only be waiting for any change.
+    const bool is_expected_to_exist = epoch > map_.get_epoch().get_next();
     lock.unlock();
-    fetch_map_epoch(epoch);
+    fetch_map_epoch(epoch, is_expected_to_exist);
     lock.lock();
   }
   if (state_changed_.wait_until(lock, make_deadline(timeout), is_finished))
@@ -214,7 +219,8 @@ Result<void> MapRuntime::start_application_messenger(MessengerConfig config, Han
   // The saved revocations must precede the first handshake.
   handlers.on_start = [this, on_start = std::move(handlers.on_start)](Messenger& messenger) {
     messenger.set_revoked_keys(directory_.get_revoked_keys());
-    detail::MapAccess::follow_map(messenger, [this](MapEpoch epoch) { fetch_map_epoch(epoch); });
+    detail::MapAccess::follow_map(
+        messenger, [this](MapEpoch epoch) { fetch_map_epoch(epoch, /*is_expected_to_exist=*/true); });
     if (on_start) on_start(messenger);
   };
   auto messenger = Messenger::create(std::move(config), std::move(handlers));

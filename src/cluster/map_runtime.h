@@ -100,7 +100,7 @@ class MapRuntime : public virtual SubscriberHost {
   void run_protocol();
   void dispatch_map_changes();
   // From any thread, which may hold the messenger's locks.
-  void fetch_map_epoch(MapEpoch epoch);
+  void fetch_map_epoch(MapEpoch epoch, bool is_expected_to_exist);
   void request_awaited_epoch();
   [[nodiscard]] Result<map::proto::HistoryPage> read_history_page(MapEpoch after_epoch, TimePoint deadline);
   [[nodiscard]] std::vector<std::string> shuffle_monitor_names() const;
@@ -128,7 +128,8 @@ class MapRuntime : public virtual SubscriberHost {
   ClusterSettings reported_settings_;
   std::optional<MapEpoch> reported_epoch_;  // Empty until the first map.
   bool is_dispatch_posted_ = false;
-  MapEpoch awaited_epoch_;  // The highest one that a wait has named since the last request.
+  MapEpoch awaited_epoch_;   // The highest one that a wait has named since the last request.
+  MapEpoch expected_epoch_;  // The same, among those that are expected to exist.
   bool is_epoch_request_scheduled_ = false;
   std::optional<Error> wait_error_;
   // One for each waiting read_history_page, by its after_epoch.

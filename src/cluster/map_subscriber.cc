@@ -1,7 +1,11 @@
 #include "cluster/map_subscriber.h"
 
+#include <algorithm>
+#include <limits>
+
 #include "common/log.h"
 #include "common/result.h"
+#include "map/cluster_record.h"
 #include "map/timing.h"
 
 namespace seqlink::cluster {
@@ -18,6 +22,20 @@ constexpr Duration kFurtherRequestDelay = std::chrono::milliseconds(200);
 static_assert(3 * kFurtherRequestDelay < std::chrono::seconds(1), "the bound for a delay by another's fault");
 // After its last request. It outlasts the failover from a monitor that has stopped answering.
 constexpr Duration kUpdateSourceLifetime = std::chrono::seconds(5);
+
+// A recovery and a restore raise incarnation_floor, and nothing else changes it.
+bool is_from_other_history(const map::proto::MapUpdate& update, const map::DaemonMap& known_map) {
+  // A monitor without compact records, of release 0.4.0, answers no barrier.
+  if (update.cluster_record().empty() || !update.has_compact_records() || known_map.get_epoch() == MapEpoch{})
+    return false;
+  const auto record = map::decode_cluster_record(update.cluster_record());
+  return record && record->incarnation_floor != known_map.get_cluster_record().incarnation_floor;
+}
+
+// It identifies `epoch`, and is above every real epoch, so that the answer holds no command.
+std::uint64_t get_barrier_after_epoch(MapEpoch epoch) {
+  return std::numeric_limits<std::uint64_t>::max() - epoch.value;
+}
 
 }  // namespace
 
@@ -57,6 +75,7 @@ Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monit
         ErrorCode::permission_denied,
         fmt::format(R"(its cluster_id is "{:.80}", expected "{}")", body.cluster_id(), cluster_id_));
   }
+  record_history_answer(monitor_name, body);
   if (const auto contact = contacted_monitors_.find(monitor_name);
       contact != contacted_monitors_.end() && contact->second.update_source_until && !body.has_update())
     return Event{};
@@ -66,14 +85,7 @@ Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monit
   if (body.has_history_page()) host_.handle_history_page(body.history_page());
   if (body.has_quota_update()) host_.handle_quota_update(body.quota_update());
   if (body.has_crash_queries()) return Event{.crash_queries = std::move(*body.mutable_crash_queries())};
-  // Another monitor may have been faster, or this one's send queue may have refused the previous update.
-  const std::uint64_t epoch = host_.get_map().get_epoch().value;
-  if (body.has_update() && body.update().epoch() > epoch && body.update().base_epoch() <= epoch) {
-    auto changes = host_.apply_map_update(body.update());
-    SEQLINK_RETURN_IF_ERROR(changes);
-    map_digest_ = body.map_digest();
-    return Event{.changes = std::move(*changes)};
-  }
+  if (body.has_update()) return handle_update(monitor_name, std::move(body));
   // Only a heartbeat shows that the monitor is in contact with the leader.
   if (!body.has_heartbeat() || !contacted_monitors_.contains(monitor_name)) return Event{};
   const std::uint64_t echo_time_ms = contacted_monitors_.at(monitor_name).heartbeat_time_ms;
@@ -82,6 +94,66 @@ Result<MapSubscriber::Event> MapSubscriber::handle_body(const std::string& monit
   handle_heartbeat(monitor_name, body.heartbeat(), now);
   return Event{.heartbeat = std::move(*body.mutable_heartbeat()),
                .is_echo_outdated = echo_time_ms != 0 && echo_age >= map::kMaxEchoAge - map::kStatusInterval};
+}
+
+Result<MapSubscriber::Event> MapSubscriber::handle_update(const std::string& monitor_name,
+                                                          map::proto::MapMessage body) {
+  const bool is_first = !deferred_updates_.contains(monitor_name);
+  if (is_first && !is_from_other_history(body.update(), host_.get_map())) return apply_update(body);
+  deferred_updates_[monitor_name].messages.push_back(std::move(body));
+  if (is_first && contacted_monitors_.contains(monitor_name)) {
+    send_barrier(monitor_name);
+    send_subscription(monitor_name);
+  }
+  return Event{};
+}
+
+Result<MapSubscriber::Event> MapSubscriber::apply_update(const map::proto::MapMessage& body) {
+  // Another monitor may have been faster, or this one's send queue may have refused the previous update.
+  const std::uint64_t epoch = host_.get_map().get_epoch().value;
+  if (body.update().epoch() <= epoch || body.update().base_epoch() > epoch) return Event{};
+  auto changes = host_.apply_map_update(body.update());
+  SEQLINK_RETURN_IF_ERROR(changes);
+  map_digest_ = body.map_digest();
+  return Event{.changes = std::move(*changes)};
+}
+
+void MapSubscriber::send_barrier(const std::string& monitor_name) {
+  map::proto::MapMessage body;
+  body.mutable_history_request()->set_after_epoch(get_barrier_after_epoch(host_.get_map().get_epoch()));
+  set_common_fields(body);
+  host_.send_to_monitor(monitor_name, map::encode_map_message(std::move(body)));
+}
+
+void MapSubscriber::record_history_answer(const std::string& monitor_name,
+                                          const map::proto::MapMessage& body) {
+  const auto found = deferred_updates_.find(monitor_name);
+  if (found == deferred_updates_.end()) return;
+  DeferredUpdates& updates = found->second;
+  const MapEpoch epoch = host_.get_map().get_epoch();
+  if (body.has_refusal()) {
+    deferred_updates_.erase(found);
+  } else if (body.has_history_page() && body.history_page().after_epoch() == get_barrier_after_epoch(epoch)) {
+    updates.echoed_epoch = epoch;
+  } else if (body.has_heartbeat() && updates.echoed_epoch == epoch &&
+             body.heartbeat().epoch() >= epoch.value) {
+    updates.accepted_epoch = epoch;  // A monitor that is behind the map answers without a comparison.
+  }
+}
+
+std::optional<MapChanges> MapSubscriber::apply_deferred_update() {
+  for (auto& [name, updates] : deferred_updates_) {
+    while (!updates.messages.empty() &&
+           (updates.accepted_epoch == host_.get_map().get_epoch() ||
+            !is_from_other_history(updates.messages.front().update(), host_.get_map()))) {
+      auto event = apply_update(updates.messages.front());
+      updates.messages.pop_front();
+      if (event && event->changes) return std::move(event->changes);
+      if (!event) SEQLINK_LOG(error, "{} ignores an update from {}: {}", name_, name, event.error().message);
+    }
+  }
+  std::erase_if(deferred_updates_, [](const auto& item) { return item.second.messages.empty(); });
+  return std::nullopt;
 }
 
 void MapSubscriber::handle_heartbeat(const std::string& monitor_name, const map::proto::Heartbeat& heartbeat,
@@ -94,6 +166,8 @@ void MapSubscriber::handle_heartbeat(const std::string& monitor_name, const map:
                 heartbeat.epoch());
   }
   contacted_monitors_[monitor_name].heartbeat_time_ms = heartbeat.time_ms();
+  if (const auto request_time = std::exchange(unanswered_since_, std::nullopt))
+    heartbeat_latency_ = now - *request_time;
   // Completing the change would cost another handshake, and another copy of the update.
   if (monitor_name != selector_.get_target()) selector_.select_target(monitor_name);
   selector_.handle_reply(monitor_name, false, now);
@@ -128,21 +202,51 @@ void MapSubscriber::await_answer(Duration timeout, TimePoint now) {
   answer_deadline_ = now + timeout;
 }
 
-void MapSubscriber::await_epoch(MapEpoch epoch, TimePoint now) {
+void MapSubscriber::await_epoch(MapEpoch epoch, TimePoint now) { extend_wait(epoch_wait_, epoch, now); }
+
+void MapSubscriber::await_next_epoch(TimePoint now) {
+  extend_wait(change_wait_, host_.get_map().get_epoch().get_next(), now);
+}
+
+void MapSubscriber::extend_wait(std::optional<EpochWait>& wait, MapEpoch epoch, TimePoint now) {
   const MapEpoch own_epoch = host_.get_map().get_epoch();
   // Without a map, each further monitor would send all of it.
   if (epoch <= own_epoch || own_epoch == MapEpoch{}) return;
-  if (!epoch_wait_ || epoch_wait_->epoch <= own_epoch)
-    epoch_wait_ = EpochWait{.next_request_time = now + kFurtherRequestDelay};
-  epoch_wait_->epoch = std::max(epoch_wait_->epoch, epoch);
-  epoch_wait_->end_time = now + kMapEpochTimeout;
+  if (!wait || wait->epoch <= own_epoch) wait = EpochWait{.next_request_time = now + kFurtherRequestDelay};
+  wait->epoch = std::max(wait->epoch, epoch);
+  wait->end_time = now + kMapEpochTimeout;
+}
+
+bool MapSubscriber::is_wait_finished(const EpochWait& wait, TimePoint now) const {
+  return wait.epoch <= host_.get_map().get_epoch() || now >= wait.end_time || monitor_names_.size() == 1;
 }
 
 void MapSubscriber::continue_epoch_wait(TimePoint now) {
-  if (epoch_wait_->epoch <= host_.get_map().get_epoch() || now >= epoch_wait_->end_time ||
-      monitor_names_.size() == 1)
-    return epoch_wait_.reset();
+  if (is_wait_finished(*epoch_wait_, now)) return epoch_wait_.reset();
   epoch_wait_->next_request_time = now + kFurtherRequestDelay;
+  add_update_source(now);
+}
+
+void MapSubscriber::continue_change_wait(TimePoint now) {
+  if (is_wait_finished(*change_wait_, now)) return change_wait_.reset();
+  const Duration answer_timeout = kFurtherRequestDelay + 2 * heartbeat_latency_;
+  change_wait_->next_request_time = now + answer_timeout;
+  if (!unanswered_since_) {
+    // The owner's next message would reveal a paused monitor up to a second later.
+    if (std::exchange(probed_epoch_, change_wait_->epoch) == change_wait_->epoch ||
+        !contacted_monitors_.contains(selector_.get_target()))
+      return;
+    unanswered_since_ = now;
+    return send_subscription(selector_.get_target());
+  }
+  // No monitor answers during an election, but one that has accepted a connection will send the next epoch.
+  const bool has_update_source = std::ranges::any_of(contacted_monitors_, [&](const auto& monitor) {
+    return monitor.first != selector_.get_target() && monitor.second.is_connected;
+  });
+  if (!has_update_source && now >= *unanswered_since_ + answer_timeout) add_update_source(now);
+}
+
+void MapSubscriber::add_update_source(TimePoint now) {
   do {
     update_source_index_ = (update_source_index_ + 1) % monitor_names_.size();
   } while (monitor_names_[update_source_index_] == selector_.get_target());
@@ -179,6 +283,7 @@ void MapSubscriber::send_probe_message(std::string probe_message) {
 
 bool MapSubscriber::poll_monitor_change(TimePoint now) {
   if (epoch_wait_ && now >= epoch_wait_->next_request_time) continue_epoch_wait(now);
+  if (change_wait_ && now >= change_wait_->next_request_time) continue_change_wait(now);
   if (now >= answer_deadline_) {
     selector_.expire_silence_timeout(now);
     answer_timeout_ *= 2;
@@ -206,11 +311,14 @@ void MapSubscriber::send_message(map::proto::MapMessage body, TimePoint now) {
   if (const std::optional<std::uint64_t> version = host_.get_quota_version())
     body.set_quota_version(*version);
   selector_.handle_request_sent(now);
+  if (!unanswered_since_) unanswered_since_ = now;
   // A monitor whose answers are late may still pass statuses on, and under overload the handshakes with the
   // others can take longer than the leader waits.
   MonitorContact& target = contacted_monitors_[selector_.get_target()];
   target.update_source_until.reset();
   for (const auto& [name, contact] : contacted_monitors_) {
+    // A monitor ignores a barrier while it has no leader, and the map can have advanced since the last one.
+    if (contact.is_connected && deferred_updates_.contains(name)) send_barrier(name);
     if (contact.update_source_until) {
       if (contact.is_connected) send_subscription(name);  // A renewal, which also confirms its updates.
       continue;

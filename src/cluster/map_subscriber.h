@@ -7,10 +7,19 @@
 // A failover takes seconds, and a monitor that is paused, cut off or behind cannot tell that it lacks an
 // epoch. So while the process waits for one, it also subscribes at further monitors, one after another. Those
 // only supply updates. Any peer can name an epoch that does not exist, and that must neither move the
-// statuses to another monitor nor cause repeated handshakes.
+// statuses to another monitor nor cause repeated handshakes. An application that waits for the next change
+// may do so all the time, so that wait adds a monitor only while the subscriber's own leaves a request
+// unanswered.
+//
+// A monitor compares the epoch that a message names, but the map can advance while that message is under way,
+// to an epoch that a forced recovery then gives up. So an update from another history is deferred until its
+// sender has accepted the map's current epoch. A heartbeat is that acceptance, but does not say which message
+// it answers. The subscriber therefore sends a barrier, a HistoryRequest that the monitor echoes: each
+// heartbeat after the echo answers a message that was sent after the barrier.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -68,6 +77,8 @@ class MapSubscriber {
 
   // Takes a message for which map::is_map_message holds.
   [[nodiscard]] Event handle_message(const std::string& monitor_name, const Message& message, TimePoint now);
+  // Call after handle_message until it returns nothing, and handle each result like Event::changes.
+  [[nodiscard]] std::optional<MapChanges> apply_deferred_update();
   // Also call it with is_connected = false when the session resets.
   void handle_connection_change(const std::string& monitor_name, bool is_connected, TimePoint now);
   // Call after handle_connection_change if the monitor's port has refused a dial. Closes that session:
@@ -81,7 +92,8 @@ class MapSubscriber {
   [[nodiscard]] bool poll_monitor_change(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const {
     return std::min({selector_.get_next_deadline().value_or(TimePoint::max()), answer_deadline_,
-                     epoch_wait_ ? epoch_wait_->next_request_time : TimePoint::max()});
+                     epoch_wait_ ? epoch_wait_->next_request_time : TimePoint::max(),
+                     change_wait_ ? change_wait_->next_request_time : TimePoint::max()});
   }
 
   [[nodiscard]] std::uint64_t get_map_digest() const { return map_digest_; }
@@ -96,6 +108,9 @@ class MapSubscriber {
   void await_answer(Duration timeout, TimePoint now);
   // Asks further monitors until the map has `epoch`, for at most kMapEpochTimeout after the last call.
   void await_epoch(MapEpoch epoch, TimePoint now);
+  // The same for the epoch after the map's, which need not exist. Asks no further monitor while its own
+  // answers.
+  void await_next_epoch(TimePoint now);
 
  private:
   struct MonitorContact {
@@ -111,9 +126,24 @@ class MapSubscriber {
     TimePoint end_time;
   };
 
+  // The updates of one monitor, from the first of another history on. It sends none of them again.
+  struct DeferredUpdates {
+    std::deque<map::proto::MapMessage> messages;
+    MapEpoch echoed_epoch;    // Of the map when it sent the last barrier that has returned.
+    MapEpoch accepted_epoch;  // The monitor's history contains it.
+  };
+
   [[nodiscard]] Result<Event> handle_body(const std::string& monitor_name, map::proto::MapMessage body,
                                           TimePoint now);
+  [[nodiscard]] Result<Event> handle_update(const std::string& monitor_name, map::proto::MapMessage body);
+  [[nodiscard]] Result<Event> apply_update(const map::proto::MapMessage& body);
+  void record_history_answer(const std::string& monitor_name, const map::proto::MapMessage& body);
+  void send_barrier(const std::string& monitor_name);
+  void extend_wait(std::optional<EpochWait>& wait, MapEpoch epoch, TimePoint now);
+  [[nodiscard]] bool is_wait_finished(const EpochWait& wait, TimePoint now) const;
   void continue_epoch_wait(TimePoint now);
+  void continue_change_wait(TimePoint now);
+  void add_update_source(TimePoint now);
   void send_subscription(const std::string& monitor_name);
   void record_answer(const std::string& monitor_name);
   void set_common_fields(map::proto::MapMessage& body) const;
@@ -127,6 +157,11 @@ class MapSubscriber {
   std::vector<std::string> monitor_names_;
   std::size_t update_source_index_;  // In monitor_names_, of the last one that an EpochWait has asked.
   std::optional<EpochWait> epoch_wait_;
+  std::optional<EpochWait> change_wait_;       // Of await_next_epoch.
+  MapEpoch probed_epoch_;                      // The last one for which change_wait_ has sent a request.
+  std::optional<TimePoint> unanswered_since_;  // The first request since the last heartbeat.
+  Duration heartbeat_latency_{};               // Of the last answered request.
+  std::map<std::string, DeferredUpdates> deferred_updates_;   // By monitor.
   std::map<std::string, MonitorContact> contacted_monitors_;  // The monitors that have a session.
   TimePoint answer_deadline_ = TimePoint::max();
   Duration answer_timeout_{};  // 0 if the target has answered since await_answer.

@@ -46,6 +46,21 @@ TEST_F(EpochWaitTest, ClientAsksFurtherMonitorsForAMissingEpoch) {
   expect_subscriptions_at_every_monitor(*client);
 }
 
+TEST_F(EpochWaitTest, ClientThatWaitsForTheNextEpochKeepsOneMonitor) {
+  std::ignore = create_client("client.0");  // Issues the certificate.
+  const auto client = unwrap_result(
+      ClusterClient::create(unwrap_result(load_process_config(get_layout().get_config_path("client.0")))));
+  const MapEpoch epoch = unwrap_result(get_client().set_map_value("placement", "1")).epoch;
+  unwrap_result(client->wait_for_map_epoch(epoch, kTimeout));
+  // A monitor that answers late adds a session for some seconds.
+  wait_until("a second of waiting that ends with one session", [&] {
+    EXPECT_FALSE(client->wait_for_map_epoch(epoch.get_next(), 1s));
+    const std::string text = client->list_map_changes({1'000'000}, {}).error().message;
+    const std::size_t offset = text.find(" is connected");
+    return offset != std::string::npos && offset == text.rfind(" is connected");
+  });
+}
+
 TEST_F(EpochWaitTest, WaitForABlockedMapChangeHandlerDoesNotExpire) {
   ClusterConfig config = load_config(0);
   config.messenger.dispatch_threads = 2;

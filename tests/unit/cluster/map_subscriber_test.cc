@@ -17,6 +17,7 @@ class MapSubscriberTest : public testing::Test, public SubscriberHost {
   struct Monitor {
     MapEpoch epoch{1};
     bool is_paused = false;
+    bool is_serving = true;  // Otherwise it only accepts connections.
     bool has_session = false;
     int session_count = 0;
     int status_count = 0;
@@ -31,6 +32,7 @@ class MapSubscriberTest : public testing::Test, public SubscriberHost {
   void run_for(Duration duration, MapEpoch awaited_epoch = {}) {
     for (const TimePoint end_time = now + duration; now < end_time; now += 10ms) {
       subscriber.await_epoch(awaited_epoch, now);
+      if (is_next_epoch_awaited) subscriber.await_next_epoch(now);
       const bool has_changed = now >= subscriber.get_next_deadline() && subscriber.poll_monitor_change(now);
       if (has_changed || now >= next_status_time_) {
         map::proto::MapMessage body;
@@ -38,7 +40,8 @@ class MapSubscriberTest : public testing::Test, public SubscriberHost {
         subscriber.send_message(std::move(body), now);
         next_status_time_ = now + map::kStatusInterval;
       }
-      for (const std::string& name : std::exchange(recipients_, {})) answer_request(name);
+      for (; !requests_.empty() && requests_.front().first + round_trip_time <= now; requests_.pop_front())
+        answer_request(requests_.front().second);
     }
   }
 
@@ -46,6 +49,8 @@ class MapSubscriberTest : public testing::Test, public SubscriberHost {
 
   const std::vector<std::string> names{"monitor.0", "monitor.1", "monitor.2", "monitor.3", "monitor.4"};
   std::map<std::string, Monitor> monitors;
+  bool is_next_epoch_awaited = false;
+  Duration round_trip_time{};
   TimePoint now = TimePoint() + 1h;
   MapSubscriber subscriber{"daemon.0", "cluster", names, 0, *this};
 
@@ -54,6 +59,7 @@ class MapSubscriberTest : public testing::Test, public SubscriberHost {
     const Monitor& monitor = monitors.at(name);
     if (monitor.is_paused) return;
     subscriber.handle_connection_change(name, true, now);
+    if (!monitor.is_serving) return;
     map::proto::MapMessage body;
     body.set_cluster_id("cluster");
     body.mutable_update()->set_epoch(monitor.epoch.value);
@@ -66,7 +72,7 @@ class MapSubscriberTest : public testing::Test, public SubscriberHost {
     Monitor& monitor = monitors.at(name);
     monitor.session_count += std::exchange(monitor.has_session, true) ? 0 : 1;
     monitor.status_count += map::decode_map_message(message.payload.get_text()).value().has_status() ? 1 : 0;
-    recipients_.push_back(name);
+    requests_.emplace_back(now, name);
   }
   void close_monitor_session(const std::string& name) override { monitors.at(name).has_session = false; }
   Result<MapChanges> apply_map_update(const map::proto::MapUpdate& update) override {
@@ -74,7 +80,7 @@ class MapSubscriberTest : public testing::Test, public SubscriberHost {
   }
 
   map::DaemonMap map_;
-  std::vector<std::string> recipients_;
+  std::deque<std::pair<TimePoint, std::string>> requests_;
   TimePoint next_status_time_;
 };
 
@@ -123,6 +129,40 @@ TEST_F(MapSubscriberTest, FailoverTakesOverTheSessionOfAFurtherMonitor) {
   EXPECT_EQ(monitors.at("monitor.1").session_count, 1);
   EXPECT_GT(monitors.at("monitor.1").status_count, 0);
   for (const auto& [name, monitor] : monitors) EXPECT_EQ(monitor.has_session, name == "monitor.1") << name;
+}
+
+TEST_F(MapSubscriberTest, WaitForTheNextEpochOpensNoFurtherSessionWhileTheMonitorAnswers) {
+  for (const Duration duration : {0ms, 300ms, 900ms}) {
+    round_trip_time = duration;
+    is_next_epoch_awaited = false;
+    run_for(kMapEpochTimeout + 2s);
+    is_next_epoch_awaited = true;
+    for (int round = 0; round < 10; ++round) {
+      for (auto& [name, monitor] : monitors) monitor.epoch = monitor.epoch.get_next();
+      run_for(3130ms);
+    }
+    is_next_epoch_awaited = false;
+    run_for(kMapEpochTimeout + 2s);
+  }
+  for (const auto& [name, monitor] : monitors) EXPECT_EQ(monitor.session_count, name == "monitor.0" ? 1 : 0);
+}
+
+TEST_F(MapSubscriberTest, TwoPausedMonitorsDelayAWaitForTheNextEpochByUnderASecond) {
+  for (auto& [name, monitor] : monitors) monitor.epoch = {2};
+  monitors.at("monitor.0").is_paused = monitors.at("monitor.1").is_paused = true;
+  is_next_epoch_awaited = true;
+  run_for(700ms);
+  EXPECT_EQ(get_map().get_epoch(), MapEpoch{2});
+}
+
+TEST_F(MapSubscriberTest, WaitForTheNextEpochOpensOneFurtherSessionDuringAnElection) {
+  for (auto& [name, monitor] : monitors) monitor.is_serving = false;
+  is_next_epoch_awaited = true;
+  run_for(1900ms);
+  EXPECT_EQ(std::ranges::count_if(monitors, [](const auto& item) { return item.second.has_session; }), 2);
+  for (auto& [name, monitor] : monitors) monitor.is_serving = true;
+  run_for(10s);
+  EXPECT_EQ(std::ranges::count_if(monitors, [](const auto& item) { return item.second.has_session; }), 1);
 }
 
 }  // namespace
