@@ -54,7 +54,7 @@ With two such replies, which rings of two and three pass, a mesh of four failed 
 
 A deferred reply pauses its request's channel, and a C++ handler then gets no further request. Python's queue had already taken them all, so the pause stopped nothing, and each request started with a full backlog.
 
-**Fix.** After each 1/16 of the send limit in replies to a daemon that has deferred messages, `receive` holds that daemon's events up to the request's channel. Higher channels and other peers continue.
+**Fix.** After each 1/16 of the send limit in replies to a daemon that has deferred messages, `receive` holds that daemon's messages on the request's channel. Other channels and peers continue.
 The hold ends when the deferred messages are accepted, or when their backlog has not shrunk for 0.5 s.
 
 Separate processes with limits of 32 MiB and replies of 1 MiB, two runs each on four busy cores:

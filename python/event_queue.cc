@@ -142,6 +142,7 @@ void EventQueue::push_event(Event event) {
     signal_wakeup_descriptors();
   }
   event_available_.notify_all();
+  session_writable_.notify_all();
 }
 
 void EventQueue::insert_event(const Event& event) {
@@ -188,7 +189,8 @@ void EventQueue::record_reply(const QueuedDelivery& request, const Message& repl
   if (status.deferred_bytes == 0 || backlog.hold_check_time) return;
   const SequenceNumber sequence = session.get_confirmed_sequence(reply.channel);
   if (std::exchange(backlog.confirmed_sequence, sequence) == sequence) return;
-  events_.hold_values(session.get_peer_name(), request.message.channel);
+  events_.hold_values(session.get_peer_name(), request.message.channel,
+                      [](const Event& event) { return get_delivery(event) != nullptr; });
   schedule_hold_check(session, backlog);
 }
 
@@ -235,9 +237,11 @@ std::uint64_t EventQueue::get_writable_count() {
   return writable_count_;
 }
 
-void EventQueue::wait_for_writable(std::uint64_t previous_count, Duration timeout) {
+void EventQueue::wait_for_writable(std::uint64_t previous_count, Duration timeout, const Session* session) {
   std::unique_lock lock(mutex_);
-  session_writable_.wait_for(lock, timeout, [&] { return writable_count_ > previous_count; });
+  session_writable_.wait_for(lock, timeout, [&] {
+    return writable_count_ > previous_count || (session != nullptr && has_many_events_locked(*session));
+  });
 }
 
 void EventQueue::close() {
@@ -281,8 +285,26 @@ bool EventQueue::try_grant_overdraft(Channel source_channel, const Session& targ
   return true;
 }
 
+bool EventQueue::is_caller_receiver() {
+  const std::lock_guard lock(mutex_);
+  return receiver_thread_id_ == std::this_thread::get_id();
+}
+
+bool EventQueue::has_many_events(const Session& session) {
+  const std::lock_guard lock(mutex_);
+  return has_many_events_locked(session);
+}
+
+bool EventQueue::has_many_events_locked(const Session& session) const {
+  // A few events that a sending program ignores must not remove its limit.
+  constexpr std::size_t kMaxMessagesPerEvent = 16;
+  const std::size_t event_count = events_.count_values(session.get_peer_name());
+  return event_count > 0 && session.get_status().queued_messages < kMaxMessagesPerEvent * event_count;
+}
+
 bool EventQueue::pop_events(std::vector<Event>& events, std::size_t max_count, const ReceiveTicket& ticket) {
   const std::lock_guard lock(mutex_);
+  receiver_thread_id_ = std::this_thread::get_id();
   if (!is_receivable()) return false;
 
   if (!withdrawals_.empty()) {

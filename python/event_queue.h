@@ -10,6 +10,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <thread>
 #include <unordered_map>
 #include <unordered_set>
 #include <variant>
@@ -109,10 +110,15 @@ class EventQueue : public std::enable_shared_from_this<EventQueue> {
 
   // Call after each reply. A deferred reply pauses its request's channel, but that stops no request which is
   // queued here already. So after each 1/16 of the send limit in replies to a session that has deferred
-  // messages, its events up to the request's channel are held, until those messages are accepted or their
+  // messages, its messages on the request's channel are held, until those messages are accepted or their
   // backlog stops shrinking. The next request then finds room for its replies, and need not wait for a peer
   // that waits likewise.
   void record_reply(const QueuedDelivery& request, const Message& reply);
+
+  // Whether the last pop_events was on the calling thread.
+  [[nodiscard]] bool is_caller_receiver();
+  // Whether the peer's queued events are many beside the session's unconfirmed messages.
+  [[nodiscard]] bool has_many_events(const Session& session);
 
   [[nodiscard]] WithdrawalHolds& get_withdrawal_holds() { return withdrawal_holds_; }
 
@@ -134,8 +140,8 @@ class EventQueue : public std::enable_shared_from_this<EventQueue> {
   // Counts on_writable calls, for any session.
   void record_writable(const Session& session);
   [[nodiscard]] std::uint64_t get_writable_count();
-  // Waits up to `timeout` for the count to exceed `previous_count`.
-  void wait_for_writable(std::uint64_t previous_count, Duration timeout);
+  // Waits up to `timeout` for the count to exceed `previous_count`, or for has_many_events(*session).
+  void wait_for_writable(std::uint64_t previous_count, Duration timeout, const Session* session = nullptr);
 
   // Returns the oldest session with `peer_name` whose reset notice the application has not received, or
   // else opens one. The messenger alone would open a new session while the notice is still queued, and let
@@ -146,6 +152,7 @@ class EventQueue : public std::enable_shared_from_this<EventQueue> {
   [[nodiscard]] bool is_receivable() const {
     return is_closed_ || !events_.is_empty() || !withdrawals_.empty();
   }
+  [[nodiscard]] bool has_many_events_locked(const Session& session) const;
   void insert_event(const Event& event);
   void signal_wakeup_descriptors();
   void record_popped_event(const Event& event);
@@ -183,6 +190,7 @@ class EventQueue : public std::enable_shared_from_this<EventQueue> {
   // By session ID and channel: the lowest confirmed sequence that allows another overdraft.
   std::unordered_map<std::uint64_t, std::array<std::uint64_t, kChannelCount>> overdraft_sequences_;
   std::unordered_map<std::uint64_t, ReplyBacklog> reply_backlogs_;  // By session ID.
+  std::thread::id receiver_thread_id_;
   std::deque<std::shared_ptr<QueuedCallResult>> withdrawals_;
   std::vector<int> wakeup_descriptors_;
   std::unordered_map<std::uint64_t, UnfinishedCall> unfinished_calls_;  // By call_id.

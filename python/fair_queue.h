@@ -24,9 +24,15 @@ class FairQueue {
 
   [[nodiscard]] bool is_empty() const { return front_values_.empty() && turns_.empty(); }
 
+  // Omits the values that are held, or have been moved to the front.
+  [[nodiscard]] std::size_t count_values(const std::string& peer_name) const {
+    const auto peer = peers_.find(peer_name);
+    return peer != peers_.end() ? peer->second.values.size() : 0;
+  }
+
   void push_value(const std::string& peer_name, Channel channel, Value value) {
     if (const auto hold = holds_.empty() ? holds_.end() : holds_.find(peer_name);
-        hold != holds_.end() && channel <= hold->second.max_channel)
+        hold != holds_.end() && hold->second.contains_value(channel, value))
       return hold->second.entries.push_back({std::move(value), channel});
     PeerQueue& peer = find_or_add_peer(peer_name);
     const double time = std::max(peer.min_time, peer.next_times[channel]);
@@ -43,15 +49,15 @@ class FairQueue {
     peer.values.emplace(peer.min_time, Entry{std::move(value), kBarrierChannel});
   }
 
-  // Until release_values or its next barrier, the peer's values up to `max_channel` do not count as queued.
-  // Precondition: the peer has no hold and no barrier.
-  void hold_values(const std::string& peer_name, Channel max_channel) {
-    Hold& hold = holds_.try_emplace(peer_name, Hold{max_channel}).first->second;
+  // Until release_values or its next barrier, the peer's values of `channel` that satisfy `predicate` do not
+  // count as queued. Precondition: the peer has no hold and no barrier.
+  void hold_values(const std::string& peer_name, Channel channel, bool (*predicate)(const Value&)) {
+    Hold& hold = holds_.try_emplace(peer_name, Hold{channel, predicate}).first->second;
     const auto peer = peers_.find(peer_name);
     if (peer == peers_.end()) return;
     auto& values = peer->second.values;
     for (auto entry = values.begin(); entry != values.end();) {
-      if (entry->second.channel > max_channel) {
+      if (!hold.contains_value(entry->second.channel, entry->second.value)) {
         ++entry;
         continue;
       }
@@ -59,7 +65,7 @@ class FairQueue {
       hold.entries.push_back(std::move(entry->second));
       entry = values.erase(entry);
     }
-    std::fill_n(peer->second.next_times.begin(), max_channel + 1, 0);  // They will be pushed again.
+    peer->second.next_times[channel] = 0;  // They will be pushed again.
     if (!values.empty()) return;
     std::erase(turns_, &*peer);
     peers_.erase(peer);
@@ -176,7 +182,12 @@ class FairQueue {
   };
 
   struct Hold {
-    Channel max_channel = 0;
+    [[nodiscard]] bool contains_value(Channel value_channel, const Value& value) const {
+      return value_channel == channel && predicate(value);
+    }
+
+    Channel channel = 0;
+    bool (*predicate)(const Value&) = nullptr;
     std::deque<Entry> entries{};
   };
 

@@ -177,6 +177,22 @@ CallHandle try_call_or_wait(const QueueSession& session, Duration timeout, const
   return tl::unexpected(ErrorCode::timed_out);
 }
 
+// The low limit of send_wait assumes that its thread loses nothing by waiting. So the thread that receives
+// gets the limit of send as soon as the peer's events wait for it.
+SendResult try_send_or_wait(const QueueSession& session, const Message& message, Duration timeout) {
+  const auto queue = session.queue.lock();
+  if (!queue || !queue->is_caller_receiver()) return session.send_wait(message, timeout);
+  for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;) {
+    const std::uint64_t writable_count = queue->get_writable_count();
+    const bool is_waiter = !queue->has_many_events(session);
+    const detail::WaiterScope waiter_scope(is_waiter);
+    if (const SendResult result = session.send(message); !has_error(result, ErrorCode::would_block))
+      return result;
+    queue->wait_for_writable(writable_count, deadline - Clock::now(), is_waiter ? &session : nullptr);
+  }
+  return session.send_wait(message, Duration::zero());
+}
+
 // `timeout` covers the wait for queue space, and then the wait for the reply.
 CallHandle send_request(const QueueSession& session, const Message& request, double timeout,
                         const CallCallback& callback) {
@@ -246,7 +262,7 @@ std::uint64_t send_message(const QueueSession& session, const Message& message,
     prepare_wait(session);
     if (timeout != 0.0) {
       result = wait_for_result("send", session, message.channel, timeout, [&](Duration wait_timeout) {
-        return session.send_wait(message, wait_timeout);
+        return try_send_or_wait(session, message, wait_timeout);
       });
     }
   }

@@ -197,3 +197,31 @@ def test_higher_channels_do_not_grow_the_backlog_of_a_peer_that_reads_nothing(ne
         for _ in range(REQUEST_COUNT):
             request.reply(REPLY, timeout=0)
     assert len(REPLY) < server.get_metrics().deferred_bytes <= QUEUE_LIMIT_BYTES // 2
+
+
+def test_held_requests_delay_no_lower_channel(network: Network) -> None:
+    """Bug 887."""
+    server = network.create_messenger("server")
+    session = network.create_messenger("reader").open_session("server")
+    queue_messages(server, session, 1, channel=2)
+    request = receive_event(server, seqlink.Delivery)
+    queue_messages(server, session, 1, channel=0)
+    with contextlib.suppress(TimeoutError, seqlink.PeerStuckError):
+        for _ in range(REQUEST_COUNT):
+            request.reply(REPLY, timeout=0)
+    event = server.receive(0)
+    assert isinstance(event, seqlink.Delivery) and event.channel == 0
+
+
+def test_send_of_the_receiving_thread_does_not_wait_while_its_peer_has_sent_work(network: Network) -> None:
+    """Bug 881. No stall raises the limit with this target, so waits would pass 10 messages a second."""
+    server = network.create_messenger("server")
+    client = network.create_messenger("client", target_queueing_delay=3600)
+    session = client.open_session("server")
+    session.send(b"", channel=1)
+    queue_messages(client, receive_event(server, seqlink.Delivery).session, 200)
+    receive_event(client, seqlink.Delivery)
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    for _ in range(3000):
+        session.send(b"")
+        assert time.monotonic() < deadline

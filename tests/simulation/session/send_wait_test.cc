@@ -103,6 +103,28 @@ TEST(SendWaitTest, BacklogOfAStallDuringALaterBurstDrainsFasterThanTheStallHasLa
   EXPECT_LE(cluster.count_unfinished_operations(), 8s / 20ms);
 }
 
+// The loops wait for the receiver's turns and not for their windows, so none has measured a rate.
+TEST(SendWaitKnownIssueTest, BacklogOfManyLoopsDrainsFasterThanTheirStallHasLasted) {
+  constexpr std::size_t kLoopCount = 100;
+  LoadOptions options = make_options(1ms);
+  options.daemon_count = 1;
+  options.has_standby_thread = true;
+  for (std::size_t index = 0; index < kLoopCount; ++index)
+    options.client_names.push_back(fmt::format("client.{}", index));
+  LoadCluster cluster(1, options);
+  LoadSource source = make_send_wait_loop(SIZE_MAX);
+  for (source.process_index = 1; source.process_index <= kLoopCount; ++source.process_index) {
+    cluster.add_source(source);
+    cluster.run_for(200ms);
+  }
+  cluster.run_for(25s);
+  ASSERT_LE(cluster.count_unfinished_operations(), 1000);
+  cluster.block_workers(3s);
+  cluster.run_for(3s);
+  const std::size_t backlog_count = cluster.count_unfinished_operations();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog_count, 3s / 1ms), "backlog_count");
+}
+
 // Returns the largest number of messages by which an open loop falls behind its rate.
 double measure_max_lag_count(LoadCluster& cluster, double rate, Duration duration) {
   const TimePoint start_time = cluster.get_time();
