@@ -6,7 +6,7 @@
 
 **Cause.** The rebuild waited for an intact log, and the log's repair for an intact store.
 
-**Fix.** The monitor tries the rebuild from its checkpoint, because the replay checks each entry. If that meets the damage, it makes no further attempt, and does not blame the checkpoint.
+**Fix.** The monitor tries the rebuild from its checkpoint, because the replay checks each entry. If that meets the damage, it waits until a verification finds the log intact ([bug 888](bug-888-failed-replay-blocks-later-rebuilds.md)), and does not blame the checkpoint.
 While the log is damaged, writes still get their trial.
 
 **Tests.** `OnlyVoterTest`.

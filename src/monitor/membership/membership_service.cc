@@ -220,19 +220,20 @@ Result<Membership> MembershipService::plan_addition(const PendingRequest& pendin
 
 Result<void> MembershipService::check_remaining_stores(const std::string& name, const Membership& remaining,
                                                        const std::set<MonitorId>& following) const {
-  const auto is_intact = [this](MonitorId id) {
-    return id == own_id_ ? !disk_repair_.is_store_damaged() : !disk_repair_.is_peer_damaged(id);
-  };
-  const auto is_intact_voter = [&](const auto& item) {
-    return item.second.is_voter && is_intact(item.first);
+  const auto is_intact_voter = [this](const auto& item) {
+    const auto& [id, member] = item;
+    return member.is_voter &&
+           !(id == own_id_ ? disk_repair_.is_store_damaged() : disk_repair_.is_peer_damaged(id));
   };
   const MonitorId id = consensus::get_monitor_id(name);
-  if (std::ranges::any_of(remaining.members, is_intact_voter) || !replica_.get_membership().has_voter(id) ||
-      !following.contains(id) || !is_intact(id))
+  if (remaining.count_voters() == 0 || std::ranges::any_of(remaining.members, is_intact_voter) ||
+      !replica_.get_membership().has_voter(id) || !following.contains(id))
     return {};
   return make_error(
       ErrorCode::would_block,
-      fmt::format("only {} has an intact store; repeat its removal after the repair of another", name));
+      fmt::format("no voter besides {} has an intact store, so it may have the last copy of a record; "
+                  "repeat its removal after a repair",
+                  name));
 }
 
 Result<Membership> MembershipService::plan_removal(const PendingRequest& pending) {

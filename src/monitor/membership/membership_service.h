@@ -66,7 +66,7 @@ class MembershipService {
   [[nodiscard]] Result<void> check_expected_version(const PendingRequest& pending) const;
   [[nodiscard]] Result<consensus::Membership> plan_addition(const PendingRequest& pending) const;
   [[nodiscard]] Result<consensus::Membership> plan_removal(const PendingRequest& pending);
-  // Errors: would_block (only the voter `name` has an intact store, which the others are about to copy).
+  // Errors: would_block (the store of every remaining voter is damaged, and the voter `name` follows).
   [[nodiscard]] Result<void> check_remaining_stores(const std::string& name,
                                                     const consensus::Membership& remaining,
                                                     const std::set<consensus::MonitorId>& following) const;

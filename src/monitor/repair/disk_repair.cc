@@ -51,10 +51,11 @@ void DiskRepair::handle_tick(consensus::Replica& replica, const StoreProgress& p
   if (damage.superblock) repair_superblock();
   if (damage.checkpoint) checkpoints_.handle_damage();
   checkpoints_.handle_tick(replica, progress.state, is_store_damaged() || is_unverified());
+  if (!damage.log && failed_replay_time_ < verifier_.get_last_result_time()) failed_replay_time_.reset();
   // The log's damage can precede the checkpoint, which only an attempt shows.
   can_rebuild_store_ = (!damage.log && replica.get_status().base.index == LogIndex{}) ||
-                       (!has_failed_replay_ && checkpoints_.can_rebuild_store(replica, progress.state));
-  lacks_rebuild_space_ = !has_failed_replay_ && !can_rebuild_store_ && checkpoints_.is_usable(replica);
+                       (!failed_replay_time_ && checkpoints_.can_rebuild_store(replica, progress.state));
+  lacks_rebuild_space_ = !failed_replay_time_ && !can_rebuild_store_ && checkpoints_.is_usable(replica);
   repair_store(replica, progress);
   repair_log(replica, progress);
   const consensus::ReplicaStatus status = replica.get_status();
@@ -285,8 +286,11 @@ void DiskRepair::rebuild_store(LogIndex last_index, bool needs_checkpoint) {
         if (store) return host_.complete_sync(std::move(*store));
         // Each attempt pauses the store, which still serves its readable keys.
         if (needs_checkpoint && store.error().code == ErrorCode::corrupt_data) {
-          has_failed_replay_ = is_log_error(store.error());
-          if (!has_failed_replay_) checkpoints_.handle_damage();
+          if (is_log_error(store.error())) {
+            failed_replay_time_ = environment_.get_time();
+          } else {
+            checkpoints_.handle_damage();
+          }
         }
         environment_.write_log(LogLevel::warning,
                                "repair: rebuilding the store failed: " + store.error().message);
@@ -305,7 +309,8 @@ void DiskRepair::finish_store_replacement(bool is_replaced) {
     next_attempt_time_ = environment_.get_time() + kStoreRetryInterval;
   if (!is_replaced) return;
   store_condition_ = StoreCondition::applying;
-  has_failed_transfer_ = has_failed_replay_ = false;
+  has_failed_transfer_ = false;
+  failed_replay_time_.reset();
   scan_step_ = ScanStep::idle;
   resignation_count_ = 0;
   checkpoints_.handle_replaced_store();

@@ -162,7 +162,8 @@ class DiskRepair final : CheckpointHost {
   bool can_rebuild_store_ = false;
   bool lacks_rebuild_space_ = false;
   bool has_failed_transfer_ = false;
-  bool has_failed_replay_ = false;      // The log is damaged after the checkpoint.
+  // When a rebuild met damage of the log after the checkpoint, unless a later verification has found none.
+  std::optional<TimePoint> failed_replay_time_;
   bool may_be_only_source_ = false;     // Of a forced recovery, at the last tick.
   bool is_verified_as_source_ = false;  // A verification has been running since this monitor lost its leader.
   consensus::LogIndex log_base_index_;  // At the last tick.

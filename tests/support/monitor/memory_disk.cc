@@ -263,6 +263,11 @@ void MemoryDisk::damage_record(DatabaseId id, const std::string& key) {
   databases_.at(id)->current->damaged_keys.insert(key);
 }
 
+void MemoryDisk::restore_record(DatabaseId id, const std::string& key) {
+  databases_.at(id)->durable.damaged_keys.erase(key);
+  databases_.at(id)->current->damaged_keys.erase(key);
+}
+
 void MemoryDisk::crash() {
   faults_->is_failed_sync_kept.reset();
   faults_->has_sync_failed = false;

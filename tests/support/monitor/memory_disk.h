@@ -59,6 +59,7 @@ class MemoryDisk final : public Disk {
   void corrupt_database(DatabaseId id);
   void set_latent_damage(DatabaseId id, bool has_damage);
   void damage_record(DatabaseId id, const std::string& key);
+  void restore_record(DatabaseId id, const std::string& key);
 
   Result<std::optional<std::string>> read_superblock() override { return superblock_; }
   Result<void> write_superblock(std::string_view contents) override;

@@ -83,6 +83,15 @@ TEST_F(ShrinkingClusterTest, IntactLeaderKeepsLeadingWhileTheOtherVoterCopiesIts
   EXPECT_TRUE(remove_monitor());
 }
 
+TEST_F(ShrinkingClusterTest, RemovalIsRefusedIfBothStoresAreDamaged) {
+  damage_store(remaining_id);
+  cluster.get_disk(removed_id)
+      .damage_record({read_superblock(removed_id).store_database()},
+                     make_store_key(Family::key_value, "key2"));
+  EXPECT_FALSE(remove_monitor());
+  EXPECT_THAT(request_removal().error_message(), testing::HasSubstr("the last copy of a record"));
+}
+
 TEST_F(ShrinkingClusterTest, RemovalThatIsRepeatedAfterALongVerificationNeedsNoOther) {
   cluster.stalled_lanes = {{remaining_id, Lane::address_check}};  // It runs the verifications.
   EXPECT_THAT(request_removal().error_message(), testing::HasSubstr("is verifying its disk"));
@@ -153,6 +162,15 @@ TEST_F(OnlyVoterTest, DamagedEntryAfterTheCheckpointEndsTheAttemptsAndKeepsTheCh
   EXPECT_EQ(log.find("repair: rebuilding the store from"), log.rfind("repair: rebuilding the store from"));
   EXPECT_EQ(read_key(0, "key2").entries_size(), 1);
   EXPECT_EQ(read_superblock(0).checkpoint().database(), checkpoint.database());
+}
+
+TEST_F(OnlyVoterTest, StoreIsRebuiltOnceAnEntryAfterTheCheckpointReadsAgain) {
+  const std::uint64_t entry_index = read_superblock(0).checkpoint().index() + 1;
+  damage_store_and_log(entry_index);
+  ASSERT_EQ(read_key(0).code(), client::proto::STORE_ERROR);
+  cluster.get_disk(0).restore_record({read_superblock(0).log_database()}, encode_integer(entry_index));
+  cluster.run_for(70s);
+  EXPECT_EQ(read_key(0).entries_size(), 1);
 }
 
 TEST_F(OnlyVoterTest, CheckpointThatOpensAsAnEmptyDatabaseIsWrittenAgain) {
