@@ -76,5 +76,6 @@ a queue within 5 s: it released a message that had waited for half a target, whi
 - By the code, a worker's stall at a channel's very first message counts as its service time until the queue is next empty. `send` then tolerates up to 7 s.
 - **A dense overload on shared CPUs may be slower than with the window alone.** With the final code and a busier machine, 60 daemons at 180,000 client writes a second completed 181,000 to 243,000 in 4 s
   (five runs, p99 1.6 to 2.5 s), and the earlier code 260,000 and 361,000 (1.2 and 0.9 s). Those builds also differ in other changes. Without the receiver's limit it was 237,000 and 240,000 (1.6 and 1.5 s).
+- Script 691 spends CPU time in its worker, and fails on saturated cores: beside four other scripts on four cores, in 1 of 4 runs before the fixes of bugs 854 and 855, and in 2 of 4 after them. Alone, it passes.
 - Bug 703 was not measured at full size with this change.
 - The sweep of the session simulator still meets the known gap of a client whose writes alternate between a stuck and a healthy replica: in 3 of its 2,930 seeds below 600,000, and in 2 before.
