@@ -45,3 +45,13 @@ None of these adds a wait. A suspect gets up to 21 connects, not nine.
 
 A wrong guess about seed 1000528 was that the limit on flags had withheld old evidence. Collecting such evidence again was built, changed none of the three results, and was removed.
 Taking a status as an answer was rejected on paper: a follower passes one on up to 250 ms late, which would delay failovers.
+
+## What is left
+
+On the final detector, 2 of 10,000 new seeds of that sweep fail, from 4000000. Both fail before these fixes too, and flag a healthy daemon for under 0.5 s. Each is an expected failure in `ConstantCutKnownIssueTest`.
+They were found after the sweep of 100,000 seeds had begun, which a change of the detector would have restarted.
+
+| Seed | Symptom | Left to try |
+| --- | --- | --- |
+| 4008109 | With two hosts, a daemon is flagged 2.9 s into its inquiry, just after it has found a monitor | The removed attempt above passes this seed: if the limit has withheld a flag for 200 ms, repeat the query and the indirect probes |
+| 4009419 | A rack spans both zones. Its one healthy daemon has lost its monitor, and is flagged with the other two | Indirect probes of each daemon that is flagged only with its host or rack. Not attempted |

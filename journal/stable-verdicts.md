@@ -67,29 +67,51 @@ Seed 62143 is [bug 767](bug-767-down-witnesses-blame-a-zone.md). In seed 60675, 
 
 ## The sweeps of 100,000 seeds
 
-**The target is not met.** 90,800 new seeds ran, but each fix restarted the sweep, so only 9,600 ran on the last detector. Two bugs that it found are open.
-Only 1 seed in 32 draws more than 20 hosts. A seed took 0.66 s of CPU time, and 0.34 s after daad8553 in a build with profile-guided optimization. The machine was saturated, and the sweep had idle priority.
+**The detector of 1fd0b678 passed 100,000 new seeds without a failure.** That took 41 minutes at idle priority on 32 shared cores, with this command for each batch of 100 seeds:
+
+```sh
+SEQLINK_FIRST_SEED=3100000 SEQLINK_SEED_COUNT=100 SEQLINK_MAX_HOST_COUNT=100 cluster_simulation_test --gtest_filter='*VerdictsAboutAConstantCut*'
+```
+
+Later commits change no rule of the detector. After 4fda05ac, which changes the daemons' map subscriber, the first 400 of those seeds gave the same traces.
+The second sweep, of zone cuts with monitors, [still fails 2 of 10,000 seeds](bug-820-cut-daemon-without-monitor-is-flagged.md#what-is-left).
+
+Each earlier fix had restarted the sweep. Only 1 seed in 32 draws more than 20 hosts. A seed took 0.66 s of CPU time, and 0.34 s after daad8553 in a build with profile-guided optimization. The machine was saturated, and the sweep had idle priority.
 
 | Detector | First seed | Most hosts | Seeds | Failures |
 | --- | --- | --- | --- | --- |
 | da47d6c8 | 100000 | 100 | 10,800 | 105273, 107111 and 110293 ([820](bug-820-cut-daemon-without-monitor-is-flagged.md)), 108798 ([821](bug-821-new-leader-ends-zone-flags.md)) |
-| The first attempt at 821 | 200000 | 100 | 5,700 | 200224 and 200680 (that attempt), 203842 ([850](bug-850-stall-ends-and-returns.md), open) |
+| The first attempt at 821 | 200000 | 100 | 5,700 | 200224 and 200680 (that attempt), 203842 ([850](bug-850-stall-ends-and-returns.md)) |
 | The second one | 300000 | 100 | 3,200 | None |
-| 2e983c41 | 400000 | 100 | 16,500 | 410595 ([823](bug-823-rest-of-a-cut-off-group-is-a-witness.md)), 413780 ([833](bug-833-zone-and-hosts-both-blamed.md), open) |
+| 2e983c41 | 400000 | 100 | 16,500 | 410595 ([823](bug-823-rest-of-a-cut-off-group-is-a-witness.md)), 413780 ([833](bug-833-zone-and-hosts-both-blamed.md)) |
 | 5a40c07d | 500000 | 100 | 9,000 | None |
 | | 600000 | 24 | 9,800 | 600478 (821), 603331 (the first attempt at 823) |
 | 5bfa8527 | 700000 | 100 | 9,500 | 701469 ([848](bug-848-zone-yields-to-an-isolated-one.md)), 701564 ([750](bug-750-zone-flag-ends-during-a-wide-cut.md)) |
 | | 800000 | 24 | 7,700 | 807752 (850), in an unfinished batch |
 | ec109455 | 900000 | 100 | 9,000 | 906186 (833) |
 | b989a699 | 1000000 | 100 | 9,600 | None |
+| Link probes for the flags alone | 2100000 | 24 | 4,200 | 2102261 (833) |
+| For both detectors, without third zones | 3000000 | 100 | 8,500 | 3000113 and 3009503 (833) |
+| 1fd0b678 | 3100000 | 100 | 100,000 | None |
 
 The counts are of finished batches of 100 seeds. The binaries were built before each rebase, so they lack the other changes of those commits' parents.
 
-The sweep of zone cuts with monitors ran 10,300 seeds over those versions, 1,700 of them on b989a699. Seeds 700724 and 1000528 failed (820, open).
+The sweep of zone cuts with monitors ran 10,300 seeds over those versions, 1,700 of them on b989a699. Seeds 700724 and 1000528 failed (820).
 The random faults passed 10,000 new seeds on each of 5bfa8527 and b989a699, from 9100000 and 9200000.
+On the detector of 1fd0b678, 1 of 10,000 from 9300000 failed, as it does on da8f3a00. In seed 9305596 a witness paused right after its report, between two samples of the checker, which then called a true flag false.
+The checker now also samples a daemon at its pause or kill.
 
 **The bound of 150 ms in `silent` was not measured again.** With 60 daemons on three shared cores, da47d6c8 needed 0.16 to 1.3 s and b989a699 0.26 to 0.93 s, which shows only the machine's load.
 Those runs, and one each of `zone-link` and `power-loss-leader`, had no false verdict with either version.
+
+The fixes of bugs 833 and 850 and of the rare cases of 820 add no wait before a flag. In 300 seeds of each sweep, the last flag and the last mark-down came within 40 ms of those of da8f3a00, and 2 ms later on average at most.
+One seed lost its flags, and none a mark-down. `silent` with 60 daemons on four shared cores was again dominated by the machine's load. Its two faults were flagged after these times, in three alternating runs without a false verdict:
+
+| Seed | da8f3a00, ms | With those fixes, ms |
+| --- | --- | --- |
+| 47001 | 163, 163 | 181, 186 |
+| 47002 | 583, 1,057 | 352, 543 |
+| 47003 | 296, 294 | 161, 168 |
 
 ## Costs
 

@@ -12,6 +12,7 @@
 // majority then is.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -392,6 +393,17 @@ TEST(ConstantCutTest, DaemonThatHasFoundAMonitorSinceItsLatestQueryIsNotFlagged)
 
 TEST(ConstantCutTest, DaemonThatOnlyFlaggedOnesWithAMonitorReachIsNotFlagged) {
   EXPECT_EQ(replay_seed(2006675, 24, draw_cut_with_monitors), std::nullopt);
+}
+
+// See journal/bug-820-cut-daemon-without-monitor-is-flagged.md for both.
+TEST(ConstantCutKnownIssueTest, DaemonThatFindsAMonitorAsTheLimitOnFlagsEndsIsNotFlagged) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(4008109, 100, draw_cut_with_monitors), std::nullopt),
+                          "the flag of daemon.3 ended");
+}
+
+TEST(ConstantCutKnownIssueTest, DaemonWithoutAMonitorIsNotFlaggedWithTheCutOffRestOfItsRack) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(4009419, 100, draw_cut_with_monitors), std::nullopt),
+                          "the flag of daemon.6 ended");
 }
 
 // Each host has one daemon.
