@@ -5,7 +5,7 @@ Found by a tester, a model. A regression from [the receiver's report](queue-repo
 **Cause.** Only upgraded peers obey the receiver's limit and its turns, so the others refilled all room that those made. An upgraded sender's window also sees the worker's queue,
 and the window of release 0.5.0 only the dispatch.
 
-**Fix.** The receiver counts the messages of the peers that obey no limit. Turns admit as many of the others. Once those messages alone exceed the limited wait, the backlog limit follows their excess,
+**Fix.** The receiver counts the messages of the peers that obey no limit. Turns admit as many of the others, unless [the old peers stay below the capacity](bug-891-old-clients-below-the-capacity.md). Once those messages alone exceed the limited wait, the backlog limit follows their excess,
 and the reports end at the dispatch.
 
 | Real processes, 20 old and 20 upgraded daemons, calls of 4 KiB, one run of 12 s: calls of the upgraded ones | Before | After | All on 0.5.0 |

@@ -43,6 +43,8 @@ constexpr double kMinTurnRatio = 1.0 / 8;
 constexpr Duration kStallTimeout = 1s;
 // The queue may hold the messages of the peers that obey no limit, and as many of the others.
 constexpr std::uint64_t kUnlimitedFactor = 2;
+// Of one interval in unlimited_load_.
+constexpr double kLoadWeight = 1.0 / 8;
 
 }  // namespace
 
@@ -80,6 +82,12 @@ QueueMeter::Counts QueueMeter::add_announced(Counts counts) const {
   return counts;
 }
 
+// The unlimited count grows with the wait, whoever causes it. So it matters only if even the fewest turns
+// would not let the queue shrink.
+std::uint64_t QueueMeter::get_min_source_count(const Counts& counts) const {
+  return unlimited_load_ + kMinTurnRatio >= 1 ? kUnlimitedFactor * counts.unlimited_count : 0;
+}
+
 void QueueMeter::record_service_time(Duration time) {
   // A limit that has emptied the queue has cut messages that ran in parallel, so it must not wait for two.
   const Duration previous = std::exchange(last_service_time_, time);
@@ -115,11 +123,15 @@ void QueueMeter::update_drain(const Counts& counts, Duration gap, Duration idle_
 bool QueueMeter::finish_interval(const Counts& arrived_counts, TimePoint now) {
   queue_wait_ = get_state(now).queue_wait;
   const Interval interval =
-      std::exchange(interval_, {now, arrived_counts.released_count, arrived_counts.announced_arrived_count});
+      std::exchange(interval_, {now, arrived_counts.released_count, arrived_counts.announced_arrived_count,
+                                arrived_counts.unlimited_arrived_count});
   const auto release_count =
       static_cast<double>(arrived_counts.released_count - interval.initial_released_count);
   const Duration busy_time =
       std::max<Duration>(now - interval.started_at - interval.idle_time - interval.max_gap, 1us);
+  const auto unlimited_arrived_count =
+      static_cast<double>(arrived_counts.unlimited_arrived_count - interval.initial_unlimited_arrived_count);
+  unlimited_load_ += (unlimited_arrived_count / release_count - unlimited_load_) * kLoadWeight;
   const bool was_overloaded = now < overloaded_until_;
   const Duration previous_wait = get_wait(add_announced(arrived_counts).queued_count);
   // A limit can leave the application idle, which says nothing about its capacity.
@@ -166,7 +178,7 @@ bool QueueMeter::finish_interval(const Counts& arrived_counts, TimePoint now) {
   // A session learns the limit from its next message. At the start, those messages would delay the backlog
   // further.
   return round_wait > (was_overloaded ? kLimitedTargetCount : 1) * target_delay_ &&
-         counts.source_count >= std::max(kMinTurnSourceCount, kUnlimitedFactor * counts.unlimited_count);
+         counts.source_count >= std::max(kMinTurnSourceCount, get_min_source_count(counts));
 }
 
 std::uint64_t QueueMeter::take_turn_count(const Counts& arrived_counts, std::uint64_t waiter_count,
@@ -180,7 +192,7 @@ std::uint64_t QueueMeter::take_turn_count(const Counts& arrived_counts, std::uin
   if (get_wait(std::max(queued_count, waiter_count)) <= target_delay_ * 3 / 2 + service_time_)
     return waiter_count;
   const double room = std::max({1.0, releases_per_second_ * Seconds(target_delay_ + service_time_).count(),
-                                static_cast<double>(kUnlimitedFactor * counts.unlimited_count)}) -
+                                static_cast<double>(get_min_source_count(counts))}) -
                       static_cast<double>(queued_count);
   // Nothing but ticks follows while the queue is empty or has stopped, so each of them doubles the turns.
   if (now - released_at_ >= (queued_count == 0 ? kTurnInterval : kStallTimeout)) {

@@ -51,7 +51,8 @@ class QueueMeter {
     std::uint64_t backlog_count = 0;  // The messages that wait for their source's turn.
     std::uint64_t source_count = 0;  // The tenants, and the sessions without one, that have a queued message.
     TimePoint passed_arrived_at;     // When that sampled message arrived.
-    std::uint64_t unlimited_count = 0;  // See ReceiveQueues::update_unlimited.
+    std::uint64_t unlimited_count = 0;          // See ReceiveQueues::update_unlimited.
+    std::uint64_t unlimited_arrived_count = 0;  // Since the start.
     // The messages that wait for credit, and the sources that have no others. The counts above omit them.
     std::uint64_t announced_count = 0;
     std::uint64_t announcing_source_count = 0;
@@ -94,6 +95,7 @@ class QueueMeter {
     TimePoint started_at;
     std::uint64_t initial_released_count = 0;
     std::uint64_t initial_announced_arrived_count = 0;
+    std::uint64_t initial_unlimited_arrived_count = 0;
     std::uint64_t max_unpassed_count = 0;
     Duration idle_time{};                       // With an empty queue.
     Duration max_gap{};                         // Without a release, and without that time.
@@ -103,6 +105,8 @@ class QueueMeter {
   };
 
   [[nodiscard]] Counts add_announced(Counts counts) const;
+  // The sources that may have a queued message, whatever the target delay.
+  [[nodiscard]] std::uint64_t get_min_source_count(const Counts& counts) const;
   void record_service_time(Duration time);
   void update_drain(const Counts& counts, Duration gap, Duration idle_time, TimePoint now);
   [[nodiscard]] bool finish_interval(const Counts& arrived_counts, TimePoint now);
@@ -132,6 +136,7 @@ class QueueMeter {
   TimePoint overloaded_until_;
   std::uint64_t backlog_limit_ = 0;
   bool is_held_by_unlimited_ = false;
+  double unlimited_load_ = 0;  // The moving average of the unlimited arrivals for each release.
   TimePoint turns_taken_at_;
   double turn_credit_ = 0;
   std::uint64_t idle_turn_count_ = 0;  // Of the last tick that has followed no release.

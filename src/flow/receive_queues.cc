@@ -36,6 +36,7 @@ QueueMeter::Counts ReceiveQueues::Counters::load_counts() const {
           .source_count = source_count,
           .passed_arrived_at = passed_arrived_at,
           .unlimited_count = unlimited_count,
+          .unlimited_arrived_count = unlimited_arrived_count,
           .announced_count = announced_count,
           .announcing_source_count = announcing_source_count,
           .announced_arrived_count = announced_arrived_count};

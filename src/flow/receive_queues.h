@@ -65,6 +65,9 @@ class ReceiveQueues {
     if (count != entry.unlimited_count)
       counters_[channel].unlimited_count += count - std::exchange(entry.unlimited_count, count);
   }
+  void record_unlimited_arrivals(Channel channel, std::uint64_t count) {
+    counters_[channel].unlimited_arrived_count.fetch_add(count, std::memory_order_relaxed);
+  }
   // `count` further messages wait at their sender for credit. Call after each change of entry.count too.
   void update_announced(Channel channel, QueueEntry& entry, TenantQueues* tenant, std::uint32_t count) {
     if (count != 0 || entry.announced_count != 0) [[unlikely]]
@@ -143,6 +146,7 @@ class ReceiveQueues {
     std::atomic<std::uint32_t> announced_count = 0;
     std::atomic<std::uint32_t> announcing_source_count = 0;
     std::atomic<std::uint64_t> announced_arrived_count = 0;
+    std::atomic<std::uint64_t> unlimited_arrived_count = 0;
     std::atomic<bool> is_limiting = false;
     std::atomic<bool> is_held_by_unlimited = false;
 

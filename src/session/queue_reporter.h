@@ -30,6 +30,8 @@ class QueueReporter {
     flow::QueueEntry& entry = channel.queue_entry;
     const std::uint32_t announced_count = channel.receiver.count_announced_messages();
     if (count == entry.count && announced_count == entry.announced_count) return;
+    if (!member_ && count > entry.count)
+      queues_->record_unlimited_arrivals(channel.index, count - entry.count);
     if (count != entry.count)
       queues_->update_entry(channel.index, entry, tenant_, count, channel.receiver.get_received(), now);
     queues_->update_announced(channel.index, entry, tenant_, announced_count);

@@ -917,6 +917,21 @@ TEST(AdmissionTest, FewSendersThatObeyNoLimitLeaveWaitsShort) {
   EXPECT_LE(limited.get_wait_percentile(99) / 1ms, kMaxAdmittedP99Ms);
 }
 
+// Bug 891. The first 100 tenants offer twice the capacity, and the others 0.7 times.
+TEST(AdmissionTest, UnlimitedTenantsBelowTheCapacityLeaveWaitsShort) {
+  LoadOptions options = make_tenant_options(200);
+  options.first_unlimited_index = 101;
+  LoadCluster cluster(1, options);
+  for (std::size_t index = 1; index <= options.client_names.size(); ++index) {
+    const bool is_unlimited = index >= options.first_unlimited_index;
+    cluster.add_source({.process_index = index,
+                        .stream_index = is_unlimited ? 1U : 0U,
+                        .pattern = LoadPattern::worker_call,
+                        .operations_per_second = is_unlimited ? 1.4 : 4});
+  }
+  EXPECT_LE(measure_p99_ms(cluster, 15s, 10s), kMaxAdmittedP99Ms);
+}
+
 // Daemon 2 offers twice the capacity of daemon 0, through the handler of daemon 1.
 TEST(AdmissionKnownIssueTest, ForwardedPlainMessagesKeepWaitsShort) {
   LoadCluster cluster(1, make_options(3));
