@@ -26,13 +26,16 @@ The K and J rows are those of the inventory of release 0.5.0 that concern the mo
 | J18 | A recovery chose a less recent source | No write was lost. **Left to try:** replay that seed on its commit, to correct the checker ([checks](release-checks-0.5.0.md)) |
 | J20 | A static server lost its incarnation | **No fix possible** without breaking P2. Earlier ([59](bug-059-clients-locked-out.md)) |
 | J21 | A majority waits after reboots, or after a read error | The read error is **fixed** ([730](bug-730-transient-read-error.md)). The wait has **no fix.** Earlier: such a disk equals a stale one ([limits](limits-of-the-monitors.md)) |
-| J22 | A monitor with an unconfirmed write misses a recovery | **Left to try:** archive its disk and rejoin. Not attempted. An outage of one monitor |
+| J22 | A monitor with an unconfirmed write misses a recovery | **Open, and not attempted.** Its disk is the same if a lost leader has later confirmed that write. So archiving it and rejoining would break M14, by which such a monitor stops as `failed`. An outage of one monitor |
 | J23 | An old member blocks new features | **No fix possible.** Earlier: that member could not apply their entries, so it must be removed ([feature versions](feature-version.md)) |
 
 [Bug 824](bug-824-recovery-renumbers-confirmed-map-value.md), a wrong answer, is **fixed**. Outside that list, these have a fix left to try, and none was attempted: [827](bug-827-revocation-list-fills.md),
 [747](bug-747-returning-monitor-fences-a-live-one.md), [787](bug-787-recover-of-0-5-0-times-out.md), [718](bug-718-large-write-on-long-path.md) and K30.
 
-## Seeds that fail
+## Seeds that failed
 
-- `advice` 9201436, 9301154 and 9301284, 3 of 13,000, report `false_conflict`. In the trace of the last, a leader's log gains an entry in the step in which it resigns. That is J22, and the checker probably misses the entry.
-- `fence` 9201819, 1 of 5,500, reported `no_progress`. It has no checkpoint, and was not diagnosed.
+- `advice` 9201436, 9301154 and 9301284 reported `false_conflict`. That was an error of the checker: in each, a leader appends a command in the step in which it resigns, and the checker recorded only the commands of a monitor that still led.
+  The stop itself is J22. `ConflictCheckerTest` covers both directions.
+- `fence` 9201819 and `node` 7106875 reported `no_progress`. Both are [bug 879](bug-879-restarted-follower-lacks-staged-writes.md). The first fails only on commit 50ecd05c, of three that were tried, and passes there with that fix.
+
+After these fixes, 19,000 new seeds of `advice`, `damage`, `node` and `fence` passed, 9,000 of them on the last change of the monitors.
