@@ -13,4 +13,7 @@ The scheduler before the fix of bug 701 has it in 25.
 
 Both attempts included the second one of that start, which alone has 23 such runs. Neither was kept: overloading tenants use the allowance too.
 
+On real processes, eight tenants that each kept 32 calls of 1 MiB open showed it too. At 10 ms, the fix of [bug 854](bug-854-requests-that-wait-for-credit.md) raised the light tenant's refusals from 0 to 3 of 89 calls,
+and at 20 ms from 14 to 22 of 55, in one run each.
+
 **Test.** `TenantIsolationKnownIssueTest.OverloadByFourteenTenantsRefusesNoQuietOne` is the expected failure.
