@@ -16,6 +16,6 @@ Found by the data path's benchmark. A regression from the fix of bug 693.
 **Cause.** A window's position is updated once in 37 ms, and at a refusal. So a session that sent 64 messages in that time was at the waiters' limit, although only a few were open.
 The refusal's update ended the wait at once, but the thread had by then begun it, and had written its batch.
 
-**Fix.** A waiting sender tries again if its refusal has ended the wait.
+**Fix.** A waiting sender tries again if its refusal has ended the wait. The benchmark then has 416,000 to 460,000 writes a second, against 413,000 to 446,000 with release 0.5.0.
 
 **Test.** `AdmissionTest.WaitingSenderWithFewOpenMessagesNeverWaits` counts 729 waits without the fix.

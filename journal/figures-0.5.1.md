@@ -138,3 +138,39 @@ No run had a false mark-down. No run of `silent` or `failover` had a violation o
 - Worse than 0.5.0: the reset's `replication` p99 in two pairs of three, and one recovery in `failover`.
 
 The commits after 1b3071c8 are not in these runs. Some change `admission_controller.cc` and `unresponsive_detector.cc`.
+
+## The other rows, before the release
+
+cbf51342 ran alternately with the named commit, on an otherwise idle virtual machine with 32 cores.
+
+**Power losses,** on ca21f74e, with the seeds 54101 to 54103. A cell is the worse stream's p99 in ms. The third seed's rack has only 4 or 5 daemons. No run had a violation, a refusal or a false mark-down.
+
+| Fault | 0.5.0 | ca21f74e |
+| --- | --- | --- |
+| `power-loss`: a host | 42; 21; 63 | 16; 14; 15 |
+| A rack | 155; 159; 13 | 189; 107; 3 |
+| `power-loss-leader`: a partition | 310; 277; 327 | **419; 386; 419** |
+| A rack | 310; 310; 15 | **436; 453;** 9 |
+| `zone-loss` | 654; 738; 386 | 638; 554; 503 |
+| Its false flags | 2; 0; 0 | 0; 0; 0 |
+
+A fault that includes the leader takes 90 to 140 ms longer. That matches the stated cost of [bug 820](bug-820-cut-daemon-without-monitor-is-flagged.md), but was not bisected.
+
+**The monitors and the interfaces,** on da8f3a00. The manual has its figures. These are the largest differences:
+
+| Measure | 0.5.0 | da8f3a00 |
+| --- | --- | --- |
+| Writes a second, 256 clients | 33,900 | 33,700 |
+| Transactions a second, one client with 1 and 256 in flight | 698; 35,900 | **631; 33,400** |
+| 10,000 daemons start, s; all monitors restart and answer everyone, s (one run) | 11.0; 38.1 | 5.5; 11.4 |
+| A mark-down reaches 15,000 clients, ms (one run) | 229-347 | 171-243 |
+| It reaches 30,000 clients, ms (one run, with 3% steal time in both) | 220-239 | **335-386** |
+| A free lock in C++, ms | 4.1 | **5.7** |
+| The first `cluster up`, s | 0.44 | **1.8** |
+
+The slower `cluster up` repeats, and concerns only a new cluster: a later one takes 0.6 s in both releases. Its daemons boot up to 1.1 s apart, probably because a follower now serves the map only once it has reached a heartbeat of the leader.
+The 30,000 clients were not repeated, so that difference is not confirmed. The larger values, sync and backup did not run.
+
+**The data path,** on da8f3a00, and its rows for one core and for replicated writes three more times on 0b79fae2. Replicated writes were 51,000 a second on one core and 176,000 to 198,000 on four, against 44,000 to 49,000 and 153,000 to 159,000.
+The manual's plain writes on one core are the median of those three runs. Sends from application threads were a quarter slower, which is [bug 885](bug-885-send-wait-waits-for-ended-messages.md).
+With its fix, on ca21f74e, they were 416,000 to 460,000 a second, against 413,000 to 446,000.
