@@ -99,7 +99,7 @@ The counts are of finished batches of 100 seeds. The binaries were built before 
 The sweep of zone cuts with monitors ran 10,300 seeds over those versions, 1,700 of them on b989a699. Seeds 700724 and 1000528 failed (820).
 The random faults passed 10,000 new seeds on each of 5bfa8527 and b989a699, from 9100000 and 9200000.
 On the detector of 1fd0b678, 1 of 10,000 from 9300000 failed, as it does on da8f3a00. In seed 9305596 a witness paused right after its report, between two samples of the checker, which then called a true flag false.
-The checker now also samples a daemon at its pause or kill.
+The checker now also samples a daemon at its pause or kill. 10,000 further seeds, from 9400000, then passed.
 
 **The bound of 150 ms in `silent` was not measured again.** With 60 daemons on three shared cores, da47d6c8 needed 0.16 to 1.3 s and b989a699 0.26 to 0.93 s, which shows only the machine's load.
 Those runs, and one each of `zone-link` and `power-loss-leader`, had no false verdict with either version.
