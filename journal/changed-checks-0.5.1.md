@@ -14,6 +14,7 @@ and every addition to an existing test or checker. It did not review the new tes
 | `FlippedBitInStoreIsNeverServed` | It also destroys the checkpoint, so no test of real processes had one | A second test keeps the checkpoint, and requires every value |
 | `test_archive_outlasts_an_undetected_rollback...` | It deletes an archived log, not a store. Since bug 616, a stray store becomes no archive, so the old form fails (run) | That second test requires the deletion of the archived store |
 | `BlockedWaiterLeavesASingleRequestToOthers` | A share of the throughput bounds no single wait | Its successor also requires P3's 1 s. The longest gap is 750 ms (run) |
+| The test of bug 694 | Its source had become a waiting one | The old load runs beside it, and passes (run) |
 | The mutation `each_stuck_client_has_its_own_timeout` | No seed and none of 53 related tests detected it (run) | `BacklogTest.ClientsThatDoNotReadShareOneTimeout` does (run) |
 
 ## Checks that stay weaker
@@ -43,7 +44,23 @@ and every addition to an existing test or checker. It did not review the new tes
 | The cluster simulator exempts the flags of a cut zone | Only after `cut_host_groups_apart`, which only new tests call |
 | `tools/check` | It only gains `check_failover_latency`. No workload has changed |
 
-Each of the 403 mutations still applies. Only those above were run.
+## The mutations, run again
+
+A checker that has become weaker lets a mutation survive. So the mutations that name no scripted test ran again, on the code between 553ebf3e and af07018a.
+
+| Simulator | Run | Detected by a seed | The others |
+| --- | --- | --- | --- |
+| Session | All 103 | 99 within 3,000 seeds, and 3 more within CI's 20,000 | A unit test detects `replay_budget_is_polled_once` |
+| Monitor | The first 61 of its file | 49 within 600 seeds, and 7 more within CI's 3,200 | `no_run_id_redraw` needs seed 4500, and `uncommitted_log_is_kept` seed 8978, so **CI's seeds miss both**. A scripted test detects each of the other three |
+| Cluster | None | | |
+
+Those four mutations now name their tests. The `core` subject finds the rules of confirmation later than [it did at first](monitor-mutations.md): at seeds 1143 to 4500, against 8 to 43.
+It was not measured when that changed.
+
+## The changes of the last fixes
+
+The same reviewer read the test changes that followed da8f3a00. Two had become weaker, and their authors corrected them: the test of [bug 283](bug-283-split-vote-beside-a-slow-disk.md) depended on one of its
+seeds, and `ctest -R KnownIssue` no longer selected a test of bug 738. The new tests of real processes each passed 18 times or more, with up to 23 test processes on two cores, in the release build.
 
 ## The weakened checks and promises of 0.5.0
 
@@ -52,7 +69,7 @@ Each of the 403 mutations still applies. Only those above were run.
 | Item | State |
 | --- | --- |
 | J49: unscripted tests, and two surviving mutations | Closed above. `message_does_not_start_the_wait` already had a scripted test (run) |
-| J50: scripted runs start after the feature entry | The avoided case is `SlowDiskKnownIssueTest` |
+| J50: scripted runs start after the feature entry | The avoided case was bug 283, which is fixed |
 | J51: `fleet-10k`, and four outside scripts | **Open.** The fleet needs 1,000 machines. Script 090 has an easier fault, and 052, 093 and 205 check less |
 | J52: TSan suppresses races with a RocksDB frame | **Open.** It needs [an instrumented RocksDB](limits-of-the-monitors.md#threadsanitizer-does-not-see-races-through-rocksdb) |
 | J53, N8, N9, N12, N13, N17, N21 | Fixed, or a known issue with an expected failure. The one exception, a stuck request behind a backlog, has [a reviewed proof](limits-0.5.0.md) and a test. The load of N21 itself has no test |

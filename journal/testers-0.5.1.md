@@ -87,7 +87,7 @@ On fd60d5fb, 138 of 141 earlier scripts passed. 657 and the second script of 718
 | Check | Change | Review |
 | --- | --- | --- |
 | The session simulator's guaranteed share | It excuses a refusal while the product reports the receiver's limit | Weaker. It could not see a stale or unfair limit, such as 790, 793 and 796, which have scripted tests. It has changed again, below |
-| The tests of 693 and 694 | Their sources wait as `send_wait` does | Easier. The old load of 693 is an expected failure, and that of 694 is gone |
+| The tests of 693 and 694 | Their sources wait as `send_wait` does | Easier. The old load of 693 is an expected failure, and that of 694 runs again |
 | `WaitingSenderFillsALongPathAndParallelWorkers` | A tenth of the rate, in more cases | The old case is restored beside it |
 | Two tests of `SendCoalescer` | Holds may end after 150 ms, and the sleeping loop is less often runnable | They follow the design |
 | `LazyAckTest` | Admission is off, because a report carried the ack | [Restored](changed-checks-0.5.1.md) for four of its five tests |
