@@ -23,7 +23,7 @@ The K and J rows are those of the inventory of release 0.5.0 that concern the mo
 | J7 | A process missed a revocation | A recovery is **fixed** ([770](bug-770-revoked-administrator-forces-a-recovery.md)). Otherwise **no fix possible.** Earlier: that process has the inputs of a run without the revocation |
 | J15 | The grant of 0.1.0, and uncounted keys of 0.4.0 | The grant has no fix: nothing records who needs it ([limits](limits-of-the-monitors.md)). **Left to try:** a note in `status`, and charging old keys, whose writers are unknown. No data or answer is wrong |
 | J16 | A client accepts an old monitor, or a stale majority | **No fix possible.** Earlier: one attempt locked clients out ([741](bug-741-client-accepts-older-monitor.md), [531](bug-531-one-session-misses-a-later-list.md)) |
-| J18 | A recovery chose a less recent source | No write was lost. **Left to try:** replay that seed on its commit, to correct the checker ([checks](release-checks-0.5.0.md)) |
+| J18 | A recovery chose a less recent source | No write was lost. The seed repeats on commit ea9e486b. Two commands with different lists of monitors drew one term, and the checker counted a monitor that the source's command did not name. **Left to do:** let the checker tell such commands apart ([checks](release-checks-0.5.0.md)) |
 | J20 | A static server lost its incarnation | **No fix possible** without breaking P2. Earlier ([59](bug-059-clients-locked-out.md)) |
 | J21 | A majority waits after reboots, or after a read error | The read error is **fixed** ([730](bug-730-transient-read-error.md)). The wait has **no fix.** Earlier: such a disk equals a stale one ([limits](limits-of-the-monitors.md)) |
 | J22 | A monitor with an unconfirmed write misses a recovery | **Open, and not attempted.** Its disk is the same if a lost leader has later confirmed that write. So archiving it and rejoining would break M14, by which such a monitor stops as `failed`. An outage of one monitor |
