@@ -11,6 +11,7 @@ The first of a change's two requests already commits a command, which now carrie
 The reservation is a record of the store, under feature version 3. Daemons and clients see no new field.
 
 The lost history can still have had that epoch, without values. So `list_map_changes` after exactly that epoch fails with `not_found`. It used to omit that the caller may have seen lost changes.
+The error's text, which the client builds, names only the limit of 500 epochs.
 
 | Option, all rejected on paper | Reason |
 | --- | --- |

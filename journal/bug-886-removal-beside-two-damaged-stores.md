@@ -6,6 +6,8 @@
 
 **Fix.** It is refused whenever the store of every remaining voter is damaged, and the removed voter follows.
 
+A voter that does not follow can still be removed, because a dead one must be. `seqlink status` then says to wipe no disk.
+
 **Test.** `ShrinkingClusterTest.RemovalIsRefusedIfBothStoresAreDamaged`.
 
 **Cost.** A cluster whose stores are all damaged cannot shrink to one voter. It could not grow either.
