@@ -21,4 +21,5 @@ A schedule that admits N messages in a stall's time also delays a batch of N by 
 
 **Open for many loops.** Found in the simulator by the author of [bug 865](bug-865-stopped-peer-delays-send-wait.md)'s fix, a model, and present before that fix. With 20 loops and a worker of 1 ms, a stall of 3 s leaves under 600 messages. With 100 it leaves over 120,000,
 and a pause of the process over two million. By reading, such loops wait for the receiver's limit and not for their windows, so they know no rate. Accepting a sample's rate whenever the peer reports a shared queue left a pause's backlog at two million or more.
-`SendWaitKnownIssueTest.BacklogOfManyLoopsDrainsFasterThanTheirStallHasLasted` is the expected failure.
+The fix of [bug 889](bug-889-pause-removes-the-limit-of-shared-loops.md) covers the pause, and leaves 714 messages after the stall of 3 s. One of 6 s still leaves 1.5 million.
+`SendWaitKnownIssueTest.BacklogOfManyLoopsDrainsFasterThanALongStallHasLasted` is the expected failure.

@@ -21,7 +21,7 @@ later than a target delay after that, a stall is handled like one at a session's
 | 20 ms | 20 s | 1.5 s | 40 s | 2.0 s |
 | 50 ms | 12 s | 2.0 s | 32 s | 2.3 s |
 
-Those are simulated times. The tester's script completes in its second second.
+Those are simulated times. [Bug 892](bug-892-stall-at-a-burst-start-queues-minutes.md) then made the steps slower, and each case stays within 3 s. The tester's script completes within 2 s.
 
 **Cost.** A worker that stalls for over about 1 s exactly at the start of a burst gets the long queue of bug 805's open part. Before, that needed a new session, or a pause long enough for the window to be dropped.
 

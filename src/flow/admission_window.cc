@@ -31,8 +31,13 @@ constexpr Duration kBatchLimitLifetime = 60s;
 constexpr Duration kLimitTimeout = 1s;
 // A loop that is far behind serves a session only every few seconds, which must not look like a stall.
 constexpr int kDelaysPerStall = 8;
-// A burst's first message has none of its own session ahead of it.
+// A stall at the start of a later burst: a first message has none of its own session ahead of it. The two
+// timeouts and the bounds of the limit let a batch of 10,000 arrive within 3 s, and bound a worker's stall.
 constexpr int kDelaysPerBurstStall = 2;
+constexpr Duration kMinFirstBurstTimeout = 700ms;
+constexpr Duration kBurstTimeout = 450ms;
+constexpr double kMinBurstLimit = 256;
+constexpr double kMaxBurstLimit = 16'384;
 // A sender gets one message through this often, also while the long backlog of an outage drains.
 constexpr Duration kMaxRefusalDuration = 3s;
 // TCP's estimate includes the acknowledgements that a busy peer's kernel has delayed.
@@ -94,6 +99,7 @@ void AdmissionWindow::update_window(const Position& position, TimePoint now) {
   update_refusal(position, now);
   const std::uint64_t previous_count = completed_count_;
   const bool was_peer_stopped = position_.is_peer_stopped;
+  const bool has_confirmation = position.confirmed_count > position_.confirmed_count;
   const bool has_progress = advance_position(position);
   throughput_.record_completions(completed_count_ - previous_count, now);
   update_burst(has_progress, now);
@@ -105,6 +111,8 @@ void AdmissionWindow::update_window(const Position& position, TimePoint now) {
     // Nothing of this session was ahead of its first message.
     if (!std::exchange(has_moved_, true) && has_sample()) waiter_base_delay_ = now - sample_.started_at;
     if (has_sample()) update_sample(gap, now);
+  } else if (has_waiter_ && has_confirmation) {
+    progress_at_ = now;  // The peer's worker runs, on messages that it has reported as dispatched.
   } else if ((!is_open() || has_waiter_) && get_backlog_count() > 0) {
     if (now - progress_at_ >= get_stall_timeout()) handle_stall(now);
   }
@@ -316,18 +324,22 @@ void AdmissionWindow::update_limited_state(TimePoint now) {
 void AdmissionWindow::update_burst(bool has_progress, TimePoint now) {
   if (has_progress && burst_started_at_ && now - *burst_started_at_ >= target_delay_)
     burst_started_at_.reset();
-  if (!has_waiter_ || !ended_wait_) return;
-  if (now - ended_wait_->ended_at >= target_delay_ && completed_count_ >= ended_wait_->accepted_count)
+  if (has_progress && was_waiting_) paced_rate_ = waiter_rate_ > 0 ? waiter_rate_ : throughput_.get_rate();
+  if (!has_waiter_ && !position_.has_peer_refusal) return;
+  if (last_wait_ && !was_waiting_ && now - last_wait_->updated_at >= target_delay_ &&
+      completed_count_ >= last_wait_->accepted_count) {
     burst_started_at_ = now;
-  ended_wait_.reset();
+    has_burst_stall_ = false;
+  }
+  last_wait_ = {position_.accepted_count, now};
 }
 
 void AdmissionWindow::update_outage(bool was_peer_stopped, std::uint64_t completion_count, TimePoint now) {
   const auto count = static_cast<double>(count_outstanding_messages(position_.accepted_count));
-  if ((was_peer_stopped || position_.is_peer_stopped) && !has_waiter_rate()) {
+  if ((was_peer_stopped || position_.is_peer_stopped) && !is_paced()) {
     outage_count_ = count;
   } else if (position_.is_peer_stopped) {
-    outage_count_ += waiter_rate_ * to_seconds(now - (was_peer_stopped ? outage_updated_at_ : progress_at_));
+    outage_count_ += paced_rate_ * to_seconds(now - (was_peer_stopped ? outage_updated_at_ : progress_at_));
   } else {
     outage_count_ =
         std::clamp(outage_count_ - kOutageDrainFraction * static_cast<double>(completion_count), 0.0, count);
@@ -335,13 +347,17 @@ void AdmissionWindow::update_outage(bool was_peer_stopped, std::uint64_t complet
   outage_updated_at_ = now;
 }
 
+bool AdmissionWindow::may_start_batch() const { return burst_started_at_ && waiter_limit_ < kMaxBurstLimit; }
+
 // An application that has released nothing yet may first need all of the messages.
 Duration AdmissionWindow::get_stall_timeout() const {
   if (!has_moved_) return target_delay_;
   const Duration timeout = kLimitTimeout + kDelaysPerStall * last_delay_;
   if (is_limited() || !has_waiter_) return timeout;
-  return std::min(burst_started_at_ ? target_delay_ + kDelaysPerBurstStall * last_delay_ : timeout,
-                  kMaxRefusalDuration);
+  if (!may_start_batch()) return std::min(timeout, kMaxRefusalDuration);
+  if (has_burst_stall_) return kBurstTimeout;
+  return std::clamp(target_delay_ + kDelaysPerBurstStall * last_delay_, kMinFirstBurstTimeout,
+                    kMaxRefusalDuration);
 }
 
 void AdmissionWindow::handle_stall(TimePoint now) {
@@ -358,9 +374,12 @@ void AdmissionWindow::raise_waiter_limit(TimePoint now) {
   const double count = std::max(
       1.0, static_cast<double>(count_outstanding_messages(position_.accepted_count)) - outage_count_);
   const double added_count = kStallRateFraction * waiter_rate_ * to_seconds(now - progress_at_);
-  waiter_limit_ = has_waiter_rate() ? std::max(kMinStallGrowthFactor * count, count + added_count) + kMinLimit
-                                    : kStallGrowthFactor * count;
-  if (burst_started_at_) waiter_limit_ = std::max<double>(waiter_limit_, kInitialWaiterLimit);
+  const double limit = waiter_rate_ > 0
+                           ? std::max(kMinStallGrowthFactor * count, count + added_count) + kMinLimit
+                           : kStallGrowthFactor * count;
+  has_burst_stall_ = may_start_batch();
+  waiter_limit_ =
+      has_burst_stall_ ? std::clamp(kStallGrowthFactor * count, kMinBurstLimit, kMaxBurstLimit) : limit;
   const auto moved_count = static_cast<double>(completed_count_ - waiter_stall_.completed_count);
   if (now < waiter_stall_.kept_until) {
     // The kept limit has neither prevented nor ended this stall, so the peer waits for no batch.
@@ -411,7 +430,7 @@ bool AdmissionWindow::try_admit_message(std::uint64_t accepted_count) {
 bool AdmissionWindow::has_room_for_waiter(std::uint64_t accepted_count, double limit_factor) const {
   const double limit = is_limited() ? std::min(waiter_limit_, limit_ / 2) : waiter_limit_;
   return has_waiter_turn_ || last_waiter_count_ <= completed_count_ ||
-         (position_.is_peer_stopped && !has_waiter_rate()) ||
+         (position_.is_peer_stopped && !is_paced()) ||
          static_cast<double>(count_outstanding_messages(accepted_count)) <
              limit_factor * limit + outage_count_;
 }
@@ -428,10 +447,10 @@ bool AdmissionWindow::try_admit_waiter(std::uint64_t accepted_count) {
 
 // The hysteresis lets a waiting sender with a large limit retry with many messages. Any other one must be
 // told of all room, which senders that do not wait for the event would otherwise keep filled.
-bool AdmissionWindow::try_end_refusal(TimePoint now) {
+bool AdmissionWindow::try_end_refusal() {
   const bool has_wait_ended = has_waiter_ && has_room_for_waiter(position_.accepted_count, 7.0 / 8) &&
                               std::exchange(has_waiter_, false);
-  if (has_wait_ended) ended_wait_ = {position_.accepted_count, now};
+  was_waiting_ = has_waiter_ || position_.has_peer_refusal;
   return (has_room(position_.accepted_count) && std::exchange(has_refusal_, false)) || has_wait_ended;
 }
 

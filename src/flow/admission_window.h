@@ -58,7 +58,8 @@ class AdmissionWindow {
     std::uint64_t inbox_count = 0;
     std::uint64_t inbox_dispatched_count = 0;
     bool has_memory_refusal = false;
-    bool is_peer_stopped = false;  // It is disconnected, or answers no probe.
+    bool has_peer_refusal = false;  // By the peer's limit for many senders.
+    bool is_peer_stopped = false;   // It is disconnected, or answers no probe.
   };
 
   AdmissionWindow(const Position& position, Duration target_delay, TimePoint now);
@@ -80,7 +81,7 @@ class AdmissionWindow {
   // The inbox is no queue until its next dispatch, so its messages do not count as answers until then.
   void record_inbox_stall() { stalled_dispatched_count_ = position_.inbox_dispatched_count; }
   // Returns true once after a refusal, when the sender should retry.
-  [[nodiscard]] bool try_end_refusal(TimePoint now);
+  [[nodiscard]] bool try_end_refusal();
 
   [[nodiscard]] bool is_open() const { return state_ == State::open; }
   [[nodiscard]] bool is_limited() const { return state_ == State::limited; }
@@ -135,9 +136,9 @@ class AdmissionWindow {
     TimePoint refuted_until;  // No stall counts as the wait for a batch before then.
   };
 
-  struct EndedWait {
+  struct Wait {
     std::uint64_t accepted_count = 0;
-    TimePoint ended_at;
+    TimePoint updated_at;
   };
 
   [[nodiscard]] std::uint64_t count_outstanding_messages(std::uint64_t accepted_count) const {
@@ -170,9 +171,10 @@ class AdmissionWindow {
   [[nodiscard]] bool update_learned_delay(Duration delay);
   void update_limited_state(TimePoint now);
   void update_burst(bool has_progress, TimePoint now);
-  // Whether the waiters' current burst has had the peer's rate.
-  [[nodiscard]] bool has_waiter_rate() const { return waiter_rate_ > 0 && !burst_started_at_; }
+  // Whether the peer has set the pace of the waiters' current burst.
+  [[nodiscard]] bool is_paced() const { return paced_rate_ > 0 && !burst_started_at_; }
   void update_outage(bool was_peer_stopped, std::uint64_t completion_count, TimePoint now);
+  [[nodiscard]] bool may_start_batch() const;
   [[nodiscard]] Duration get_stall_timeout() const;
   void handle_stall(TimePoint now);
   void raise_waiter_limit(TimePoint now);
@@ -192,17 +194,20 @@ class AdmissionWindow {
   ThroughputMeter throughput_;
   double waiter_limit_ = kInitialWaiterLimit;
   WaiterStall waiter_stall_;
-  double waiter_rate_ = 0;   // Messages per second, when a sender has last waited for a moving queue.
+  double waiter_rate_ = 0;  // Messages per second, when a sender has last waited for a moving queue.
+  double paced_rate_ = 0;  // The same, or else the throughput, when progress has last found a sender waiting.
   double outage_count_ = 0;  // What a stopped peer has added to waiter_limit_.
   TimePoint outage_updated_at_;
   Duration waiter_base_delay_{};          // Unlike the base delay, it has no upper bound.
   std::optional<LateSample> waiter_cut_;  // The first of those that have cut waiter_limit_ without effect.
   std::uint64_t last_waiter_count_ = 0;   // accepted_count after the last message of a waiting sender.
-  std::optional<EndedWait> ended_wait_;   // Until the next one begins.
+  std::optional<Wait> last_wait_;
   // The first wait after a pause of the waiters, until the peer has shown that it works on that burst.
   std::optional<TimePoint> burst_started_at_;
+  bool has_burst_stall_ = false;
   bool has_waiter_turn_ = false;
   bool has_waiter_ = false;
+  bool was_waiting_ = false;               // A sender has waited since the previous update.
   bool has_moved_ = false;                 // A message has left the backlog.
   std::optional<QueueState> queue_state_;  // A peer of release 0.5.0 reports none.
   // The base delay is the largest of these three.

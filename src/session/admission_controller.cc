@@ -221,6 +221,7 @@ AdmissionWindow::Position AdmissionController::get_position(const ChannelAdmissi
                                      .confirmed_count = admission.get_released().value,
                                      .inbox_dispatched_count = admission.dispatched_count_offset,
                                      .has_memory_refusal = is_connected && sender.has_refusal(),
+                                     .has_peer_refusal = admission.has_peer_refusal,
                                      .is_peer_stopped = is_peer_stopped_ && !peer_.is_responsive()};
   for (const ChannelState& channel : std::as_const(context_.session->channels)) {
     if (channel.index < admission.channel->index || (admission.answer_channels >> channel.index & 1U) == 0)
@@ -271,7 +272,7 @@ void AdmissionController::update_window(ChannelAdmission& admission, TimePoint n
       admission.window ? *admission.window : admission.window.emplace(position, target_delay, now);
   if (window.needs_round_trip_time(now)) window.set_round_trip_time(context_.host.get_round_trip_time(), now);
   window.update_window(position, now);
-  if (window.try_end_refusal(now)) context_.session->has_writable_event = true;
+  if (window.try_end_refusal()) context_.session->has_writable_event = true;
   if (window.has_sample() && now >= next_sample_at_) next_sample_at_ = now + target_delay / 4;
 }
 

@@ -103,8 +103,47 @@ TEST(SendWaitTest, BacklogOfAStallDuringALaterBurstDrainsFasterThanTheStallHasLa
   EXPECT_LE(cluster.count_unfinished_operations(), 8s / 20ms);
 }
 
+// Bug 892. The calls keep the window in use, and its last delay short.
+TEST(SendWaitTest, StallAtTheStartOfALaterBurstQueuesABoundedCount) {
+  for (const auto& [stall_duration, max_count] :
+       {std::pair(600ms, 1000U), {1000ms, 5000U}, {4000ms, 25'000U}}) {
+    LoadCluster cluster(1, make_options(2ms));
+    cluster.add_source({.process_index = 1,
+                        .stream_index = 1,
+                        .pattern = LoadPattern::worker_call,
+                        .operations_per_second = 100,
+                        .payload_bytes = 100,
+                        .target_index = 0});
+    cluster.add_source(make_send_wait_loop(1500));
+    cluster.run_for(5s);
+    cluster.block_workers(stall_duration);
+    cluster.add_source(make_send_wait_loop(SIZE_MAX));
+    cluster.run_for(stall_duration);
+    EXPECT_LE(cluster.count_unfinished_operations(), max_count) << stall_duration / 1ms << " ms";
+  }
+}
+
+// Bug 889. Each session is served in bursts, or waits for the receiver's limit.
+TEST(SendWaitTest, LoopsThatShareAPausedPeerQueueUnderThreeTimesThePause) {
+  for (const std::size_t loop_count : {4, 12, 60}) {
+    LoadOptions options = make_options(5ms);
+    options.daemon_count = 1 + loop_count;
+    options.has_standby_thread = true;
+    LoadCluster cluster(1, options);
+    LoadSource source = make_send_wait_loop(SIZE_MAX);
+    for (source.process_index = 1; source.process_index <= loop_count; ++source.process_index) {
+      cluster.add_source(source);
+      cluster.run_for(1500ms);
+    }
+    cluster.run_for(30s);
+    cluster.pause_loop(0, 4s);
+    cluster.run_for(4s);
+    EXPECT_LE(cluster.count_unfinished_operations(), 3 * 4s / 5ms) << loop_count << " loops";
+  }
+}
+
 // The loops wait for the receiver's turns and not for their windows, so none has measured a rate.
-TEST(SendWaitKnownIssueTest, BacklogOfManyLoopsDrainsFasterThanTheirStallHasLasted) {
+std::size_t count_backlog_of_many_loops(Duration stall_duration) {
   constexpr std::size_t kLoopCount = 100;
   LoadOptions options = make_options(1ms);
   options.daemon_count = 1;
@@ -118,11 +157,60 @@ TEST(SendWaitKnownIssueTest, BacklogOfManyLoopsDrainsFasterThanTheirStallHasLast
     cluster.run_for(200ms);
   }
   cluster.run_for(25s);
-  ASSERT_LE(cluster.count_unfinished_operations(), 1000);
-  cluster.block_workers(3s);
+  EXPECT_LE(cluster.count_unfinished_operations(), 1000);
+  cluster.block_workers(stall_duration);
+  cluster.run_for(stall_duration);
+  return cluster.count_unfinished_operations();
+}
+
+TEST(SendWaitTest, BacklogOfManyLoopsDrainsFasterThanAShortStallHasLasted) {
+  EXPECT_LE(count_backlog_of_many_loops(3s), 3s / 1ms);
+}
+
+TEST(SendWaitKnownIssueTest, BacklogOfManyLoopsDrainsFasterThanALongStallHasLasted) {
+  const std::size_t backlog_count = count_backlog_of_many_loops(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog_count, 6s / 1ms), "backlog_count");
+}
+
+// Bug 890. Other senders to that worker wait behind this backlog.
+TEST(SendWaitKnownIssueTest, BacklogOfAPauseDrainsWithinTwiceThePause) {
+  LoadCluster cluster(1, make_options(5ms));
+  cluster.add_source(make_send_wait_loop(SIZE_MAX));
   cluster.run_for(3s);
+  cluster.pause_loop(0, 6s);
+  cluster.run_for(3 * 6s);
   const std::size_t backlog_count = cluster.count_unfinished_operations();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog_count, 3s / 1ms), "backlog_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog_count, 1s / 5ms), "backlog_count");
+}
+
+// Bug 893. The sender's other peers take 1,000 messages a second.
+TEST(SendWaitKnownIssueTest, SlowPeerThatHasStoppedNoLongerSlowsItsSender) {
+  LoadCluster cluster(1, make_options(50ms));
+  cluster.add_source(make_send_wait_loop(SIZE_MAX));
+  cluster.run_for(8s);
+  cluster.pause_loop(0, 60s);
+  const std::size_t start_count = cluster.count_accepted_operations();
+  cluster.run_for(6s);
+  const std::size_t accepted_count = cluster.count_accepted_operations() - start_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(accepted_count, 5000), "accepted_count");
+}
+
+std::size_t count_backlog_before_a_slow_worker(Duration worker_time) {
+  LoadCluster cluster(1, make_options(worker_time));
+  cluster.add_source(make_send_wait_loop(SIZE_MAX));
+  cluster.run_for(40s);
+  return cluster.count_unfinished_operations();
+}
+
+// Bug 894. The memory limits allow over 200,000.
+TEST(SendWaitTest, SlowWorkerDoesNotRemoveTheLimit) {
+  for (const Duration worker_time : {300ms, 500ms, 1000ms})
+    EXPECT_LE(count_backlog_before_a_slow_worker(worker_time), 2000) << worker_time / 1ms << " ms";
+}
+
+TEST(SendWaitKnownIssueTest, BacklogBeforeASlowWorkerTakesUnderAMinute) {
+  const std::size_t backlog_count = count_backlog_before_a_slow_worker(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog_count, 60s / 500ms), "backlog_count");
 }
 
 // Returns the largest number of messages by which an open loop falls behind its rate.
