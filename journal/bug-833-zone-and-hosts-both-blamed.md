@@ -24,8 +24,9 @@ The last three seeds were found while the first fix was tested.
 The probes use the messages of [indirect probes](bug-820-cut-daemon-without-monitor-is-flagged.md), and run during the 1.75 s that a zone's flag waits anyway. A daemon of release 0.5.0 reports no answer,
 so a cluster of those behaves as before.
 
-**Cost.** While a cut is suspected and its zone has no verdict, the cluster makes up to 32 connects a second for each probed link, of which there are at most nine for one cut.
-In an MTU fault between two zones, one daemon without a session across it now prevents the flag, as one with small messages did before. The rules for hosts then apply.
-They also apply if a zone without a majority has no route to a third zone by design, and loses its link to a smaller zone that has one.
+The fix caused two regressions, bugs [895](bug-895-upgraded-zone-is-not-flagged.md) and [896](bug-896-one-daemon-hides-a-zone-mtu-fault.md), which are fixed.
+
+**Cost.** While a cut is suspected and its zone has no verdict, the cluster makes up to 40 connects a second for each probed link, of which there are at most nine for one cut.
+Only the rules for hosts apply if a zone without a majority has no route to a third zone by design, and loses its link to a smaller zone that has one.
 
 **Tests.** `CutThroughAZoneWithFewSessionsFlagsNoOtherZone` was an expected failure. `ZoneDoesNotYieldToAnIsolatedOne` and `SmallZoneIsNotFlaggedForItsLinkToAnIsolatedIdleOne` are new.

@@ -80,9 +80,9 @@ void BackgroundDetector::start_evaluation(TimePoint now) {
   evaluation_ = std::make_shared<Evaluation>();
   host_.run_detector_task(
       [detectors = detectors_, inputs = std::exchange(inputs_, {}), evaluation = evaluation_,
-       answered_links = answered_links_, now] {
+       probed_links = probed_links_, now] {
         detectors->record_inputs(inputs);
-        detectors->failure_detector.set_answered_links(answered_links);
+        detectors->failure_detector.set_probed_links(probed_links);
         evaluation->result = detectors->evaluate_daemons(now);
       },
       [evaluation = evaluation_] { evaluation->is_done = true; });

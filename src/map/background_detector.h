@@ -42,7 +42,7 @@ class BackgroundDetector {
 
   void record_status(std::shared_ptr<const proto::DaemonStatus> status, TimePoint now);
   // For the evaluations that start later. See FailureDetector.
-  void set_answered_links(ZoneLinks links) { answered_links_ = std::move(links); }
+  void set_probed_links(ProbedLinks links) { probed_links_ = std::move(links); }
   // Precondition: !is_evaluating().
   void start_evaluation(TimePoint now);
   // From start_evaluation until poll_result has returned its result.
@@ -64,7 +64,7 @@ class BackgroundDetector {
   const DaemonMap& map_;
   MapHost& host_;
   MapEpoch queued_epoch_;
-  ZoneLinks answered_links_;
+  ProbedLinks probed_links_;
   Inputs inputs_;                         // For the next task.
   std::shared_ptr<Detectors> detectors_;  // Only the tasks use it.
   std::shared_ptr<Evaluation> evaluation_;

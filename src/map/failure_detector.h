@@ -60,8 +60,8 @@ class FailureDetector {
   // See SlowDetector::list_stalled_daemons.
   void set_stalled_slow_daemons(std::set<std::string> names) { stalled_slow_names_ = std::move(names); }
 
-  // See UnresponsiveDetector::get_answered_links.
-  void set_answered_links(ZoneLinks links) { locator_.set_answered_links(std::move(links)); }
+  // See UnresponsiveDetector::get_probed_links.
+  void set_probed_links(ProbedLinks links) { locator_.set_probed_links(std::move(links)); }
 
   // Takes time linear in the number of daemons and reports.
   [[nodiscard]] std::vector<Verdict> evaluate_daemons(TimePoint now);

@@ -385,7 +385,7 @@ std::vector<ZoneCut> FaultLocator::find_zone_cuts(const PathGraph& graph, Durati
     }
   }
   // A path is overdue after kHeardThreshold, and silent after report_timeout.
-  return zone_links_.find_cuts({members, bad_paths, graph.heard_paths, answered_links_, {}},
+  return zone_links_.find_cuts({members, bad_paths, graph.heard_paths, probed_links_, {}},
                                graph.report_timeout - kHeardThreshold, clock);
 }
 

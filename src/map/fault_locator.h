@@ -51,13 +51,13 @@ class FaultLocator {
   [[nodiscard]] const SuspectedLinks& get_suspected_links() const {
     return zone_links_.get_suspected_links();
   }
-  void set_answered_links(ZoneLinks links) { answered_links_ = std::move(links); }
+  void set_probed_links(ProbedLinks links) { probed_links_ = std::move(links); }
 
  private:
   [[nodiscard]] std::vector<ZoneCut> find_zone_cuts(const PathGraph& graph, Duration clock);
 
   ZoneLinkDetector zone_links_;
-  ZoneLinks answered_links_;
+  ProbedLinks probed_links_;
   // For single daemons and for hosts: when each daemon last was a suspect with a bad path. A new leader does
   // not know of earlier outages, so 0 is the right initial value.
   std::array<std::vector<Duration>, 2> suspect_times_;

@@ -124,7 +124,7 @@ void MapLeader::start_evaluation_if_due(TimePoint now) {
   if (!is_due || detector_.is_evaluating()) return;
   last_evaluation_time_ = now;
   has_urgent_status_ = has_refusal_ = false;
-  detector_.set_answered_links(unresponsive_detector_.get_answered_links());
+  detector_.set_probed_links(unresponsive_detector_.get_probed_links());
   detector_.start_evaluation(now);
 }
 

@@ -149,7 +149,7 @@ void UnresponsiveDetector::record_report(const proto::ProbeReport& message, Time
     report.answer_delay = now - query;
   }
   record_indirect_answers(message, *index);
-  record_link_answers(message, *index);
+  record_link_results(message, *index);
   std::vector<DaemonIndex> peers;
   const auto add_peers = [&](const auto& keys) {
     for (const std::uint64_t key : keys) {
@@ -439,7 +439,7 @@ void UnresponsiveDetector::check_zone_links() {
   }
   expire_link_probes();
   zone_cuts_ =
-      zone_links_.find_cuts({members, bad_paths, working_paths, answered_links_, silent_links_.explained},
+      zone_links_.find_cuts({members, bad_paths, working_paths, probed_links_, silent_links_.explained},
                             kAttributionTime + std::max(kEvaluationInterval, median_timeout_), clock_);
   for (const auto& [index, peer] : zone_links_.get_refuting_paths()) queries_[index].peers.push_back(peer);
   ZoneLinks links = zone_links_.get_suspected_links().to_probe;

@@ -54,8 +54,7 @@ class UnresponsiveDetector {
   // Takes FailureDetector::get_suspected_links. Unlike probes, its evidence includes the idle sessions and
   // the daemons that are down.
   void set_silent_links(SuspectedLinks links) { silent_links_ = std::move(links); }
-  // Those across which a probe has had an answer in the last kReportLifetime.
-  [[nodiscard]] const ZoneLinks& get_answered_links() const { return answered_links_; }
+  [[nodiscard]] const ProbedLinks& get_probed_links() const { return probed_links_; }
 
   // Call it at each tick. It takes time linear in the number of daemons that are reported or flagged.
   void evaluate_daemons(TimePoint now);
@@ -129,6 +128,8 @@ class UnresponsiveDetector {
     ZoneLink link;
     Duration request_time{};
     Duration answer_time = kNever;
+    Duration failure_time = kNever;
+    bool is_control = false;  // Its path is that of a failed session.
   };
 
   // What the inquiries have found in one evaluation.
@@ -185,7 +186,8 @@ class UnresponsiveDetector {
   void expire_link_probes();
   void probe_zone_link(const ZoneLink& link);
   void add_link_probe_paths(const Domain& zone, const Domain& other_zone, std::set<DaemonPair>& paths) const;
-  void record_link_answers(const proto::ProbeReport& message, DaemonIndex reporter);
+  void add_control_path(const Domain& zone, const Domain& other_zone, std::set<DaemonPair>& paths) const;
+  void record_link_results(const proto::ProbeReport& message, DaemonIndex reporter);
 
   const DaemonMap& map_;
   const std::uint64_t term_;
@@ -203,7 +205,7 @@ class UnresponsiveDetector {
   ZoneLinkDetector zone_links_;
   std::vector<ZoneCut> zone_cuts_;  // As of the last periodic check.
   SuspectedLinks silent_links_;
-  ZoneLinks answered_links_;
+  ProbedLinks probed_links_;
   std::map<DaemonPair, LinkProbe> link_probes_;  // By prober and target.
   std::size_t up_host_count_ = 0;
   std::size_t max_flag_count_ = 0;

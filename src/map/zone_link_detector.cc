@@ -203,7 +203,8 @@ bool LinkSearch::is_explained_by_daemons(const ZoneNames& names, const Link& lin
 bool LinkSearch::is_explained_by_probes(const ZoneLink& names, const Link& link,
                                         ZoneLinks& links_to_probe) const {
   const auto has_answered = [&](std::string_view first, std::string_view second) {
-    return evidence_.answered_links.contains(*links_to_probe.emplace(std::minmax(first, second)).first);
+    return evidence_.probed_links.answered.contains(
+        *links_to_probe.emplace(std::minmax(first, second)).first);
   };
   bool is_explained = has_answered(names.first, names.second);
   if (has_majority(*link.kept_zone)) return is_explained;
@@ -211,8 +212,10 @@ bool LinkSearch::is_explained_by_probes(const ZoneLink& names, const Link& link,
   for (const auto& [name, zone] : zones_) {
     if (&zone == link.kept_zone || &zone == link.yielding_zone || zone.available_count == 0) continue;
     if (++third_zone_count > kMaxProbedThirdZoneCount) break;
-    const bool has_kept_zone_answered = has_answered(link.kept_zone->name, name);
-    is_explained |= has_answered(link.yielding_zone->name, name) && !has_kept_zone_answered;
+    const bool has_kept_zone_failed =
+        !has_answered(link.kept_zone->name, name) &&
+        evidence_.probed_links.failed.contains(ZoneLink(std::minmax(link.kept_zone->name, name)));
+    is_explained |= has_answered(link.yielding_zone->name, name) && has_kept_zone_failed;
   }
   return is_explained;
 }

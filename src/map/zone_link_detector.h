@@ -25,6 +25,12 @@ struct SuspectedLinks {
   ZoneLinks to_probe;   // Only the answer to a probe can prevent a new verdict. See zone_link_probes.cc.
 };
 
+// The results of the last kReportLifetime. A daemon of release 0.5.0 reports only its failures.
+struct ProbedLinks {
+  ZoneLinks answered;
+  ZoneLinks failed;  // A link can be in both.
+};
+
 struct ZoneMember {
   const MapEntry* entry = nullptr;
   bool is_running = false;  // It is up, or is down and sends statuses.
@@ -51,7 +57,7 @@ class ZoneLinkDetector {
     std::span<const DaemonPair> bad_paths;
     std::span<const DaemonPair> working_paths;
     // These two can prevent a new verdict, and end none.
-    const ZoneLinks& answered_links;   // See zone_link_probes.cc.
+    const ProbedLinks& probed_links;   // See zone_link_probes.cc.
     const ZoneLinks& explained_links;  // SuspectedLinks::explained of another detector.
   };
 

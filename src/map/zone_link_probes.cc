@@ -25,10 +25,14 @@ constexpr Duration kLinkProbeLifetime = 2 * kReportLifetime;
 void UnresponsiveDetector::expire_link_probes() {
   std::erase_if(link_probes_,
                 [this](const auto& item) { return clock_ - item.second.request_time > kLinkProbeLifetime; });
-  answered_links_.clear();
+  probed_links_ = {};
+  ZoneLinks inconclusive_links;
   for (const auto& [path, probe] : link_probes_) {
-    if (clock_ - probe.answer_time < kReportLifetime) answered_links_.insert(probe.link);
+    if (clock_ - probe.answer_time < kReportLifetime)
+      (probe.is_control ? inconclusive_links : probed_links_.answered).insert(probe.link);
+    if (clock_ - probe.failure_time < kReportLifetime) probed_links_.failed.insert(probe.link);
   }
+  for (const ZoneLink& link : inconclusive_links) probed_links_.answered.erase(link);
 }
 
 void UnresponsiveDetector::probe_zone_link(const ZoneLink& link) {
@@ -38,15 +42,21 @@ void UnresponsiveDetector::probe_zone_link(const ZoneLink& link) {
   update_median_timeout();
   std::set<DaemonPair> paths;
   for (const auto& [path, probe] : link_probes_) {
-    if (probe.link == link && clock_ - probe.answer_time < kStatusInterval && paths.size() < kProbesPerZone)
+    if (probe.link == link && !probe.is_control && clock_ - probe.answer_time < kStatusInterval &&
+        paths.size() < kProbesPerZone)
       paths.insert(path);
   }
   if (paths.empty()) {
     add_link_probe_paths(first_zone->second, second_zone->second, paths);
     add_link_probe_paths(second_zone->second, first_zone->second, paths);
   }
+  std::set<DaemonPair> control_paths;
+  add_control_path(first_zone->second, second_zone->second, control_paths);
+  add_control_path(second_zone->second, first_zone->second, control_paths);
+  paths.insert(control_paths.begin(), control_paths.end());
   for (const DaemonPair& path : paths) {
     LinkProbe& probe = link_probes_[path];
+    probe.is_control = control_paths.contains(path);
     probe.link = link;
     probe.request_time = clock_;
     queries_[path[0]].neighbors.push_back(path[1]);
@@ -79,12 +89,29 @@ void UnresponsiveDetector::add_link_probe_paths(const Domain& zone, const Domain
   }
 }
 
-void UnresponsiveDetector::record_link_answers(const proto::ProbeReport& message, DaemonIndex reporter) {
-  for (const std::uint64_t key : message.answering_neighbors()) {
-    const std::optional<DaemonIndex> target = peer_keys_.find_index(key);
-    const auto probe = target ? link_probes_.find({reporter, *target}) : link_probes_.end();
-    if (probe != link_probes_.end()) probe->second.answer_time = clock_;
+// If a probe passes where a session has failed, as with too small an MTU, the link's answers prove nothing.
+void UnresponsiveDetector::add_control_path(const Domain& zone, const Domain& other_zone,
+                                            std::set<DaemonPair>& paths) const {
+  for (const DaemonIndex prober : zone.daemons) {
+    for (const DaemonIndex target : daemons_[prober].report.session_peers) {
+      if (daemons_[target].zone != &other_zone || !is_witness(prober) || !is_witness(target)) continue;
+      paths.insert({prober, target});
+      return;
+    }
   }
+}
+
+void UnresponsiveDetector::record_link_results(const proto::ProbeReport& message, DaemonIndex reporter) {
+  const auto record_results = [&](const auto& keys, Duration LinkProbe::* time) {
+    for (const std::uint64_t key : keys) {
+      const std::optional<DaemonIndex> target = peer_keys_.find_index(key);
+      const auto probe = target ? link_probes_.find({reporter, *target}) : link_probes_.end();
+      if (probe != link_probes_.end()) probe->second.*time = clock_;
+    }
+  };
+  record_results(message.answering_neighbors(), &LinkProbe::answer_time);
+  record_results(message.unanswered_neighbors(), &LinkProbe::failure_time);
+  record_results(message.unanswered_peers(), &LinkProbe::failure_time);
 }
 
 }  // namespace seqlink::map

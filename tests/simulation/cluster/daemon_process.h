@@ -44,6 +44,9 @@ struct DaemonSlot {
   bool is_port_proxy_waiting = false;    // The proxy keeps those connections open instead.
   bool is_certificate_refused = false;   // By the monitors and by the probes of its keys.
   bool ignores_crash_queries = false;    // As if each were lost.
+  // Both concern the probes that the leader requests.
+  bool omits_probe_answers = false;  // As release 0.5.0 does.
+  bool probes_pass_cuts = false;     // As if a cut dropped only the sessions' large packets.
   Duration probe_timeout = 100ms;
   std::uint64_t load_factor = 1;  // Multiplies the messages and responses that it receives.
   // Each of its sessions has this many unwritten messages, and one more for each step until that time.

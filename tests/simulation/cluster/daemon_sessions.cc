@@ -128,7 +128,9 @@ void DaemonProcess::run_probes() {
   AddressChecker& checker = agent_.get_address_checker();
   for (const AddressProbe& probe : checker.take_probes()) {
     if (probe.purpose == ProbePurpose::crash && slot_.ignores_crash_queries) continue;
-    const ProbeResult result = run_probe(probe);
+    const bool is_inquiry = probe.purpose == ProbePurpose::inquiry;
+    const ProbeResult result = is_inquiry && slot_.probes_pass_cuts ? ProbeResult::reached : run_probe(probe);
+    if (is_inquiry && slot_.omits_probe_answers && result == ProbeResult::reached) continue;
     if (probe.purpose == ProbePurpose::neighbor && probe.kind == AddressKind::client) {
       neighbor_client_hosts_[slots_[parse_name_index(probe.peer_name)].host] |=
           result == ProbeResult::reached;

@@ -465,6 +465,36 @@ TEST(ConstantCutTest, LargerZoneIsFlaggedIfCrashesHaveMadeItTheMinority) {
   EXPECT_EQ(world.get_environment().get_violation(), std::nullopt);
 }
 
+// Cuts the link between zones 0 and 1, of which the second is the smaller one.
+void expect_prompt_flags_of_second_zone(World& world, const Topology& topology) {
+  world.start_all_daemons();
+  world.run_for(15s);
+  const Hosts hosts = list_zone_hosts(topology, 1);
+  world.cut_host_groups_apart(list_zone_hosts(topology, 0), hosts, 1min);
+  const auto is_flagged = [&](std::size_t host) { return world.get_entry(host).is_unresponsive; };
+  EXPECT_TRUE(world.run_until([&] { return std::ranges::all_of(hosts, is_flagged); }, 3s));
+}
+
+TEST(ConstantCutTest, ZoneIsFlaggedAlthoughOnlyItsDaemonsReportTheAnswersToTheirProbes) {
+  const Topology topology = make_zones({5, 4, 4});
+  World world(1, topology);
+  for (const std::size_t host : list_other_hosts(topology, list_zone_hosts(topology, 1)))
+    world.get_slot(host).omits_probe_answers = true;
+  expect_prompt_flags_of_second_zone(world, topology);
+}
+
+TEST(ConstantCutTest, ZoneIsFlaggedAlthoughTheSmallProbesOfADaemonWithoutSessionsPassItsLink) {
+  const Topology topology = make_zones({6, 4});
+  World world(1, topology);
+  constexpr std::size_t kSpareIndex = 5;
+  for (const std::size_t host : make_indexes(topology.host_count)) {
+    world.get_slot(host).probes_pass_cuts = true;
+    std::erase_if(world.get_slot(host).peer_indexes,
+                  [&](std::size_t peer) { return std::min(host, peer) == kSpareIndex; });
+  }
+  expect_prompt_flags_of_second_zone(world, topology);
+}
+
 TEST(ConstantCutTest, SmallZoneDoesNotYieldToACutRackOfAnother) {
   const Topology topology = make_zones({12, 4});
   for (const Hosts& rack : {make_indexes(3), make_indexes(5)})
