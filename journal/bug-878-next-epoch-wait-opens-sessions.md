@@ -17,4 +17,6 @@ The 40 clients now keep 40 sessions.
 **Cost.** A wait of over 200 ms sends one more subscription for each epoch. If the next epoch exists, a paused monitor delays it by 0.4 s instead of 0.2 s, or by up to a status interval more if the wait began before the pause.
 A monitor that lags or is isolated still answers for about 1 s, and this wait gains nothing until then. That is the open part of [bug 736](bug-736-lagging-monitor-relays-verdicts-late.md): the process cannot know that the epoch exists.
 
+Beside one or two isolated or paused monitors of five, a tester measured up to 1.5 s for this wait, against 0.05 s before the fix and 4.9 s in 0.5.0 (one run of five faults each).
+
 **Tests.** The three tests of `MapSubscriberTest` that wait for the next epoch, and `EpochWaitTest.ClientThatWaitsForTheNextEpochKeepsOneMonitor`.

@@ -12,6 +12,8 @@ and 0 of 4 and 6 of 12 such daemons stayed up. With 0.5.0, it was 5 of 21 and 1 
 This holds for daemons and clients, and for the further monitors of [bug 667](bug-667-monitor-fault-resets-sessions.md). A restore needs no such check, because the restored cluster has another `cluster_id`.
 Afterwards, none of 60 clients and 28 daemons kept the epoch, in three runs, one of them with monitors of 0.5.0. In the control, every subscriber without the lost epoch followed the new history.
 
+A tester then ran 48 recoveries. No subscriber was stuck or refused in the 32 that lost nothing, and no client had a wrong value in the other 16.
+
 | Option | Result |
 | --- | --- |
 | Trust an update if the previous one came from the same monitor | That monitor can be synced to the new history, and then read a subscription that was delayed. Not built |
