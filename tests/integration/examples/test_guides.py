@@ -136,20 +136,34 @@ def test_holder_that_pauses_in_its_take_over_never_fences_a_writer(cluster, take
         def blocklist_client(self, client_id):
             second_lock.release()
             with acquire_lock(first) as lock:
-                assert not take_over(first, lock)
+                assert take_over(first, lock) is None
             with acquire_lock(third) as lock:
-                assert take_over(third, lock)
+                assert take_over(third, lock) is not None
             return second.blocklist_client(client_id)
 
     with first, second, third:
         with acquire_lock(first) as lock:
-            assert take_over(first, lock)
-            assert take_over(first, lock)
+            assert take_over(first, lock) is not None
+            assert take_over(first, lock) is not None
         second_lock = acquire_lock(second)
-        assert not take_over(PausingClient(), second_lock)
+        assert take_over(PausingClient(), second_lock) is None
         third.put_value("volume/7/size", "4096")
         with pytest.raises(seqlink.FencedError):
             first.put_value("volume/7/size", "0")
+
+
+def test_take_over_returns_an_epoch_that_has_the_fence(cluster, take_over):
+    with (
+        cluster.create_monitor_client("admin.0") as administrator,
+        cluster.create_monitor_client() as first,
+        cluster.create_monitor_client(client_index=1) as second,
+    ):
+        with first.acquire_lock("volume/7/owner", ttl=TIMEOUT_SECONDS) as lock:
+            take_over(first, lock)
+        earlier_epoch = administrator.set_map_value("placement", "table").epoch
+        with second.acquire_lock("volume/7/owner", ttl=TIMEOUT_SECONDS) as lock:
+            # The second call is the repetition after a timeout, which fences nobody.
+            assert min(take_over(second, lock), take_over(second, lock)) > earlier_epoch
 
 
 def test_lease_examples_need_only_the_grants_of_their_guide(cluster):
