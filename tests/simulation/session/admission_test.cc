@@ -917,8 +917,9 @@ TEST(AdmissionTest, FewSendersThatObeyNoLimitLeaveWaitsShort) {
   EXPECT_LE(limited.get_wait_percentile(99) / 1ms, kMaxAdmittedP99Ms);
 }
 
-// Bug 891. The first 100 tenants offer twice the capacity, and the others 0.7 times.
-TEST(AdmissionTest, UnlimitedTenantsBelowTheCapacityLeaveWaitsShort) {
+// 100 tenants offer twice the capacity, and 100 that obey no limit `unlimited_load` times. Returns the p99 of
+// the first, or with `stream_index` 1 of the others.
+std::int64_t measure_p99_beside_unlimited_tenants(double unlimited_load, std::size_t stream_index) {
   LoadOptions options = make_tenant_options(200);
   options.first_unlimited_index = 101;
   LoadCluster cluster(1, options);
@@ -927,9 +928,26 @@ TEST(AdmissionTest, UnlimitedTenantsBelowTheCapacityLeaveWaitsShort) {
     cluster.add_source({.process_index = index,
                         .stream_index = is_unlimited ? 1U : 0U,
                         .pattern = LoadPattern::worker_call,
-                        .operations_per_second = is_unlimited ? 1.4 : 4});
+                        .operations_per_second = is_unlimited ? 2 * unlimited_load : 4});
   }
-  EXPECT_LE(measure_p99_ms(cluster, 15s, 10s), kMaxAdmittedP99Ms);
+  cluster.run_for(15s);
+  std::ignore = cluster.take_results(stream_index);
+  cluster.run_for(10s);
+  const LoadResults results = cluster.take_results(stream_index);
+  EXPECT_FALSE(results.waits.empty());
+  fmt::print("p99 {} ms\n", results.get_wait_percentile(99) / 1ms);
+  return results.get_wait_percentile(99) / 1ms;
+}
+
+// Bug 891.
+TEST(AdmissionTest, UnlimitedTenantsBelowTheCapacityLeaveWaitsShort) {
+  EXPECT_LE(measure_p99_beside_unlimited_tenants(0.7, 0), kMaxAdmittedP99Ms);
+}
+
+// Bug 898.
+TEST(AdmissionKnownIssueTest, UnlimitedTenantsNearTheCapacityKeepWaitsShort) {
+  const std::int64_t p99_ms = measure_p99_beside_unlimited_tenants(0.9, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, kMaxAdmittedP99Ms), "p99_ms");
 }
 
 // Daemon 2 offers twice the capacity of daemon 0, through the handler of daemon 1.
