@@ -48,10 +48,12 @@ Taking a status as an answer was rejected on paper: a follower passes one on up 
 
 ## What is left
 
-On the final detector, 2 of 10,000 new seeds of that sweep fail, from 4000000. Both fail before these fixes too, and flag a healthy daemon for under 0.5 s. Each is an expected failure in `ConstantCutKnownIssueTest`.
+On 1fd0b678, 2 of 10,000 new seeds of that sweep fail, from 4000000. Both fail before these fixes too, and flag a healthy daemon for under 0.5 s. Each is an expected failure in `ConstantCutKnownIssueTest`.
 They were found after the sweep of 100,000 seeds had begun, which a change of the detector would have restarted.
 
 | Seed | Symptom | Left to try |
 | --- | --- | --- |
 | 4008109 | With two hosts, a daemon is flagged 2.9 s into its inquiry, just after it has found a monitor | The removed attempt above passes this seed: if the limit has withheld a flag for 200 ms, repeat the query and the indirect probes |
 | 4009419 | A rack spans both zones. Its one healthy daemon has lost its monitor, and is flagged with the other two | Indirect probes of each daemon that is flagged only with its host or rack. Not attempted |
+
+On a46c1e26, 1 of 1,200 further seeds with up to 24 hosts failed, as it does on da8f3a00. In seed 4100761, an idle daemon of the cut-off zone with very few peers is flagged 1.6 s after the cut. It is an expected failure too, and was not diagnosed.

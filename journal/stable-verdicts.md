@@ -73,8 +73,12 @@ Seed 62143 is [bug 767](bug-767-down-witnesses-blame-a-zone.md). In seed 60675, 
 SEQLINK_FIRST_SEED=3100000 SEQLINK_SEED_COUNT=100 SEQLINK_MAX_HOST_COUNT=100 cluster_simulation_test --gtest_filter='*VerdictsAboutAConstantCut*'
 ```
 
-Later commits change no rule of the detector. After 4fda05ac, which changes the daemons' map subscriber, the first 400 of those seeds gave the same traces.
-The second sweep, of zone cuts with monitors, [still fails 2 of 10,000 seeds](bug-820-cut-daemon-without-monitor-is-flagged.md#what-is-left).
+After 4fda05ac, which changes the daemons' map subscriber, the first 400 of those seeds gave the same traces.
+
+**That is not the final detector.** a46c1e26 changed the link probes for bugs [895](bug-895-upgraded-zone-is-not-flagged.md) and [896](bug-896-one-daemon-hides-a-zone-mtu-fault.md).
+Its own sweep of 100,000 seeds, from 3200000, had passed 29,100 without a failure when this was written.
+
+The second sweep, of zone cuts with monitors, [still fails 3 of 11,200 seeds](bug-820-cut-daemon-without-monitor-is-flagged.md#what-is-left).
 
 Each earlier fix had restarted the sweep. Only 1 seed in 32 draws more than 20 hosts. A seed took 0.66 s of CPU time, and 0.34 s after daad8553 in a build with profile-guided optimization. The machine was saturated, and the sweep had idle priority.
 
@@ -93,6 +97,7 @@ Each earlier fix had restarted the sweep. Only 1 seed in 32 draws more than 20 h
 | Link probes for the flags alone | 2100000 | 24 | 4,200 | 2102261 (833) |
 | For both detectors, without third zones | 3000000 | 100 | 8,500 | 3000113 and 3009503 (833) |
 | 1fd0b678 | 3100000 | 100 | 100,000 | None |
+| a46c1e26 | 3200000 | 100 | 29,100, unfinished | None |
 
 The counts are of finished batches of 100 seeds. The binaries were built before each rebase, so they lack the other changes of those commits' parents.
 
@@ -104,7 +109,7 @@ The checker now also samples a daemon at its pause or kill. 10,000 further seeds
 **The bound of 150 ms in `silent` was not measured again.** With 60 daemons on three shared cores, da47d6c8 needed 0.16 to 1.3 s and b989a699 0.26 to 0.93 s, which shows only the machine's load.
 Those runs, and one each of `zone-link` and `power-loss-leader`, had no false verdict with either version.
 
-The fixes of bugs 833 and 850 and of the rare cases of 820 add no wait before a flag. In 300 seeds of each sweep, the last flag and the last mark-down came within 40 ms of those of da8f3a00, and 2 ms later on average at most.
+The fixes of bugs 833 and 850 and of the rare cases of 820 add no wait before a flag. In 300 seeds of each sweep, the last flag and the last mark-down came within 40 ms of those of da8f3a00, and under 3 ms later on average.
 One seed lost its flags, and none a mark-down. `silent` with 60 daemons on four shared cores was again dominated by the machine's load. Its two faults were flagged after these times, in three alternating runs without a false verdict:
 
 | Seed | da8f3a00, ms | With those fixes, ms |

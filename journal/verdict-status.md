@@ -28,7 +28,7 @@ These later bugs also have a fix left to try:
 | [673](bug-673-one-way-messages-distort-slowness.md), for plain requests | Time an answer from the latest send, while answers follow sends closely and the backlog keeps growing |
 | [739](bug-739-blocked-application-loop-stops-keepalives.md) | A standby thread for an application's loop |
 | [820](bug-820-cut-daemon-without-monitor-is-flagged.md), for a cut without a common label | Indirect probes before every flag, which would miss the bound of 150 ms |
-| [820](bug-820-cut-daemon-without-monitor-is-flagged.md#what-is-left), 2 of 10,000 zone cuts with monitors | Collect withheld evidence again, and probe the rest of a rack |
+| [820](bug-820-cut-daemon-without-monitor-is-flagged.md#what-is-left), 3 of 11,200 zone cuts with monitors | Collect withheld evidence again, and probe the rest of a rack |
 | [822](bug-822-mtu-fault-with-one-good-path.md) | A flag for sessions that have ever carried large messages. One attempt failed |
 
-Bugs [833](bug-833-zone-and-hosts-both-blamed.md) and [850](bug-850-stall-ends-and-returns.md) are fixed, and the topology sweep [passed 100,000 seeds](stable-verdicts.md#the-sweeps-of-100000-seeds). `seqlink status` [does not check the links between followers](status-and-follower-links.md), and does not promise to.
+Bugs [833](bug-833-zone-and-hosts-both-blamed.md) and [850](bug-850-stall-ends-and-returns.md) are fixed. The topology sweep [passed 100,000 seeds](stable-verdicts.md#the-sweeps-of-100000-seeds) before the fixes of bugs 895 and 896, and is unfinished after them. `seqlink status` [does not check the links between followers](status-and-follower-links.md), and does not promise to.
