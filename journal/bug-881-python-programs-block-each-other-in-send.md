@@ -13,7 +13,7 @@ Found by a tester, a model. A regression from the fix of [bug 693](bug-693-send-
 | Only after 150 ms without a confirmation | Up to 6.6 s. A peer that handles messages paces the sender too, so the two programs took turns |
 | The events are checked every 100 ms | Over 2 s in 6 of 8 runs. One program started to receive first, and its late progress capped the other's window |
 
-**Cost.** A thread that receives, and leaves an answer to each of its messages queued, can fill the memory limits as in release 0.5.0.
+**Cost.** A thread that receives, and leaves an answer to each of its messages queued on the same channel, gets the long queue and the waits of [bug 900](bug-900-replies-remove-the-limit-of-python-send.md).
 Programs that send around a ring of three or more still wait for a stall to raise their limits.
 
 **Test.** `test_send_of_the_receiving_thread_does_not_wait_while_its_peer_has_sent_work` fails without the fix.

@@ -237,10 +237,12 @@ std::uint64_t EventQueue::get_writable_count() {
   return writable_count_;
 }
 
-void EventQueue::wait_for_writable(std::uint64_t previous_count, Duration timeout, const Session* session) {
+void EventQueue::wait_for_writable(std::uint64_t previous_count, Duration timeout, const Session* session,
+                                   Channel channel) {
   std::unique_lock lock(mutex_);
   session_writable_.wait_for(lock, timeout, [&] {
-    return writable_count_ > previous_count || (session != nullptr && has_many_events_locked(*session));
+    return writable_count_ > previous_count ||
+           (session != nullptr && has_many_events_locked(*session, channel));
   });
 }
 
@@ -290,15 +292,15 @@ bool EventQueue::is_caller_receiver() {
   return receiver_thread_id_ == std::this_thread::get_id();
 }
 
-bool EventQueue::has_many_events(const Session& session) {
+bool EventQueue::has_many_events(const Session& session, Channel channel) {
   const std::lock_guard lock(mutex_);
-  return has_many_events_locked(session);
+  return has_many_events_locked(session, channel);
 }
 
-bool EventQueue::has_many_events_locked(const Session& session) const {
+bool EventQueue::has_many_events_locked(const Session& session, Channel channel) const {
   // A few events that a sending program ignores must not remove its limit.
   constexpr std::size_t kMaxMessagesPerEvent = 16;
-  const std::size_t event_count = events_.count_values(session.get_peer_name());
+  const std::size_t event_count = events_.count_values(session.get_peer_name(), channel);
   return event_count > 0 && session.get_status().queued_messages < kMaxMessagesPerEvent * event_count;
 }
 

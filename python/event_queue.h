@@ -117,8 +117,9 @@ class EventQueue : public std::enable_shared_from_this<EventQueue> {
 
   // Whether the last pop_events was on the calling thread.
   [[nodiscard]] bool is_caller_receiver();
-  // Whether the peer's queued events are many beside the session's unconfirmed messages.
-  [[nodiscard]] bool has_many_events(const Session& session);
+  // Whether the peer's queued events up to `channel` are many beside the session's unconfirmed messages.
+  // Those of higher channels may be the answers to them.
+  [[nodiscard]] bool has_many_events(const Session& session, Channel channel);
 
   [[nodiscard]] WithdrawalHolds& get_withdrawal_holds() { return withdrawal_holds_; }
 
@@ -140,8 +141,9 @@ class EventQueue : public std::enable_shared_from_this<EventQueue> {
   // Counts on_writable calls, for any session.
   void record_writable(const Session& session);
   [[nodiscard]] std::uint64_t get_writable_count();
-  // Waits up to `timeout` for the count to exceed `previous_count`, or for has_many_events(*session).
-  void wait_for_writable(std::uint64_t previous_count, Duration timeout, const Session* session = nullptr);
+  // Waits up to `timeout` for the count to exceed `previous_count`, or for has_many_events.
+  void wait_for_writable(std::uint64_t previous_count, Duration timeout, const Session* session = nullptr,
+                         Channel channel = 0);
 
   // Returns the oldest session with `peer_name` whose reset notice the application has not received, or
   // else opens one. The messenger alone would open a new session while the notice is still queued, and let
@@ -152,7 +154,7 @@ class EventQueue : public std::enable_shared_from_this<EventQueue> {
   [[nodiscard]] bool is_receivable() const {
     return is_closed_ || !events_.is_empty() || !withdrawals_.empty();
   }
-  [[nodiscard]] bool has_many_events_locked(const Session& session) const;
+  [[nodiscard]] bool has_many_events_locked(const Session& session, Channel channel) const;
   void insert_event(const Event& event);
   void signal_wakeup_descriptors();
   void record_popped_event(const Event& event);

@@ -25,9 +25,11 @@ class FairQueue {
   [[nodiscard]] bool is_empty() const { return front_values_.empty() && turns_.empty(); }
 
   // Omits the values that are held, or have been moved to the front.
-  [[nodiscard]] std::size_t count_values(const std::string& peer_name) const {
+  [[nodiscard]] std::size_t count_values(const std::string& peer_name, Channel max_channel) const {
     const auto peer = peers_.find(peer_name);
-    return peer != peers_.end() ? peer->second.values.size() : 0;
+    if (peer == peers_.end()) return 0;
+    const auto& counts = peer->second.value_counts;
+    return std::reduce(counts.begin(), counts.begin() + max_channel + 1);
   }
 
   void push_value(const std::string& peer_name, Channel channel, Value value) {

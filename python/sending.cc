@@ -184,11 +184,12 @@ SendResult try_send_or_wait(const QueueSession& session, const Message& message,
   if (!queue || !queue->is_caller_receiver()) return session.send_wait(message, timeout);
   for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;) {
     const std::uint64_t writable_count = queue->get_writable_count();
-    const bool is_waiter = !queue->has_many_events(session);
+    const bool is_waiter = !queue->has_many_events(session, message.channel);
     const detail::WaiterScope waiter_scope(is_waiter);
     if (const SendResult result = session.send(message); !has_error(result, ErrorCode::would_block))
       return result;
-    queue->wait_for_writable(writable_count, deadline - Clock::now(), is_waiter ? &session : nullptr);
+    queue->wait_for_writable(writable_count, deadline - Clock::now(), is_waiter ? &session : nullptr,
+                             message.channel);
   }
   return session.send_wait(message, Duration::zero());
 }

@@ -225,3 +225,17 @@ def test_send_of_the_receiving_thread_does_not_wait_while_its_peer_has_sent_work
     for _ in range(3000):
         session.send(b"")
         assert time.monotonic() < deadline
+
+
+def test_queued_answers_do_not_raise_the_limit_of_a_send(network: Network) -> None:
+    """Bug 900. Each send beyond the first 64 waits for 0.1 s."""
+    server = network.create_messenger("server")
+    client = network.create_messenger("client", target_queueing_delay=3600)
+    session = client.open_session("server")
+    session.send(b"", channel=2)
+    queue_messages(client, receive_event(server, seqlink.Delivery).session, 60, channel=1)
+    receive_event(client, seqlink.Delivery)
+    start_time = time.monotonic()
+    for _ in range(75):
+        session.send(b"")
+    assert time.monotonic() - start_time >= 0.5
