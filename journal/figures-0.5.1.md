@@ -174,3 +174,63 @@ The 30,000 clients were not repeated, so that difference is not confirmed. The l
 **The data path,** on da8f3a00, and its rows for one core and for replicated writes three more times on 0b79fae2. Replicated writes were 51,000 a second on one core and 176,000 to 198,000 on four, against 44,000 to 49,000 and 153,000 to 159,000.
 The manual's plain writes on one core are the median of those three runs. Sends from application threads were a quarter slower, which is [bug 885](bug-885-send-wait-waits-for-ended-messages.md).
 With its fix, on ca21f74e, they were 416,000 to 460,000 a second, against 413,000 to 446,000.
+
+## A lost link between zones, slow daemons and overload
+
+cbf51342 (0.5.0) and c437ad7a ran alternately on an otherwise idle virtual machine with 32 AMD EPYC cores. Each was built with `make build`, and ran `build/release/bin/seqlink bench W.toml --seed S --json` with its own load generator and checker.
+Each cell has the seeds 54201, 54202 and 54203, and no run is left out. A pair such as 3.3/8.7 is `replication`/`peak`. Bold figures of c437ad7a miss a target or are worse than 0.5.0.
+
+| Measure | 0.5.0 | c437ad7a | Target |
+| --- | --- | --- | --- |
+| `zone-link`: longest wait in the zone that continues, ms | 3,503; 2,353; 2,257 | 2,423; **3,105; 2,375** | 10,000 |
+| Until the verdict, ms | 3,250; 3,282; 2,216 | 2,286; 3,203; **2,299** | |
+| p99 after the verdict, ms | 12/14; 11/9; 12/13 | **17/31; 16/18; 18/32** | |
+| p99 of the quiet seconds, ms | 3.3/8.7; 4.9/7.7; 4.1/2.7 | **7.2/243; 7.2/15; 6.3/3.5** | |
+| Targets with a verdict, of 259 | 124; 121; 121 | 112; 112; 112 | |
+| Refused, none of them a surviving write in the fault | 24,312; 79,015; 514 | 23,214; 77,545; **532** | |
+| Recovery, s | 3.13; 2.24; 2.10 | 2.78; **2.39; 2.27** | |
+| Steal time, % | 0.66; 0.09; 0.14 | 0.72; 0.05; 0.11 | |
+| `slow`: until the verdict on slow handlers, ms | 1,718; 1,617; 2,026 | **1,768; 1,798;** 1,987 | 2,000 |
+| Until the verdict on delayed packets, ms | 1,707; 1,578; 2,749 | **1,741; 1,997;** 1,694 | 2,000 |
+| p99 after the two verdicts, against a quiet p99 | 1.2, 1.4; 0.9, 1.9; 1.0, 4.5 | 1.1, 1.4; **1.0, 2.0; 1.4, 6.5** | 2, which only 6.5 misses |
+| Worst-second p99 of the two faults, worse stream, ms | 31, 30; 4, 32; 76, 38 | **69,** 31; 4, 32; **122,** 40 | |
+| Refused, none of them a surviving write in a fault | 0; 0; 30 | 0; 0; 21 | |
+| Steal time, % | 0.76; 0.12; 0.43 | 0.09; 0.04; 0.05 | |
+| `other-channel`: light p99, ms | 6.6; 6.2; 6.6 | 3.9; 4.2; 4.1 | |
+| Quiet p99, ms | 0.72; 0.64; 0.67 | 0.67; 0.67; 0.66 | |
+| Their ratio | 9.1; 9.6; 9.8 | **5.8; 6.2; 6.3** | 5 |
+| The flood's completed messages | 698,870; 706,253; 705,285 | 697,799; 697,581; 705,242 | |
+| The flood's admitted p99, ms | 445; 436; 445 | **638; 621; 604** | |
+| Refused, all of them the flood's | 980,744; 973,618; 974,696 | 981,815; 982,290; 974,739 | |
+
+None of these runs had a violation, a false verdict or a false mark-down. `other-channel` ran on 16 cores, with no steal time.
+
+The overload rows use the 4 KiB client writes of [admission.md](admission.md): 60 daemons on four cores (`taskset`). The four overloaded runs of a seed ran at the same time, and the run at 0.8 times beside `other-channel`, each on cores of its own.
+The load is a multiple of that page's capacity of 60,000 writes a second, **which was not measured again on this host**. "From second 1" has a warm-up of 1 s and lasts 9 s. "From second 5" is a separate run, with 5 s of each. Steal time was 0.00% in all.
+
+| Load | Measure | 0.5.0 | c437ad7a |
+| --- | --- | --- | --- |
+| 0.8 times | Refused | 0; 0; 0 | 0; 0; 0 |
+| | p99, ms | 285; 185; 231 | 168; 147; 151 |
+| 2 times, from second 1 | Admitted p99, ms | 1,577; 889; 940 | **1,141; 1,544; 1,443** |
+| | Goodput, 1/s | 78,200; 94,800; 85,600 | 88,900; **80,000; 83,900** |
+| | Refused | 376,476; 227,374; 310,283 | 279,791; 360,072; 325,664 |
+| 4 times, from second 1 | Admitted p99, ms | 2,215; 1,007; 3,020 | **1,342; 2,684; 2,886** |
+| | Goodput, 1/s | 71,400; 82,100; 68,800 | 79,400; **69,400; 64,600** |
+| | Refused | 1,517,575; 1,420,220; 1,541,359 | 1,445,563; 1,534,889; 1,580,401 |
+| | Violations | 0; 0; 42 `slow_operation` | 0; 0; 0 |
+| 2 times, from second 5 | Admitted p99, ms | 1,208; 872; 906 | 956; **1,007; 973** |
+| | Goodput, 1/s | 86,400; 95,700; 88,500 | 93,300; **83,900; 86,200** |
+| | Refused | 168,632; 121,521; 157,787 | 134,326; 180,985; 169,620 |
+| 4 times, from second 5 | Admitted p99, ms | 1,577; 889; 906 | 956; **1,074; 990** |
+| | Goodput, 1/s | 88,800; 93,500; 88,400 | **86,600; 80,000; 83,900** |
+| | Refused | 756,093; 731,407; 758,750 | 767,121; 801,233; 781,593 |
+| | False verdicts | 0; 0; 0 | 0; **2**; 0 |
+
+There was no other violation or false verdict, and no false mark-down.
+
+- **c437ad7a had two false verdicts** at four times the capacity, with seed 54202. They are not diagnosed, and the run was not repeated.
+- Its goodput under overload is lower than 0.5.0's in 9 of 12 pairs, by 4% at the median of all 12. The ranges of the two commits overlap, except at four times the capacity from second 5.
+- In `zone-link`, its p99 after the verdict and in the quiet seconds is higher in all three pairs. That is not diagnosed either.
+
+The commits after c437ad7a are not in these runs. a46c1e26 changes a zone's flags.
