@@ -27,6 +27,8 @@ bool is_withdrawal(const Event& event) {
   return result != nullptr && result->is_withdrawn;
 }
 
+bool has_delivery(const Event& event) { return get_delivery(event) != nullptr; }
+
 bool returns_messages(const Event& event) {
   const auto* reset = get_event_if<SessionReset>(event);
   return reset != nullptr && reset->count_messages() > 0;
@@ -186,11 +188,13 @@ void EventQueue::record_reply(const QueuedDelivery& request, const Message& repl
   backlog.unchecked_bytes = 0;
   const SessionStatus status = session.get_status();
   backlog.bytes = status.queued_bytes + status.deferred_bytes;
-  if (status.deferred_bytes == 0 || backlog.hold_check_time) return;
+  if (status.deferred_bytes == 0) return;
+  // The replies to another channel's requests would refill the backlog.
+  if (backlog.hold_check_time)
+    return events_.hold_values(session.get_peer_name(), request.message.channel, has_delivery);
   const SequenceNumber sequence = session.get_confirmed_sequence(reply.channel);
   if (std::exchange(backlog.confirmed_sequence, sequence) == sequence) return;
-  events_.hold_values(session.get_peer_name(), request.message.channel,
-                      [](const Event& event) { return get_delivery(event) != nullptr; });
+  events_.hold_values(session.get_peer_name(), request.message.channel, has_delivery);
   schedule_hold_check(session, backlog);
 }
 

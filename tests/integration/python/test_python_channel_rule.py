@@ -37,7 +37,7 @@ class Server:
                 assert isinstance(event, seqlink.Delivery)
                 self.deliveries.append(event)
             return bool(self.deliveries)
-        if self.deliveries[0].channel == 1:
+        if self.deliveries[0].channel % 2 == 1:
             self.received_reply_count += 1
         else:
             try:
@@ -98,6 +98,19 @@ def test_servers_in_a_ring_answer_each_request_with_a_third_of_their_send_limit(
     network: Network, server_count: int
 ) -> None:
     assert count_failed_replies(network, server_count, batch_count=1, reply_count=10) == 0
+
+
+def test_servers_answer_requests_of_two_channels(network: Network) -> None:
+    """Bug 901."""
+    first, second = (
+        network.create_messenger(name, channel_weights={0: 4, 2: 4}) for name in ("first", "second")
+    )
+    second.open_session("first").send(b"")
+    receive_event(first, seqlink.Delivery)
+    for server, peer in ((first, second), (second, first)):
+        for channel in (0, 2):
+            queue_messages(server, peer.open_session(server.name), REQUEST_COUNT // 8, channel)
+    assert run_servers([first, second], batch_count=1, reply_count=4) == 0
 
 
 def test_requests_of_a_peer_that_reads_nothing_are_held_briefly_and_keep_their_order(
