@@ -172,6 +172,21 @@ TEST(SendWaitKnownIssueTest, BacklogOfManyLoopsDrainsFasterThanALongStallHasLast
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog_count, 6s / 1ms), "backlog_count");
 }
 
+// Bug 899. No process or worker stalls.
+TEST(SendWaitKnownIssueTest, BacklogOfLoopsThatShareAWorkerStopsGrowing) {
+  LoadOptions options = make_options(5ms);
+  options.daemon_count = 13;
+  LoadCluster cluster(1, options);
+  LoadSource source = make_send_wait_loop(SIZE_MAX);
+  for (source.process_index = 1; source.process_index < options.daemon_count; ++source.process_index) {
+    cluster.add_source(source);
+    cluster.run_for(500ms);
+  }
+  cluster.run_for(20s);
+  const std::size_t backlog_count = cluster.count_unfinished_operations();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(backlog_count, 30s / 5ms), "backlog_count");
+}
+
 // Bug 890. Other senders to that worker wait behind this backlog.
 TEST(SendWaitKnownIssueTest, BacklogOfAPauseDrainsWithinTwiceThePause) {
   LoadCluster cluster(1, make_options(5ms));
