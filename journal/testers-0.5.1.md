@@ -155,3 +155,35 @@ Five more had 15 to 35 minutes each.
 
 On cf35b3e6 and an idle machine, 115 of the 117 outside scripts of bugs 600 to 701 passed, 695 among them. 657 expects the behavior that the headers had wrongly described, and 687 needs more CPUs than the runner gives.
 The upgrade of a running 0.5.0 cluster passed. `make power-loss`, `make audit`, `make demo`, the soak and the suite on two cores have not run since these fixes.
+
+## The last testers
+
+Eight testers, all models, had 15 to 50 minutes each on real processes, at a load average of 60 to 280. None saw a message lost, repeated or reordered, or a lock with two holders.
+The first four tested da8f3a00, and the others the fixes that followed.
+
+| Part | Finds | Regressions among them | What held |
+| --- | --- | --- | --- |
+| The recorded history | 869, 876, 880 | 869 | 30 million assertions. The times of B4, S7, D9 and F7 on idle cores |
+| The operator's tools | 863, 864, 871, 872, 874, 877 | | 1,351 random steps beside 393,000 writes |
+| The core and the client library | 862, 865, 867, 868, 870, 873, 875 | **All, against 0.5.0** | 1,771 holds of locks under 68 faults |
+| C, asyncio, fences and the guides | 878, 881, 897 | 878, 881 | A watch across a leader's kill, and forks |
+| The fixes of the monitors and locks | 883, 884, 886, 888 | All but 886 | 4,005 map writes, nine forced recoveries and 4,207 acquisitions |
+| The fixes of admission | 887, 889 to 894 | All but 894 | 40,000 deliveries in a Python mesh |
+| The fixes of the map and the verdicts | 895, 896 | Both | 48 forced recoveries and 32 zone cuts |
+| The second fixes of admission | 898 to 901 | 898, 900 | 720,000 messages under 122 faults |
+
+Every one of them found a new bug, so further testers would find more. No tester has tried the fixes of 895 to 897, or those that answer the last row. Those of 870 to 872 were only read, and those of 883, 886 and 888 had only their scripts.
+
+The record did not check B13, M17, btrfs in K1, forks in S9, or parts of C1, C5, K4, O7, O9 and O10. B10 and B11 had only 24 daemons, and several promises had under ten samples.
+
+**Untried leads:**
+
+- `check_remaining_stores` counts a peer with only log damage as not intact, and permits the removal of the only intact voter while that voter lags.
+- A new leader whose backlog enables feature version 3 may write a map value without a reservation. A daemon at the lost copy of a kept epoch may satisfy `min_map_epoch` without that epoch's value.
+- A revocation that a monitor knows only from a peer, across its restart and a recovery.
+- Each crash in a rebuild's replay leaves an archive of the store's size. A clean stop waits for a whole rebuild. A `max_retained_log_mib` near `retained_log_mib` lets the log pass the checkpoint.
+- `shutdown` of a server with static addresses waits for a hung disk. A frozen configuration directory blocks a monitor's stop.
+- Two pauses of a receiver under 0.2 s apart get a light load refused, also in 0.5.0. A peer that was slow, and is then paused and killed, can keep its sender at the old rate (3 of 8 runs).
+- A queue limit of exactly 1 GiB counts as the default, so it shrinks instead of failing the start.
+- `seqlink lock` exits with 1 if its program deletes the lock's key. A fenced client's `acquire_lock` with a timeout of 0 gives `timed_out` on a held lock, not `fenced`.
+- Zone cuts and admission with packet delay.
