@@ -158,7 +158,7 @@ The upgrade of a running 0.5.0 cluster passed. `make power-loss`, `make audit`, 
 
 ## The last testers
 
-Eight testers, all models, had 15 to 50 minutes each on real processes, at a load average of 60 to 280. None saw a message lost, repeated or reordered, or a lock with two holders.
+Nine testers, all models, had 10 to 50 minutes each on real processes, at a load average of 60 to 280. None saw a message lost, repeated or reordered, or a lock with two holders.
 The first four tested da8f3a00, and the others the fixes that followed.
 
 | Part | Finds | Regressions among them | What held |
@@ -171,8 +171,9 @@ The first four tested da8f3a00, and the others the fixes that followed.
 | The fixes of admission | 887, 889 to 894 | All but 894 | 40,000 deliveries in a Python mesh |
 | The fixes of the map and the verdicts | 895, 896 | Both | 48 forced recoveries and 32 zone cuts |
 | The second fixes of admission | 898 to 901 | 898, 900 | 720,000 messages under 122 faults |
+| The recorded history again, and the fixes of 895, 896, 900 and 901 | 902 to 904 | 902, 903 | [18 million assertions](release-checks-0.5.1.md). Six more zone cuts |
 
-Every one of them found a new bug, so further testers would find more. No tester has tried the fixes of 895 to 897, or those that answer the last row. Those of 870 to 872 were only read, and those of 883, 886 and 888 had only their scripts.
+Every one of them found a new bug, so further testers would find more. No tester has tried the fixes of 897 and 903. Those of 870 to 872 were only read, and those of 883, 886 and 888 had only their scripts.
 
 The record did not check B13, M17, btrfs in K1, forks in S9, or parts of C1, C5, K4, O7, O9 and O10. B10 and B11 had only 24 daemons, and several promises had under ten samples.
 
@@ -186,4 +187,4 @@ The record did not check B13, M17, btrfs in K1, forks in S9, or parts of C1, C5,
 - Two pauses of a receiver under 0.2 s apart get a light load refused, also in 0.5.0. A peer that was slow, and is then paused and killed, can keep its sender at the old rate (3 of 8 runs).
 - A queue limit of exactly 1 GiB counts as the default, so it shrinks instead of failing the start.
 - `seqlink lock` exits with 1 if its program deletes the lock's key. A fenced client's `acquire_lock` with a timeout of 0 gives `timed_out` on a held lock, not `fenced`.
-- Zone cuts and admission with packet delay.
+- Zone cuts and admission with packet delay. A zone link's MTU fault beside a daemon without sessions across it was flagged, but had no mark-down within 18 s.

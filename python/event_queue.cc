@@ -27,8 +27,6 @@ bool is_withdrawal(const Event& event) {
   return result != nullptr && result->is_withdrawn;
 }
 
-bool has_delivery(const Event& event) { return get_delivery(event) != nullptr; }
-
 bool returns_messages(const Event& event) {
   const auto* reset = get_event_if<SessionReset>(event);
   return reset != nullptr && reset->count_messages() > 0;
@@ -183,18 +181,19 @@ void EventQueue::record_reply(const QueuedDelivery& request, const Message& repl
   const std::lock_guard lock(mutex_);
   if (is_closed_ || session.is_reset()) return;  // Its entry may have been erased already.
   ReplyBacklog& backlog = reply_backlogs_[session.get_id()];
+  backlog.min_reply_channel = std::min(backlog.min_reply_channel, reply.channel);
   backlog.unchecked_bytes += count_message_bytes(reply);
   if (backlog.unchecked_bytes < send_limit_bytes_ / 16) return;
   backlog.unchecked_bytes = 0;
   const SessionStatus status = session.get_status();
   backlog.bytes = status.queued_bytes + status.deferred_bytes;
-  if (status.deferred_bytes == 0) return;
-  // The replies to another channel's requests would refill the backlog.
-  if (backlog.hold_check_time)
-    return events_.hold_values(session.get_peer_name(), request.message.channel, has_delivery);
+  if (status.deferred_bytes == 0 || backlog.hold_check_time) return;
+  // By the channel rule, a hold may wait only for higher channels. The peer could hold those replies in turn.
+  if (request.message.channel >= backlog.min_reply_channel) return;
   const SequenceNumber sequence = session.get_confirmed_sequence(reply.channel);
   if (std::exchange(backlog.confirmed_sequence, sequence) == sequence) return;
-  events_.hold_values(session.get_peer_name(), request.message.channel, has_delivery);
+  events_.hold_values(session.get_peer_name(), request.message.channel,
+                      [](const Event& event) { return get_delivery(event) != nullptr; });
   schedule_hold_check(session, backlog);
 }
 

@@ -163,6 +163,7 @@ class EventQueue : public std::enable_shared_from_this<EventQueue> {
 
   struct ReplyBacklog {
     std::size_t unchecked_bytes = 0;  // Replied since the last check for deferred messages.
+    Channel min_reply_channel = kChannelCount;
     // While requests are held: the time of the next check, and the session's bytes at the last one.
     std::optional<TimePoint> hold_check_time;
     std::size_t bytes = 0;

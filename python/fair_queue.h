@@ -9,7 +9,6 @@
 #include <numeric>
 #include <string>
 #include <unordered_map>
-#include <utility>
 
 #include "common/backlog_allocator.h"
 #include "seqlink/config.h"
@@ -53,11 +52,9 @@ class FairQueue {
   }
 
   // Until release_values or its next barrier, the peer's values of `channel` that satisfy `predicate` do not
-  // count as queued. Precondition: the peer has no barrier, and its other held channels have the same
-  // `predicate`.
+  // count as queued. Precondition: the peer has no hold and no barrier.
   void hold_values(const std::string& peer_name, Channel channel, bool (*predicate)(const Value&)) {
-    Hold& hold = holds_.try_emplace(peer_name, Hold{predicate}).first->second;
-    if (std::exchange(hold.is_channel_held[channel], true)) return;
+    Hold& hold = holds_.try_emplace(peer_name, Hold{channel, predicate}).first->second;
     const auto peer = peers_.find(peer_name);
     if (peer == peers_.end()) return;
     auto& values = peer->second.values;
@@ -187,12 +184,12 @@ class FairQueue {
   };
 
   struct Hold {
-    [[nodiscard]] bool contains_value(Channel channel, const Value& value) const {
-      return channel != kBarrierChannel && is_channel_held[channel] && predicate(value);
+    [[nodiscard]] bool contains_value(Channel value_channel, const Value& value) const {
+      return value_channel == channel && predicate(value);
     }
 
+    Channel channel = 0;
     bool (*predicate)(const Value&) = nullptr;
-    std::array<bool, kChannelCount> is_channel_held{};
     std::deque<Entry> entries{};
   };
 

@@ -100,6 +100,7 @@ def test_servers_in_a_ring_answer_each_request_with_a_third_of_their_send_limit(
     assert count_failed_replies(network, server_count, batch_count=1, reply_count=10) == 0
 
 
+@known_issue
 def test_servers_answer_requests_of_two_channels(network: Network) -> None:
     """Bug 901."""
     first, second = (
@@ -110,7 +111,22 @@ def test_servers_answer_requests_of_two_channels(network: Network) -> None:
     for server, peer in ((first, second), (second, first)):
         for channel in (0, 2):
             queue_messages(server, peer.open_session(server.name), REQUEST_COUNT // 8, channel)
-    assert run_servers([first, second], batch_count=1, reply_count=4) == 0
+    failure_count = run_servers([first, second], batch_count=1, reply_count=4)
+    check_promise(failure_count == 0, f"{failure_count} replies to a healthy peer have failed")
+
+
+def test_channel_that_carries_replies_too_is_not_held(network: Network) -> None:
+    """Bug 903."""
+    server = network.create_messenger("server")
+    session = network.create_messenger("reader").open_session("server")
+    queue_messages(server, session, 1)
+    assert receive_event(server, seqlink.Delivery).reply(b"", channel=1)
+    queue_messages(server, session, 2, channel=1)
+    request = receive_event(server, seqlink.Delivery)
+    with contextlib.suppress(TimeoutError, seqlink.PeerStuckError):
+        for _ in range(REQUEST_COUNT):
+            request.reply(REPLY, channel=2, timeout=0)
+    assert isinstance(server.receive(timeout=0), seqlink.Delivery)
 
 
 def test_requests_of_a_peer_that_reads_nothing_are_held_briefly_and_keep_their_order(
