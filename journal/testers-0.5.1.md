@@ -173,7 +173,7 @@ The first four tested da8f3a00, and the others the fixes that followed.
 | The second fixes of admission | 898 to 901 | 898, 900 | 720,000 messages under 122 faults |
 | The recorded history again, and the fixes of 895, 896, 900 and 901 | 902 to 904 | 902, 903 | [18 million assertions](release-checks-0.5.1.md). Six more zone cuts |
 
-Every one of them found a new bug, so further testers would find more. No tester has tried the fixes of 897 and 903. Those of 870 to 872 were only read, and those of 883, 886 and 888 had only their scripts.
+Every one of them found a new bug, so further testers would find more. No tester has tried the fixes of 897, 903 and 905. Those of 870 to 872 were only read, and those of 883, 886 and 888 had only their scripts.
 
 The record did not check B13, M17, btrfs in K1, forks in S9, or parts of C1, C5, K4, O7, O9 and O10. B10 and B11 had only 24 daemons, and several promises had under ten samples.
 

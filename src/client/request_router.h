@@ -266,7 +266,7 @@ class RequestRouter {
   TimePoint hedge_dial_time_;                                 // Of the last dial for a renewal.
   struct PendingRevocation {
     LeaseId lease_id;
-    TimePoint send_time;
+    TimePoint send_time;  // Or that of an earlier request that has had no answer.
   };
   std::uint64_t revocation_count_ = 0;
   std::map<std::uint64_t, PendingRevocation> pending_revocations_;  // By number.

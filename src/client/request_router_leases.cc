@@ -152,7 +152,9 @@ void RequestRouter::wait_for_revocations(Duration silence_timeout, std::optional
   while (!is_closed_) {
     const auto last = std::find_if(pending_revocations_.rbegin(), pending_revocations_.rend(), is_awaited);
     if (last == pending_revocations_.rend()) return;
-    const TimePoint start_time = std::min(last->second.send_time, unanswered_time);
+    // It is stored, so that a later wait does not count that silence again.
+    TimePoint& start_time = last->second.send_time;
+    start_time = std::min(start_time, unanswered_time);
     const TimePoint end_time = std::min(deadline, std::max(start_time, quorum_time_) + silence_timeout);
     if (Clock::now() >= end_time) return;
     has_revocation_ended_.wait_until(lock, end_time);

@@ -372,24 +372,29 @@ TEST_F(LockFaultTest, OverdueWaiterGivesUpOnceAnotherHasTakenTheLock) {
   EXPECT_EQ(lock.error().code, ErrorCode::timed_out);
 }
 
-// The grace period and the wait for the departure take 1 s each. A busy machine can delay one attempt.
+// The grace period and the wait for the departure take 1 s each, and the close 2 s. A busy machine can delay
+// one attempt.
 TEST_F(LockFaultTest, WaiterWhoseMonitorsWereSilentThroughItsGracePeriodDoesNotWaitAgain) {
   start_cluster({.monitor_count = 1});
   unwrap_result(get_client().put_value(kKey, ""));
   Duration elapsed = Duration::max();
-  for (int attempt = 0; attempt < 10 && elapsed >= 2s; ++attempt) {
+  Duration elapsed_with_close = Duration::max();
+  for (int attempt = 0; attempt < 10 && (elapsed >= 2s || elapsed_with_close >= 3s); ++attempt) {
     std::atomic<bool> is_silent = false;
     const auto drop_responses = [&](const Request& request, const Response&) {
       is_silent = is_silent || request.has_get();
       return !is_silent;
     };
     const MonitorProxy proxy(*this, "client.0", {.filter_response = drop_responses});
-    const auto client = proxy.create_client();
+    auto client = proxy.create_client();
     const TimePoint start_time = Clock::now();
     ASSERT_FALSE(client->acquire_lock(kKey, "", {.timeout = 1us}));
-    elapsed = Clock::now() - start_time;
+    elapsed = std::min(elapsed, Clock::now() - start_time);
+    client.reset();
+    elapsed_with_close = std::min(elapsed_with_close, Clock::now() - start_time);
   }
   EXPECT_LT(elapsed, 2s);
+  EXPECT_LT(elapsed_with_close, 3s);
 }
 
 TEST_F(LockFaultTest, CommandRenewsALeaseWithoutWaitingForResponses) {

@@ -1,0 +1,1 @@
+# Checks of release 0.5.1
