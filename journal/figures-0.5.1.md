@@ -234,3 +234,48 @@ There was no other violation or false verdict, and no false mark-down.
 - In `zone-link`, its p99 after the verdict and in the quiet seconds is higher in all three pairs. That is not diagnosed either.
 
 The commits after c437ad7a are not in these runs. a46c1e26 changes a zone's flags.
+
+## At the release checks
+
+cbf51342 (0.5.0) and 7605b45e ran alternately on an otherwise idle virtual machine with 32 AMD EPYC cores. Each was built with `make build`, and ran `build/release/bin/seqlink bench workloads/W.toml --seed S --json` with its own load generator and checker. The workloads are unchanged.
+
+Each cell has the seeds 54204, 54205 and 54206, and no run is left out. Four runs of the first seed had over 1% steal time, three of them 0.5.0's. A fault's p99 is that of the surviving writes in the worst second, as `replication`/`peak`. "Refused" in a p99 means over 1%.
+
+| Measure | 0.5.0 | 7605b45e |
+| --- | --- | --- |
+| `storm-full`: violations | 404,890; 143,847; 67,040 | 0; 0; 0 |
+| Refused | 266,043; 63,269; 115,734 | **5,744; 11,719; 17,251** |
+| p99 in the mark-down, ms | 29/134; 27/201; 12/23 | 14/69; 12/38; **19/46** |
+| p99 in the reset, ms | 1,309/refused; 168/570; 90/302 | 128/227; 124/227; **138**/206 |
+| p99 in the restart, ms | 4,294/refused; 3,020/refused; 2,349/refused | 2,047/refused; 1,980/refused; 2,080/refused |
+| p99 of the quiet seconds, ms | 15/refused; 14/55; 3.9/554 | 4.2/9.7; 2.6/4.6; **5.1**/13 |
+| Recovery from the mark-down, and from the reset, s | 0.30, 2.40; 0.29, 1.91; 0.09, 1.81 | 0.09, 1.79; 0.29, 1.74; **0.29, 1.85** |
+| Recovery from the restart, s | 12.0; 12.0; 8.8 | **5.8; 5.8; 6.6** |
+| Cold start, s | 38.2; 36.8; 29.1 | 18.3; 16.7; 18.0 |
+| CPU time for a message, µs | 120.7; 110.8; 96.7 | 86.8; 87.8; 90.0 |
+| False verdicts | 6; 0; 0 | 0; **1**; 0 |
+| Steal time, % | 1.20; 0.35; 0.02 | 0.10; 0.03; 0.14 |
+| `silent`: p99 in the partition, ms | 71/111; 76/138; 80/76 | 78/115; 84/138; 69/66 |
+| p99 in the pause, ms | 65/80; 53/40; 61/115 | 71/109; 52/47; 53/76 |
+| p99 of the quiet seconds, ms | 2.8/7.3; 1.8/2.2; 1.7/168 | 5.0/**721**; 1.7/2.2; 2.2/**621** |
+| Refused, none of them a surviving write in a fault | 12,173; 0; 397 | 13,971; 0; 0 |
+| Recovery from the two faults, s | 2.09, 1.38; 1.81, 1.44; 1.84, 1.57 | 2.77, 1.55; 1.90, 1.29; 1.76, 1.46 |
+| Cold start, s | 5.5; 4.6; 4.7 | 3.2; 2.8; 2.7 |
+| CPU time for a message, µs | 66.4; 67.3; 63.3 | 66.5; 65.0; 65.2 |
+| Steal time, % | 2.56; 0.14; 0.04 | 2.47; 0.05; 0.14 |
+| `failover`: p99 in the daemons' restart, ms | 23/99; 32/101; 22/96 | 19/**62**; 17/**63**; 22/**63** |
+| p99 in the hosts' restart, ms | 29/122; 25/73; 24/94 | 24/**50.3**; 22/**88**; 19/37 |
+| p99 of the quiet seconds, ms | 6.6/4.9; 2.1/2.3; 1.4/1.7 | 2.2/3.7; 1.4/1.9; 1.5/2.1 |
+| Refused | 0; 0; 0 | 0; 0; 0 |
+| Recovery from the two faults, s | 2.00, 1.92; 1.60, 1.68; 1.57, 1.59 | 1.81, 1.81; 1.45, 1.71; 1.56, 1.78 |
+| Cold start, s | 5.0; 4.7; 4.6 | 2.9; 2.9; 3.0 |
+| CPU time for a message, µs | 68.3; 67.2; 65.5 | 67.6; 65.4; 68.1 |
+| Steal time, % | 1.83; 0.07; 0.04 | 0.38; 0.05; 0.21 |
+
+No run had a false mark-down. No run of `silent` or `failover` had a violation or a false verdict. 0.5.0's violations are `slow_operation`, `slow_reconnect` and `stalled`.
+
+- `silent` meets 150 ms in all six faults. `failover` **misses** 50 ms in five of six, and is faster than 0.5.0 in five.
+- **One run of `storm-full` had a false verdict**, with almost no steal time. It is not diagnosed.
+- `storm-full` still misses its targets of no refusal and a recovery in 4 s. The recovery took 5.8 to 6.6 s, against 1b3071c8's 4.9 to 5.4 s. That comparison is across hosts and seeds, and 0.5.0 too was slower here, so a regression is neither shown nor excluded.
+- A message of `storm-full` takes 28, 21 and **7%** less CPU time than in 0.5.0, against the target of a fifth. The first pair favors 7605b45e, because 0.5.0 had more steal time.
+- In `silent`, the quiet seconds' `peak` p99 is **721 and 621 ms** in two runs, against 0.5.0's 7 and 168 ms. The second had little steal time. It is not diagnosed.

@@ -75,8 +75,8 @@ SEQLINK_FIRST_SEED=3100000 SEQLINK_SEED_COUNT=100 SEQLINK_MAX_HOST_COUNT=100 clu
 
 After 4fda05ac, which changes the daemons' map subscriber, the first 400 of those seeds gave the same traces.
 
-**That is not the final detector.** a46c1e26 changed the link probes for bugs [895](bug-895-upgraded-zone-is-not-flagged.md) and [896](bug-896-one-daemon-hides-a-zone-mtu-fault.md).
-Its own sweep of 100,000 seeds, from 3200000, had passed 29,100 without a failure when this was written.
+**The final detector fails 1 of 100,000 further seeds,** which is [bug 906](bug-906-cut-makes-a-majority-unavailable.md). It is that of a46c1e26, which changed the link probes for bugs [895](bug-895-upgraded-zone-is-not-flagged.md) and [896](bug-896-one-daemon-hides-a-zone-mtu-fault.md).
+The earlier detector fails that seed too.
 
 The second sweep, of zone cuts with monitors, [still fails 3 of 11,200 seeds](bug-820-cut-daemon-without-monitor-is-flagged.md#what-is-left).
 
@@ -97,7 +97,7 @@ Each earlier fix had restarted the sweep. Only 1 seed in 32 draws more than 20 h
 | Link probes for the flags alone | 2100000 | 24 | 4,200 | 2102261 (833) |
 | For both detectors, without third zones | 3000000 | 100 | 8,500 | 3000113 and 3009503 (833) |
 | 1fd0b678 | 3100000 | 100 | 100,000 | None |
-| a46c1e26 | 3200000 | 100 | 29,100, unfinished | None |
+| a46c1e26 | 3200000 | 100 | 100,000 | 3248251 (906) |
 
 The counts are of finished batches of 100 seeds. The binaries were built before each rebase, so they lack the other changes of those commits' parents.
 

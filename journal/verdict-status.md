@@ -31,4 +31,4 @@ These later bugs also have a fix left to try:
 | [820](bug-820-cut-daemon-without-monitor-is-flagged.md#what-is-left), 3 of 11,200 zone cuts with monitors | Collect withheld evidence again, and probe the rest of a rack |
 | [822](bug-822-mtu-fault-with-one-good-path.md) | A flag for sessions that have ever carried large messages. One attempt failed |
 
-Bugs [833](bug-833-zone-and-hosts-both-blamed.md) and [850](bug-850-stall-ends-and-returns.md) are fixed. The topology sweep [passed 100,000 seeds](stable-verdicts.md#the-sweeps-of-100000-seeds) before the fixes of bugs 895 and 896, and is unfinished after them. `seqlink status` [does not check the links between followers](status-and-follower-links.md), and does not promise to.
+Bugs [833](bug-833-zone-and-hosts-both-blamed.md) and [850](bug-850-stall-ends-and-returns.md) are fixed. The topology sweep [passed 100,000 seeds](stable-verdicts.md#the-sweeps-of-100000-seeds) before the fixes of bugs 895 and 896, and fails one of 100,000 others after them ([906](bug-906-cut-makes-a-majority-unavailable.md)). `seqlink status` [does not check the links between followers](status-and-follower-links.md), and does not promise to.

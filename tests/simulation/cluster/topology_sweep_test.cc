@@ -411,6 +411,11 @@ TEST(ConstantCutKnownIssueTest, IdleDaemonWithFewPeersAndWithoutAMonitorIsNotFla
                           "healthy daemon.9 is flagged");
 }
 
+// Bug 906.
+TEST(ConstantCutKnownIssueTest, MajorityIsNeverUnavailable) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(3248251), std::nullopt), "daemons are unavailable");
+}
+
 // Each host has one daemon.
 void expect_down_hosts(const Topology& topology, const Cut& cut, const Hosts& expected_hosts) {
   CutRun run(1, topology, cut);
