@@ -6,6 +6,7 @@ The candidate was 7605b45e. Two small fixes followed it, in Python's holds ([903
 | Check | Commit | Result |
 | --- | --- | --- |
 | `.ci/run`, from a fresh clone | 7605b45e | Passed |
+| The same | f3cd7be8 | **One test failed** under ASan. All other tests and the linters passed |
 | The release suite on 2 cores, in 12 parts with 2 cores each | 01309932 | None of 3,917 tests failed |
 | The recorded check, by a model that wrote no code | 7605b45e | 43 of 47 runs passed. 18 million assertions, 59,914 confirmed writes and 1.4 million deliveries. None was lost, repeated or reordered |
 | `make audit`, seed 1 | 7605b45e | 28 of 29 scenarios passed |
@@ -24,6 +25,7 @@ The session simulator's sweeps ran only with the fixes of admission: 50,000 and 
 
 | Run | Result | Cause and outcome |
 | --- | --- | --- |
+| `.ci/run` on f3cd7be8 | A loop's share was off by one message of 400 | [An intermittent test](intermittent-tests.md), open |
 | Record `overload` | A daemon's median wait was 0.6 s | [Bug 904](bug-904-daemon-waits-beside-tenants.md), open |
 | Record 544683 | A forced recovery changed the epoch of a listed event | The rest of [bug 824](bug-824-recovery-renumbers-confirmed-map-value.md), and now a known issue |
 | Record `stalls` and `disk_copies` | Late deliveries, and a monitor that did not start | Errors of the harness. The second ended before it read its writes back |
