@@ -97,3 +97,8 @@ seeds, and `ctest -R KnownIssue` no longer selected a test of bug 738. The new t
 
 The other rows without a test need saturated CPUs, the kernel's TCP, a failed allocation at one moment or a client of 0.5.0, or they occur only in some runs.
 No trigger was found for a second process that cannot recover beside a majority.
+
+## Changes after this review
+
+Nobody else has checked these. `test_guides.py` compares the result of `take_over` with `None` (bug 897). The test of bug 883 also times the close (bug 905). The test of bug 901 became an expected failure when its fix was undone.
+The reviewer's own changes, and the tests of bugs 895, 896, 899 and 900, have had no second review either.
