@@ -121,7 +121,7 @@ ApplicationSpec read_application(const TomlTable& table) {
       .inbox_limit_bytes = read_limit_bytes("inbox_limit_mib"),
       .lock_hold_time = to_duration(table.get_number("lock_hold_ms", 0, 1e3 * kMaxSeconds).value_or(0) / 1e3),
       .lock_period = to_duration(table.get_number("lock_period_ms", 0, 1e3 * kMaxSeconds).value_or(0) / 1e3),
-      .should_limit_wakeups = table.get_boolean("limit_wakeups").value_or(true),
+      .should_limit_wakeups = table.get_boolean("limit_wakeups").value_or(false),
       .has_batch_scheduling = table.get_boolean("batch_scheduling").value_or(false),
       .has_separate_handler_thread = table.get_boolean("separate_handler_thread").value_or(false),
   };

@@ -59,7 +59,7 @@ struct ApplicationSpec {
   std::vector<std::size_t> channel_max_message_bytes;  // Empty unless the traffic exceeds the default maxima.
   Duration lock_hold_time{};
   Duration lock_period{};
-  bool should_limit_wakeups = true;
+  bool should_limit_wakeups = false;
   bool has_batch_scheduling = false;
   bool has_separate_handler_thread = false;
 };
