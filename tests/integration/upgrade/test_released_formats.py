@@ -5,6 +5,7 @@ import operator
 import re
 import shutil
 import subprocess
+import time
 
 import pytest
 from known_issues import check_promise, proven_limit
@@ -13,7 +14,7 @@ from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.5.1"])
 def release(request):
     return request.param
 
@@ -216,3 +217,102 @@ def test_released_backup_restores(process_group, tmp_path, release, fixture_dire
     assert run_json(cluster_directory, "auth", "list")["grants"] == [upgrade_grant]
     run_json(cluster_directory, "auth", "revoke", "*", "")
     assert run_json(cluster_directory, "auth", "list")["grants"] == []
+
+
+def omit_fields(records, names):
+    return [{name: value for name, value in record.items() if name not in names} for record in records]
+
+
+def assert_records_equal(cluster_directory, expected_directory, is_restored=False):
+    # A restore moves the map to a new epoch.
+    omitted_names = {"remaining_s", "epoch"} if is_restored else {"remaining_s"}
+    for command, table in (
+        ("lease", "leases"),
+        ("blocklist", "blocklist"),
+        ("map", "values"),
+        ("auth", "grants"),
+        ("quota", "quotas"),
+    ):
+        expected = json.loads((expected_directory / f"{command}.json").read_text())[table]
+        assert expected
+        records = run_json(cluster_directory, command, "list")[table]
+        assert omit_fields(records, omitted_names) == omit_fields(expected, omitted_names)
+
+
+def can_acquire_lock(cluster_directory, key):
+    command = [SEQLINK, "lock", key, "-d", cluster_directory, "--wait=0.2", "--timeout=100", "--", "true"]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def assert_locks_pass_on(cluster_directory):
+    """The released holders still exclude others, and their leases still own their keys."""
+    keys = ("lock/uncontended", "lock/contended")
+    assert not any(can_acquire_lock(cluster_directory, key) for key in keys)
+    for lease in run_json(cluster_directory, "lease", "list")["leases"]:
+        run_command(cluster_directory, "lease", "revoke", lease["lease_id"])
+    for prefix in ("lock/", "leased/"):
+        assert run_json(cluster_directory, "kv", "list", prefix)["entries"] == []
+    wait_until(lambda: all(can_acquire_lock(cluster_directory, key) for key in keys))
+
+
+def install_write_markers(cluster_directory, fixture_directory):
+    for path in (fixture_directory / "recovered").glob("seqlink-write-marker-*"):
+        for directory in cluster_directory.glob("monitor.*"):
+            shutil.copy(path, directory)
+
+
+@pytest.mark.parametrize("release", ["0.5.1"])
+def test_recovered_disks_keep_every_kind_of_record(process_group, tmp_path, release, fixture_directory):
+    cluster_directory = tmp_path / "cluster"
+    expected_directory = fixture_directory / "recovered"
+    create_released_cluster(cluster_directory, fixture_directory, "recovered")
+    install_write_markers(cluster_directory, fixture_directory)
+    monitors = start_monitors(process_group, cluster_directory)
+    assert_store_equals(cluster_directory, expected_directory, release)
+    assert_records_equal(cluster_directory, expected_directory)
+    expected_events = json.loads((expected_directory / "events.json").read_text())["events"]
+    assert run_json(cluster_directory, "events")["events"][: len(expected_events)] == expected_events
+    assert_locks_pass_on(cluster_directory)
+    for monitor in monitors:
+        assert "earlier copy" not in monitor.read_errors()
+        assert "sync: " not in monitor.read_errors()
+
+
+@pytest.mark.parametrize("release", ["0.5.1"])
+def test_backup_of_recovered_disk_keeps_every_kind_of_record(
+    process_group, tmp_path, release, fixture_directory
+):
+    cluster_directory = tmp_path / "cluster"
+    expected_directory = fixture_directory / "recovered"
+    options = ["--monitors=3", "--daemons=0", "--restore", expected_directory / "store.backup"]
+    run_json(cluster_directory, "cluster", "init", *options, f"--min-version={2**52}")
+    start_monitors(process_group, cluster_directory)
+    assert_store_equals(cluster_directory, expected_directory, release, is_restored=True)
+    assert_records_equal(cluster_directory, expected_directory, is_restored=True)
+    assert_locks_pass_on(cluster_directory)
+
+
+@pytest.mark.parametrize("release", ["0.5.1"])
+def test_released_write_marker_reveals_an_earlier_disk(process_group, tmp_path, fixture_directory):
+    cluster_directory = tmp_path / "cluster"
+    create_released_cluster(cluster_directory, fixture_directory, "clean")
+    install_write_markers(cluster_directory, fixture_directory)
+    wait_for_log_text(start_monitor(process_group, cluster_directory, 0), "earlier copy")
+
+
+@pytest.mark.parametrize("release", ["0.5.1"])
+def test_daemon_continues_above_its_released_incarnation(process_group, tmp_path, fixture_directory):
+    cluster_directory = tmp_path / "cluster"
+    run_json(cluster_directory, "cluster", "init", "--monitors=1", "--daemons=1")
+    # The number is raised above the wall clock, from which a daemon without a readable file would start.
+    text = (fixture_directory / "recovered/incarnation").read_text()
+    stored_incarnation = time.time_ns() // 1000 + 3600 * 10**6
+    data_directory = cluster_directory / "daemon.0/data"
+    data_directory.mkdir(exist_ok=True)
+    (data_directory / "incarnation").write_text(re.sub(r"\d{16,}", str(stored_incarnation), text))
+    start_monitors(process_group, cluster_directory)
+    process_group.start_program(
+        BINARY_DIRECTORY / "seqlink-load", "--config", cluster_directory / "daemon.0/seqlink.toml"
+    )
+    run_json(cluster_directory, "status", "--wait=100", "--daemons=1")
+    assert run_json(cluster_directory, "daemon", "list")["daemons"][0]["incarnation"] > stored_incarnation
