@@ -223,7 +223,7 @@ def measure_handler_thread(runner: Runner) -> list[Figure]:
 
 
 def measure_wakeup_limit(runner: Runner) -> list[Figure]:
-    return compare_designs(runner, "limit_wakeups = false", (1, 2.5))
+    return compare_designs(runner, "limit_wakeups = true", (1, 2.5))
 
 
 def measure_handshakes(runner: Runner) -> list[Figure]:

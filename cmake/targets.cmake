@@ -39,19 +39,12 @@ function(seqlink_add_library name)
   target_link_libraries(seqlink_${name} PUBLIC ${ARG_PUBLIC} PRIVATE ${ARG_PRIVATE})
   if(SEQLINK_ALLOCATION_WRAPPERS)
     set(script ${PROJECT_SOURCE_DIR}/cmake/redirect_allocations.sh)
-    set(group_script ${PROJECT_SOURCE_DIR}/cmake/group_hot_functions.sh)
-    set(hot_functions ${PROJECT_SOURCE_DIR}/cmake/hot_functions.txt)
     add_custom_command(TARGET seqlink_${name} POST_BUILD VERBATIM
                        COMMAND sh ${script} ${CMAKE_READELF} ${CMAKE_OBJCOPY} $<TARGET_FILE:seqlink_${name}>
-                               ${SEQLINK_ALLOCATION_WRAPPERS}
-                       COMMAND sh ${group_script} ${CMAKE_READELF} ${CMAKE_OBJCOPY} $<TARGET_FILE:seqlink_${name}>
-                               ${hot_functions})
-    list(GET ARG_SOURCES 0 first_source)  # A change of the scripts' inputs then rebuilds the archive.
-    set_property(SOURCE ${first_source} APPEND PROPERTY OBJECT_DEPENDS ${script} ${SEQLINK_ALLOCATION_WRAPPERS}
-                 ${group_script} ${hot_functions})
+                               ${SEQLINK_ALLOCATION_WRAPPERS})
+    list(GET ARG_SOURCES 0 first_source)  # A change of the script's inputs then rebuilds the archive.
+    set_property(SOURCE ${first_source} APPEND PROPERTY OBJECT_DEPENDS ${script} ${SEQLINK_ALLOCATION_WRAPPERS})
     target_compile_options(seqlink_${name} PRIVATE -fno-lto)  # objcopy cannot rename the symbols of LTO code.
-    # A jump table is one more page that a message touches. See journal/message-cost.md.
-    target_compile_options(seqlink_${name} PRIVATE -ffunction-sections -fno-jump-tables)
   endif()
 endfunction()
 

@@ -104,10 +104,10 @@ struct MessengerConfig {
   // leave CPUs for them. They start on demand, and exit when idle.
   std::size_t max_io_threads = 4;
   // While its threads wait for a CPU, an event loop with 32 or more peers polls at an interval of up to 6 ms
-  // instead of waking for each message, or of up to 48 ms on an overloaded machine. A busy one also holds its
-  // output for up to 32 ms, so that messages share system calls. See journal/wakeup-limiting.md and
-  // journal/send-coalescing.md.
-  bool limit_wakeups = true;
+  // instead of waking for each message. That saves CPU time on a saturated machine. Off, because beside
+  // CPU-bound processes it only adds latency. Turn it on if dozens of daemons share each core. See
+  // journal/real-host-defaults.md.
+  bool limit_wakeups = false;
   // Runs the dispatch threads as SCHED_BATCH, so that a message does not preempt its sender. That saves 4 to
   // 12% of the CPU time when many daemons share the cores. Off, because threads that a handler starts inherit
   // the policy, and a woken loop waits for a CPU-bound thread's time slice. Turn it on if the machine has no

@@ -306,7 +306,7 @@ class Messenger:
         inbox_limit_bytes: int = ...,
         max_message_bytes: int = ...,
         session_timeout: float = 300.0,
-        limit_wakeups: bool = True,
+        limit_wakeups: bool = False,
         channel_weights: Mapping[int, int] | None = None,
         payload_alignment_bytes: int = 1,
         channel_max_message_bytes: Sequence[int] = (),

@@ -8,7 +8,6 @@
 #include "common/deadline.h"
 #include "common/log.h"
 #include "common/result.h"
-#include "common/wakeup_prefetch.h"
 #include "map/session_query.h"
 #include "messenger/probe_access.h"
 #include "transport/socket_limits.h"
@@ -134,7 +133,6 @@ Result<Address> MemberRuntime::rebind() {
 
 Handlers MemberRuntime::wrap_application_handlers(Handlers handlers) {
   handlers.on_message = [this, on_message = std::move(handlers.on_message)](Delivery& delivery) {
-    record_hot_address(HotData::message_handler, &on_message);
     if (is_admin_session(delivery.session)) [[unlikely]] {
       answer_session_query(delivery);
     } else if (on_message) {

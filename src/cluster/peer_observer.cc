@@ -6,7 +6,6 @@
 #include <unordered_set>
 
 #include "cluster/observer_selection.h"
-#include "common/prefetch.h"
 #include "map/daemon_requests.h"
 #include "map/name_hash.h"
 #include "map/timing.h"
@@ -192,10 +191,7 @@ std::vector<PeerObserver::ObservationChange> PeerObserver::measure_paths(
     select_peers(sessions);
   const Duration elapsed = now - std::exchange(measurement_time_, now);
   for (auto& [name, history] : histories_) history.advance_time(elapsed);
-  for (PeerState& peer : peers_) {
-    prefetch_object(peer.entry);
-    peer.history.advance_time(elapsed);
-  }
+  for (PeerState& peer : peers_) peer.history.advance_time(elapsed);
   for (const SessionStatus& session : std::exchange(unconfirmed_sessions_, {})) {
     PeerState* peer = find_peer(session.peer_name);
     PathHistory& history = peer != nullptr ? peer->history : histories_[session.peer_name];

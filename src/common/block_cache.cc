@@ -1,5 +1,4 @@
 #include "common/block_cache.h"
-#include "common/wakeup_prefetch.h"
 
 #include <absl/base/config.h>
 #include <pthread.h>
@@ -175,10 +174,6 @@ void* allocate_object_block(std::size_t size) {
 
 void free_heap_block(void* block, std::size_t size) {
   const SizeClass size_class = get_size_class(size);
-  constexpr std::size_t kMaxSmallBlockBytes = 1024;
-  record_hot_address(size > kMaxSmallBlockBytes ? HotData::large_block : HotData::small_block, block);
-  record_hot_address(HotData::heap_byte_count, &heap_block_bytes);
-  record_hot_address(HotData::reserve_state, &detail::missing_reserve_part_count);
   if (!thread_cache.try_store_block(block, size_class)) delete_block(block, size_class.block_bytes);
 }
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/wakeup_prefetch.h"
-
 namespace seqlink::flow {
 namespace {
 
@@ -40,8 +38,6 @@ MemoryAccount::~MemoryAccount() {
 
 void MemoryAccount::add_used_bytes(std::size_t bytes) {
   used_bytes_ += bytes;
-  record_hot_address(budget_.kind_ == BudgetKind::send ? HotData::send_usage : HotData::inbox_usage,
-                     &budget_.usage_);
   budget_.usage_.add_bytes(usage_part_, bytes);
 }
 

@@ -41,7 +41,7 @@ bool ApplicationDriver::run_round() noexcept {
     const TimePoint now = Clock::now();
     if (shortage_detector_.poll_shortage(now, [this] { return delay_reader_->read_delay(); }))
       shard_.record_cpu_shortage(now);
-    shard_.dispatch_events(now, nullptr, *delay_reader_);
+    shard_.dispatch_events(now, nullptr);
     shard_.get_poller().wake_waiter_at(shard_.begin_wait());
     shard_.get_probe_timers().detach_polling_thread();
   }

@@ -12,7 +12,6 @@
 #include "messenger/memory_fit.h"
 #include "messenger/probe_access.h"
 #include "messenger/runtime.h"
-#include "messenger/visit_links.h"
 
 namespace seqlink {
 namespace {
@@ -259,10 +258,10 @@ std::vector<SessionStatus> Messenger::list_sessions(bool include_round_trip_time
   const auto links = runtime_->get_links();
   std::vector<SessionStatus> sessions;
   sessions.reserve(links->size());
-  detail::visit_links(*links, [&](const detail::PeerLink& link) {
-    if (auto status = link.get_status(nullptr, include_round_trip_time))
+  for (const auto& link : *links) {
+    if (auto status = link->get_status(nullptr, include_round_trip_time))
       sessions.push_back(std::move(*status));
-  });
+  }
   return sessions;
 }
 

@@ -232,7 +232,6 @@ std::shared_ptr<session::SessionState> PeerLink::create_session() {
   auto session = std::make_shared<SessionHandle>();
   session->link = shared_from_this();
   session->id = ++last_session_id;
-  latest_session_.store(session.get(), std::memory_order_relaxed);
   session->channels.set_shard_index(shard_.get_index());
   return session;
 }

@@ -111,10 +111,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
     if (input_time == kNotIdle) return std::nullopt;
     return std::max(Duration::zero(), shard_.get_last_tick_time() - input_time);
   }
-  void prefetch_idle_state() const {
-    prefetch_object(&runtime_);
-    prefetch_object(&idle_input_time_);
-  }
   // Whether sample_status has run since take_response_sample. Otherwise the session has been idle.
   [[nodiscard]] bool may_have_response_sample() const {
     return is_status_sampled_.load(std::memory_order_relaxed);
@@ -152,9 +148,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   [[nodiscard]] const std::string& get_name() const ABSL_NO_THREAD_SAFETY_ANALYSIS {
     return peer_.get_name();  // Immutable.
   }
-  // A stale address only wastes the prefetch.
-  void prefetch_session() const { prefetch_object(latest_session_.load(std::memory_order_relaxed)); }
-  void prefetch_connection() const { prefetch_object(latest_connection_.load(std::memory_order_relaxed)); }
   [[nodiscard]] Runtime& get_runtime() const { return *runtime_; }
   [[nodiscard]] Shard& get_shard() const { return shard_; }
 
@@ -262,8 +255,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
 
   const std::shared_ptr<Runtime> runtime_;
   Shard& shard_;
-  std::atomic<const session::SessionState*> latest_session_ = nullptr;  // It may have been destroyed.
-  std::atomic<const LinkConnection*> latest_connection_ = nullptr;      // Likewise.
   std::atomic<TimePoint> idle_input_time_ = kNotIdle;  // Changes only under mutex_. See get_idle_silence.
   // These two change only under mutex_, when a turn is queued. See get_tenant_share.
   std::atomic<const flow::Tenant*> tenant_ = nullptr;

@@ -196,7 +196,6 @@ void PeerLink::close_connection(session::ConnectionId id) {
 void PeerLink::set_active_connection(session::ConnectionId id) {
   active_ = id.value != 0 ? find_connection(id) : nullptr;
   if (active_ == nullptr) return;
-  latest_connection_.store(active_, std::memory_order_relaxed);
   active_->closes_gracefully = false;
   if (shard_.is_standby_active()) ++stalled_handshake_count_;
   runtime_->handle_session_opened(get_name());

@@ -1,7 +1,6 @@
 // A link's output, and the socket events and deadlines that drive it.
 #include <algorithm>
 
-#include "common/prefetch.h"
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
 #include "seqlink/send_batch.h"
@@ -21,15 +20,11 @@ static_assert(kLoopRecordsPerSend <= kMaxRecordsPerSend);
 SendResult PeerLink::send_message(SessionHandle& session, const Message& message,
                                   std::optional<TimePoint> deadline, session::Retry retry) {
   runtime_->get_release_owner().mark_message(message);
-  shard_.record_message();
   SequenceNumber sequence;
   if (try_submit(session, &message,
                  [&](SubmissionQueue& queue) { sequence = queue.submit_message(message); }))
     return sequence;
-  prefetch_object(this);
-  prefetch_object(&session);
   const PeerLock lock(mutex_);
-  prefetch_object(active_, sizeof(LinkConnection) / 2);  // With the key for sending.
   while (!is_shutting_down_) {
     const SendResult result = peer_.send_message(session, message, retry);
     const bool is_refused = !result && result.error() == ErrorCode::would_block;
@@ -47,24 +42,15 @@ void PeerLink::open_submissions(SessionHandle& session, Channel channel) {
 }
 
 bool PeerLink::handle_socket_event(LinkConnection& connection, std::uint32_t events) {
-  prefetch_object(this);
-  prefetch_object(&connection);
   const PeerLock lock(mutex_);
   connection.is_receiving_bulk = false;
   if (connection.is_closed) return false;
-  prefetch_object(peer_.get_current_session());
-  const bool is_paced = shard_.is_holding_output() && peer_.has_paced_messages();
   if ((events & ~std::uint32_t{EPOLLOUT}) != 0) receive_frames(connection);
   if ((events & EPOLLOUT) != 0 && !connection.is_closed) {
     wait_for_running_send();
     if (connection.connection.has_unsent_bytes()) connection.connection.send_unsent_bytes();
     set_polling_write(connection, connection.connection.has_unsent_bytes());
   }
-  // A bulk transfer continues after each poll, and a paced backlog after each grant. Neither must wait for a
-  // hold each time.
-  if (shard_.is_holding_output() &&
-      ((events & EPOLLOUT) != 0 || connection.is_receiving_bulk || is_paced || peer_.has_liveness_output()))
-    write_records(Writer::loop);
   queue_transmit(shard_);
   queue_events();
   return (events & EPOLLOUT) != 0 || connection.is_receiving_bulk ||
@@ -103,9 +89,6 @@ void PeerLink::handle_wakeup(TimePoint now) {
   const PeerLock lock(mutex_);
   if (active_ != nullptr && peer_.is_probe_timer_expired()) receive_frames(*active_);
   peer_.handle_wakeup(now);
-  // A replay's budget follows the measured rate, which holds would keep from growing.
-  if (shard_.is_holding_output() && (peer_.has_liveness_output() || peer_.has_paced_messages()))
-    write_records(Writer::loop);
   queue_transmit(shard_);
   queue_events();
 }
@@ -175,10 +158,8 @@ void PeerLink::finish_update() {
     // While the socket is polled for writing, the shard continues the stream.
     if (SendBatch* batch = SendBatch::get_current()) {
       if (std::exchange(batch_id_, batch->id_) != batch->id_) batch->add_link(shared_from_this());
-    } else if (const TimePoint now = Clock::now();
-               burst_detector_.record_send(now) || (shard_.is_coalescing() && !peer_.has_liveness_output())) {
+    } else if (burst_detector_.record_send(Clock::now())) {
       queue_transmit(shard_);
-      shard_.release_overdue_output(now);
     } else {
       queue_events();  // The dispatch thread must not wait for this send.
       write_records(Writer::caller);

@@ -9,7 +9,6 @@
 #include "common/log.h"
 #include "common/payload_memory.h"
 #include "messenger/shutdown_wait.h"
-#include "messenger/visit_links.h"
 #include "wire/fence_refusal.h"
 
 namespace seqlink::detail {
@@ -439,11 +438,11 @@ void Runtime::report_protocol_error(std::string_view peer_name, const Error& err
 std::vector<SlowCall> Runtime::list_slow_calls() const {
   std::vector<SlowCall> calls;
   const TimePoint now = Clock::now();
-  visit_links(*get_links(), [&](const PeerLink& link) {
+  for (const auto links = get_links(); const auto& link : *links) {
     if (auto call =
-            link.inspect_peer([&](const session::Peer& peer) { return peer.find_waiting_slow_call(now); }))
+            link->inspect_peer([&](const session::Peer& peer) { return peer.find_waiting_slow_call(now); }))
       calls.push_back(std::move(*call));
-  });
+  }
   std::ranges::sort(calls, {}, &SlowCall::start_time);
   calls.resize(std::min(calls.size(), kMaxSlowCallCount));
   for (const auto& group : groups_)
@@ -457,7 +456,7 @@ MessengerMetrics Runtime::get_metrics() const {
   MessengerMetrics metrics = removed_link_metrics_;
   for (const auto& group : groups_)
     metrics.slow_call_count += group->peer_settings.slow_calls->get_call_count();
-  visit_links(*get_links_snapshot(), [&](const PeerLink& link) { link.add_metrics(metrics); });
+  for (const auto links = get_links_snapshot(); const auto& link : *links) link->add_metrics(metrics);
   connector_->add_metrics(metrics);
   metrics.protocol_errors += protocol_error_count_;
   metrics.accept_errors += refused_peer_count_;

@@ -1,7 +1,6 @@
 // The Runtime's limits on sessions, and its functions for tenants.
 #include "common/result.h"
 #include "messenger/runtime.h"
-#include "messenger/visit_links.h"
 
 namespace seqlink::detail {
 namespace {
@@ -31,10 +30,10 @@ Result<void> Runtime::set_tenant_limits(TenantLimitTable table) {
 
 std::vector<TenantStatus> Runtime::list_tenants() const {
   session::TenantStatuses statuses;
-  visit_links(*get_links(), [&](const PeerLink& link) {
-    if (get_certificate_name(link.get_name()) == link.get_name()) return;
-    link.inspect_peer([&](const session::Peer& peer) { peer.add_tenant_status(statuses); });
-  });
+  for (const auto links = get_links(); const auto& link : *links) {
+    if (get_certificate_name(link->get_name()) == link->get_name()) continue;
+    link->inspect_peer([&](const session::Peer& peer) { peer.add_tenant_status(statuses); });
+  }
   std::vector<TenantStatus> tenants;
   tenants.reserve(statuses.size());
   for (auto& [name, status] : statuses) tenants.push_back(std::move(status));

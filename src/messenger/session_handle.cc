@@ -83,7 +83,6 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
                                      PendingDelivery* source, Duration max_wait) {
   if (!callback) return tl::unexpected(ErrorCode::invalid_argument);
   link->get_runtime().get_release_owner().mark_message(request);
-  link->get_shard().record_message();
   const TimePoint now = request.call_tag.start_time = Clock::now();
   const TimePoint deadline = timeout < kMaxTimeout ? now + clamp_timeout(timeout) : TimePoint::max();
   Expected<session::CallId, ErrorCode> call_id;

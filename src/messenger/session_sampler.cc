@@ -5,18 +5,6 @@
 #include "messenger/runtime.h"
 
 namespace seqlink::detail {
-namespace {
-
-// Each stage reads what the previous one has prefetched for an earlier index.
-void prefetch_links(const Shard::Links& links, std::size_t index) {
-  constexpr std::size_t kIdleStateDistance = 8;
-  if (index + kIdleStateDistance < links.size()) links[index + kIdleStateDistance]->prefetch_idle_state();
-  if (index + 2 < links.size() && !links[index + 2]->get_idle_silence())
-    prefetch_object(links[index + 2].get());
-  if (index + 1 < links.size() && !links[index + 1]->get_idle_silence()) links[index + 1]->prefetch_session();
-}
-
-}  // namespace
 
 void SessionSampler::update_sessions(const Runtime& runtime, std::span<const std::string> timed_peers,
                                      std::vector<SessionStatus>& sessions) {
@@ -28,9 +16,8 @@ void SessionSampler::update_sessions(const Runtime& runtime, std::span<const std
   std::vector<SessionStatus> client_sessions;
   std::uint64_t idle_client_delivery_count = 0;
   std::size_t server_count = 0;
-  for (std::size_t index = 0; index < links->size(); ++index) {
-    prefetch_links(*links, index);
-    PeerLink& link = *(*links)[index];
+  for (const auto& link_pointer : *links) {
+    PeerLink& link = *link_pointer;
     const bool has_entry = server_count < server_links_.size() && server_links_[server_count] == &link;
     if (const auto silence = link.get_idle_silence();
         has_entry && silence && !is_timed(sessions[server_count].peer_name)) {

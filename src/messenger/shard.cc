@@ -82,10 +82,6 @@ TimePoint Shard::begin_sleep(TimePoint deadline) {
   if (!own_ready_.empty() || has_remaining_turns()) return TimePoint::min();
   const MutexLock lock(mutex_);
   deadline = std::min({deadline, assist_at_, tasks_.get_next_time()});
-  // A hold can have begun since coalesce_output.
-  if (transmit_queue_.has_held_links() && !config_.separate_handler_thread &&
-      hold_deadline_ == TimePoint::max())
-    deadline = TimePoint::min();
   if (!ready_.empty() || transmit_queue_.has_links() || is_stopping_) deadline = TimePoint::min();
   return sleep_deadline_ = deadline;
 }
@@ -128,12 +124,6 @@ void Shard::queue_transmit(std::shared_ptr<Transmitter> link) {
     if (std::exchange(sleep_deadline_, TimePoint::min()) == TimePoint::min() && !is_standby_active()) return;
   }
   poller_.wake_waiter();
-}
-
-void Shard::release_overdue_output(TimePoint now) {
-  if (now < transmit_queue_.get_release_time()) return;
-  transmit_queue_.release_links();
-  transmit_queue_.activate_thread_if_behind(/*is_loop_delayed=*/true);
 }
 
 void Shard::queue_ended_holds(session::Holds holds) {

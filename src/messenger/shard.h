@@ -27,8 +27,6 @@
 #include "flow/tenant_turn_queue.h"
 #include "messenger/flush_limiter.h"
 #include "messenger/link_table.h"
-#include "messenger/run_clock.h"
-#include "messenger/send_coalescer.h"
 #include "messenger/stall_timer.h"
 #include "messenger/task_queue.h"
 #include "messenger/transmit_queue.h"
@@ -86,8 +84,8 @@ class Shard {
   void wait_for_work();
   // Takes the work that another thread has read, and does not wait. Returns false if there is none.
   [[nodiscard]] bool try_collect_work();
-  // `stall_timer` may be null. `delay_reader` measures the calling thread.
-  void dispatch_events(TimePoint now, StallTimer* stall_timer, const RunQueueDelayReader& delay_reader);
+  // `stall_timer` may be null.
+  void dispatch_events(TimePoint now, StallTimer* stall_timer);
   // After request_stop, in this order. The first resets the sessions and dispatches the notices. Between the
   // two, the driver waits for the closing connections.
   void finish_sessions();
@@ -113,8 +111,6 @@ class Shard {
 
   // For the polling thread.
 
-  // Before each poll: adjusts the hold time, and sends the held output if it is due.
-  void coalesce_output(const RunQueueDelayReader& delay_reader);
   [[nodiscard]] TimePoint get_last_poll_time() const { return last_poll_at_; }
   // Whether the last poll left a bulk transfer with more to do.
   [[nodiscard]] bool has_unfinished_io() const { return has_unfinished_io_; }
@@ -132,13 +128,6 @@ class Shard {
   void queue_dispatch(std::shared_ptr<PeerLink> link);
   // Makes the link send at the next flush, so that its acks and messages share a record.
   void queue_transmit(std::shared_ptr<Transmitter> link);
-  // For each message that is sent to one of the shard's peers.
-  void record_message() { transmit_queue_.record_message(); }
-  // Whether an application thread should use queue_transmit, instead of writing its message.
-  [[nodiscard]] bool is_coalescing() const { return is_coalescing_.load(std::memory_order_relaxed); }
-  // For such a thread, which then does not depend on the loop's share of the CPU.
-  void release_overdue_output(TimePoint now);
-  [[nodiscard]] bool is_holding_output() const { return transmit_queue_.has_hold_time(); }
   // The polling thread runs these three, so they wait for no handler.
   void queue_ended_holds(session::Holds holds);
   void queue_wakeup(std::shared_ptr<PeerLink> link);
@@ -214,7 +203,6 @@ class Shard {
   [[nodiscard]] bool try_queue_tenant_turn(std::shared_ptr<PeerLink>& link, Turn turn);
   // Returns the current time.
   [[nodiscard]] TimePoint dispatch_tenant_turns(TimePoint now, bool follows_remaining_turns);
-  [[nodiscard]] TimePoint get_run_time(TimePoint now);
   // Returns the current time.
   [[nodiscard]] TimePoint dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePoint now);
   // After a link's turn or a task, which has ended at `now`. Both return the current time.
@@ -241,7 +229,6 @@ class Shard {
   std::atomic<bool> is_standby_active_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> skips_ticks_ = false;
-  std::atomic<bool> is_coalescing_ = false;
   std::atomic<bool> has_ended_holds_ = false;  // Changes only under mutex_.
   std::atomic<std::uint64_t> dispatch_phase_ = 0;
   std::atomic<TimePoint> flushed_at_{};  // Or the start of the dispatch phase, if that is later.
@@ -260,8 +247,6 @@ class Shard {
   std::size_t round_work_ = 0;             // For TransmitQueue::flush_links.
   std::uint32_t direct_update_count_ = 0;  // In this round.
   FlushLimiter flush_limiter_;
-  const RunQueueDelayReader* delay_reader_ = nullptr;  // During dispatch_events.
-  RunClock run_clock_;
   TurnAllocator turn_allocator_;
   Links dispatching_;
   RingQueue<std::shared_ptr<PeerLink>> backlogged_;  // In the order of their next turns.
@@ -282,8 +267,6 @@ class Shard {
   std::vector<epoll_event> bulk_events_;  // Those that have more input.
   TimePoint bulk_reads_ended_at_;
   TimePoint last_poll_at_;
-  SendCoalescer send_coalescer_;
-  TimePoint hold_deadline_ = TimePoint::max();  // When coalesce_output is next due.
 
   Mutex mutex_;
   Links ready_ ABSL_GUARDED_BY(mutex_);

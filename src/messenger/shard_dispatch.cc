@@ -5,8 +5,6 @@
 #include "messenger/peer_link.h"
 #include "messenger/shard.h"
 
-#include "common/wakeup_prefetch.h"
-
 namespace seqlink::detail {
 namespace {
 
@@ -27,9 +25,6 @@ void Shard::run_handler(Function&& function) {
 }
 
 void Shard::collect_work(TimePoint now) {
-  record_hot_address(HotData::shard, this);
-  record_hot_address(HotData::shard_mutex, &mutex_);
-  record_hot_address(HotData::ready_links, dispatching_.data());
   dispatching_.swap(own_ready_);
   std::ranges::move(ready_, std::back_inserter(dispatching_));
   ready_.clear();
@@ -42,18 +37,13 @@ void Shard::collect_work(TimePoint now) {
   direct_update_count_ = 0;
 }
 
-TimePoint Shard::get_run_time(TimePoint now) {
-  return run_clock_.get_time(now, [this] { return delay_reader_->read_delay(); });
-}
-
-void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer, const RunQueueDelayReader& delay_reader) {
+void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer) {
   if (now >= assist_at_) assist_delayed_shards(now);
   if (!has_collected_work()) {
     if (transmit_queue_.has_links()) transmit_queue_.transmit_next_link();
     return;
   }
   flushed_at_.store(now, std::memory_order_relaxed);
-  delay_reader_ = &delay_reader;
   ++dispatch_phase_;
   if (stall_timer != nullptr) stall_timer->begin_phase(now);
   if (!releases_.empty()) run_handler([&] { releases_.run_callbacks(); });
@@ -66,20 +56,19 @@ void Shard::dispatch_events(TimePoint now, StallTimer* stall_timer, const RunQue
   }
   dispatching_.clear();
   if (!tenant_turns_.is_empty()) now = dispatch_tenant_turns(now, has_old_tenant_turns);
-  const TimePoint tasks_started_at = get_run_time(now);
+  const TimePoint tasks_started_at = now;
   for (const TaskKey key : due_tasks_) {
     // An earlier handler or task of this phase may have cancelled it.
     if (Task task = take_task(key); task && !is_stopping_) run_handler(task);
     now = flush_output_if_due(Clock::now());
   }
   due_tasks_.clear();
-  turn_allocator_.record_task_time(get_run_time(now) - tasks_started_at);
+  turn_allocator_.record_task_time(now - tasks_started_at);
   // A backlog that has begun in this round has had its slice.
-  for (const TimePoint deadline = turn_allocator_.get_backlog_deadline(get_run_time(now));
-       !backlogged_.empty() && (std::exchange(has_old_backlog, false) || get_run_time(now) < deadline) &&
-       !is_stopping_;)
+  for (const TimePoint deadline = turn_allocator_.get_backlog_deadline(now);
+       !backlogged_.empty() && (std::exchange(has_old_backlog, false) || now < deadline) && !is_stopping_;)
     now = dispatch_turn(backlogged_.pop_front(), Turn::backlog, now);
-  turn_allocator_.end_round(get_run_time(now));
+  turn_allocator_.end_round(now);
   flush_oldest_output();
   ++dispatch_phase_;
   if (stall_timer != nullptr) stall_timer->end_phase();
@@ -96,22 +85,22 @@ bool Shard::try_queue_tenant_turn(std::shared_ptr<PeerLink>& link, Turn turn) {
 }
 
 TimePoint Shard::dispatch_tenant_turns(TimePoint now, bool follows_remaining_turns) {
-  const TimePoint deadline = turn_allocator_.get_tenant_deadline(get_run_time(now), follows_remaining_turns);
+  const TimePoint deadline = turn_allocator_.get_tenant_deadline(now, follows_remaining_turns);
   do {
     tenant_turns_.run_next_turn([&](auto turn) {
-      const TimePoint started_at = get_run_time(now);
+      const TimePoint started_at = now;
       turn_allocator_.record_regular_turn();
       now = dispatch_turn(std::move(turn.session), turn.is_backlog ? Turn::backlog : Turn::regular, now);
-      return get_run_time(now) - started_at;
+      return now - started_at;
     });
-  } while (!tenant_turns_.is_empty() && get_run_time(now) < deadline && !is_stopping_);
+  } while (!tenant_turns_.is_empty() && now < deadline && !is_stopping_);
   return now;
 }
 
 // A link gets one time slice for each multiple of the lowest weight in its channel's weight. What the
 // handlers of a full slice have sent leaves at its end.
 TimePoint Shard::dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePoint now) {
-  const TimePoint started_at = get_run_time(now);
+  const TimePoint started_at = now;
   const bool is_short = turn == Turn::regular && (!backlogged_.empty() || tenant_turns_.has_backlog());
   const Duration slice = is_short ? TurnAllocator::kShortTimeSlice : TurnAllocator::kTimeSlice;
   TimePoint slice_end = started_at + slice;
@@ -124,18 +113,16 @@ TimePoint Shard::dispatch_turn(std::shared_ptr<PeerLink> link, Turn turn, TimePo
     run_handler([&] { dispatch_event(handlers_, *event); });
     now = Clock::now();
     ++event_count;
-    if (get_run_time(now) < slice_end || (is_short && event_count < TurnAllocator::kMinShortTurnEventCount))
-      continue;
+    if (now < slice_end || (is_short && event_count < TurnAllocator::kMinShortTurnEventCount)) continue;
     if (!is_short) now = flush_output();
-    slice_end = get_run_time(now) + slice;
-    run_clock_.activate_correction([this] { return delay_reader_->read_delay(); });
+    slice_end = now + slice;
     const std::uint32_t relative_weight =
         config_.channel_weights[channel] / std::ranges::min(config_.channel_weights);
     is_turn_over = ++slice_count >= std::min(relative_weight, kMaxConsecutiveSlices);
   }
   if (needs_backlog_turn && !try_queue_tenant_turn(link, Turn::backlog)) {
     backlogged_.push_back(std::move(link));
-    if (turn == Turn::regular) turn_allocator_.record_new_backlog(get_run_time(now) - started_at);
+    if (turn == Turn::regular) turn_allocator_.record_new_backlog(now - started_at);
   }
   return flush_output_if_due(now);
 }
@@ -163,8 +150,6 @@ void Shard::flush_oldest_output() {
 }
 
 TimePoint Shard::flush_output() {
-  if (transmit_queue_.has_held_links() && Clock::now() >= transmit_queue_.get_release_time())
-    transmit_queue_.release_links();
   flush_all_output();
   const TimePoint now = Clock::now();
   flushed_at_.store(now, std::memory_order_relaxed);
@@ -185,11 +170,8 @@ Shard* Shard::choose_foreign_transmitter(Shard& owner) {
 void Shard::assist_delayed_shards(TimePoint now) {
   std::erase_if(assisted_shards_, [&](Shard* shard) {
     TransmitQueue& queue = shard->transmit_queue_;
-    if (shard->is_flush_delayed(2 * kMaxFlushDelay)) {
-      if (now >= queue.get_release_time()) queue.release_links();
-      queue.flush_links(round_work_);
-    }
-    return !queue.has_links() && !queue.has_held_links();
+    if (shard->is_flush_delayed(2 * kMaxFlushDelay)) queue.flush_links(round_work_);
+    return !queue.has_links();
   });
   assist_at_ = assisted_shards_.empty() ? TimePoint::max() : now + kMaxFlushDelay;
 }

@@ -1,10 +1,8 @@
 // The work of a shard's polling thread: sockets and timers.
 #include <algorithm>
 
-#include "common/prefetch.h"
+#include "messenger/peer_link.h"
 #include "messenger/shard.h"
-#include "messenger/visit_links.h"
-#include "messenger/wakeup_limiter.h"
 
 namespace seqlink::detail {
 namespace {
@@ -46,52 +44,19 @@ void Shard::poll_beside_handler(Duration max_wait) {
   transmit_queue_.flush_links(round_work);
 }
 
-void Shard::coalesce_output(const RunQueueDelayReader& delay_reader) {
-  const std::size_t link_count = link_table_.get_link_count();
-  const bool was_coalescing = send_coalescer_.is_coalescing();
-  if (config_.limit_wakeups && link_count >= WakeupLimiter::kMinPeerCount) {
-    send_coalescer_.update_hold_time(transmit_queue_.get_message_total(), link_count, last_poll_at_,
-                                     [&] { return delay_reader.read_delay(); });
-  } else if (was_coalescing) {
-    send_coalescer_.stop_coalescing();
-  }
-  if (was_coalescing || send_coalescer_.is_coalescing()) {
-    is_coalescing_ = send_coalescer_.is_coalescing() && transmit_queue_.can_start_threads();
-    transmit_queue_.set_hold_time(send_coalescer_.get_hold_time());
-  }
-  hold_deadline_ = TimePoint::max();
-  if (!transmit_queue_.has_held_links()) return;
-  const TimePoint now = Clock::now();
-  const HeldOutput held = transmit_queue_.get_held_output();
-  const TimePoint deadline =
-      std::min(transmit_queue_.get_release_time(),
-               send_coalescer_.update_early_deadline(transmit_queue_.get_message_total(), held, now));
-  if (now < deadline) {
-    hold_deadline_ = deadline;
-    return;
-  }
-  transmit_queue_.release_links();
-  std::size_t round_work = 0;
-  transmit_queue_.flush_links(round_work, transmit_queue_.get_link_count());
-}
-
 TimePoint Shard::get_next_timer_time() {
-  return std::min({get_tick_wakeup_time(), hold_deadline_, transmit_queue_.get_release_time(),
-                   next_wakeup_at_.load(), probe_timers_.get_next_deadline(),
+  return std::min({get_tick_wakeup_time(), next_wakeup_at_.load(), probe_timers_.get_next_deadline(),
                    closing_connections_.get_next_deadline()});
 }
 
 std::size_t Shard::poll_sockets(TimePoint deadline) {
   const auto events = poller_.wait_for_events_until(deadline);
-  for (const epoll_event& event : events) prefetch_object(event.data.ptr, 1);
-  prefetch_object(&handlers_, 1);
-  prefetch_object(&peer_settings_);
   Links woken;
   LinkConnections retired;  // Destroyed after this batch of events.
   {
     const MutexLock lock(mutex_);
     if (current_shard == this) sleep_deadline_ = TimePoint::min();
-    if (!retired_.empty()) retired.swap(retired_);  // The call would touch a page of libstdc++.
+    retired.swap(retired_);
     woken.swap(woken_);
   }
   polled_shard = this;
@@ -104,7 +69,7 @@ std::size_t Shard::poll_sockets(TimePoint deadline) {
   }
   if (gap > std::min(kMinPauseDuration, 6 * session::get_tick_interval(peer_settings_))) {
     if (gap > kMinPauseDuration) last_pause_end_ = now;
-    visit_links(link_table_.list_links(), [&](PeerLink& link) { link.handle_local_pause(gap, now); });
+    for (const auto& link : link_table_.list_links()) link->handle_local_pause(gap, now);
   }
   handle_socket_events(events, now);
   for (const auto& link : woken) link->handle_wakeup(now);
@@ -185,8 +150,8 @@ void Shard::wake_for_deadline(TimePoint deadline) {
 void Shard::handle_timers(TimePoint now) {
   const Duration dispatch_stall = get_dispatch_stall(now);
   const bool ticks_all_links = is_skipping_ticks() || session::should_probe_idle_peers(peer_settings_);
-  visit_links(link_table_.list_due_links(ticks_all_links ? TimePoint::max() : now),
-              [&](PeerLink& link) { link.handle_tick(now, dispatch_stall); });
+  for (const auto& link : link_table_.list_due_links(ticks_all_links ? TimePoint::max() : now))
+    link->handle_tick(now, dispatch_stall);
   last_tick_at_ = now;
 }
 

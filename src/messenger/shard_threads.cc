@@ -2,7 +2,6 @@
 
 #include "common/result.h"
 #include "common/thread.h"
-#include "common/wakeup_prefetch.h"
 #include "messenger/cpu_shortage_detector.h"
 
 namespace seqlink::detail {
@@ -32,17 +31,15 @@ void ShardThreads::join_threads() {
 void ShardThreads::run_dispatch_loop() {
   const Shard::DispatchScope dispatch_scope(shard_);
   if (config_.batch_scheduling) set_batch_policy();
-  record_hot_address(HotData::wakeup_limiter, &wakeup_limiter_);
-  record_hot_address(HotData::config, &config_.limit_wakeups);
-  const RunQueueDelayReader& delay_reader = delay_reader_.emplace();
+  const RunQueueDelayReader delay_reader;
   CpuShortageDetector shortage_detector;
   StallTimer* stall_timer = config_.separate_handler_thread ? nullptr : &stall_timer_;
   while (!shard_.is_stopping()) {
-    config_.separate_handler_thread ? shard_.wait_for_work() : read_input();
+    config_.separate_handler_thread ? shard_.wait_for_work() : read_input(delay_reader);
     const TimePoint now = Clock::now();
     if (shortage_detector.poll_shortage(now, [&] { return delay_reader.read_delay(); }))
       shard_.record_cpu_shortage(now);
-    shard_.dispatch_events(now, stall_timer, delay_reader);
+    shard_.dispatch_events(now, stall_timer);
   }
   shard_.finish_sessions();
   shard_.get_closing_connections().finish_connections();
@@ -50,7 +47,7 @@ void ShardThreads::run_dispatch_loop() {
   stall_timer_.wake_waiter();
 }
 
-void ShardThreads::read_input() {
+void ShardThreads::read_input(const RunQueueDelayReader& delay_reader) {
   if (!poll_mutex_.try_lock()) {
     shard_.get_poller().wake_waiter();
     // The standby thread may have to wait for a CPU before it can hand the sockets back.
@@ -58,7 +55,6 @@ void ShardThreads::read_input() {
     poll_mutex_.lock();
   }
   const MutexLock lock(poll_mutex_, std::adopt_lock);
-  shard_.coalesce_output(*delay_reader_);
   TimePoint deadline = shard_.get_last_poll_time() < busy_poll_end_ ? TimePoint::min() : shard_.begin_wait();
   if (deadline != TimePoint::min() && sleep_until_next_poll()) deadline = TimePoint::min();
   const std::size_t event_count = shard_.read_input(deadline);
@@ -67,7 +63,7 @@ void ShardThreads::read_input() {
   const bool may_limit_wakeups =
       config_.limit_wakeups && shard_.get_link_table().get_link_count() >= WakeupLimiter::kMinPeerCount;
   wakeup_limiter_.record_poll(may_limit_wakeups ? event_count : 0, now,
-                              [&] { return delay_reader_->read_delay(); });
+                              [&] { return delay_reader.read_delay(); });
 }
 
 // Neither sockets nor other threads end this sleep. Returns true if the next poll must not wait.
@@ -92,10 +88,7 @@ void ShardThreads::take_over_polling(std::uint64_t phase) {
   if (!poll_mutex_.try_lock()) return;
   const MutexLock lock(poll_mutex_, std::adopt_lock);
   shard_.set_standby_active(true);
-  while (shard_.get_dispatch_phase() == phase) {
-    shard_.coalesce_output(*delay_reader_);
-    shard_.poll_beside_handler(StallTimer::kInterval);
-  }
+  while (shard_.get_dispatch_phase() == phase) shard_.poll_beside_handler(StallTimer::kInterval);
   shard_.set_standby_active(false);
 }
 
@@ -105,7 +98,6 @@ void ShardThreads::run_polling_loop() {
   const RunQueueDelayReader delay_reader;
   CpuShortageDetector shortage_detector;
   while (!shard_.is_finished()) {
-    shard_.coalesce_output(delay_reader);
     shard_.poll_beside_handler(StallTimer::kInterval);
     const TimePoint now = shard_.get_last_poll_time();
     if (shortage_detector.poll_shortage(now, [&] { return delay_reader.read_delay(); }))

@@ -4,7 +4,6 @@
 // separate_handler_thread, it always does. Whichever thread polls holds poll_mutex_.
 #pragma once
 
-#include <optional>
 #include <thread>
 
 #include "messenger/shard.h"
@@ -29,7 +28,7 @@ class ShardThreads {
 
  private:
   void run_dispatch_loop();
-  void read_input() ABSL_LOCKS_EXCLUDED(poll_mutex_);
+  void read_input(const RunQueueDelayReader& delay_reader) ABSL_LOCKS_EXCLUDED(poll_mutex_);
   [[nodiscard]] bool sleep_until_next_poll() ABSL_EXCLUSIVE_LOCKS_REQUIRED(poll_mutex_);
   void run_standby_loop();
   void take_over_polling(std::uint64_t phase);
@@ -40,8 +39,6 @@ class ShardThreads {
   const Duration busy_poll_time_;
   StallTimer stall_timer_;
   Mutex poll_mutex_;
-  // Of the dispatch thread, which sets it before its first round.
-  std::optional<RunQueueDelayReader> delay_reader_;
 
   // Owned by the dispatch thread.
   WakeupLimiter wakeup_limiter_;

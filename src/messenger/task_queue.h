@@ -7,7 +7,6 @@
 #include <functional>
 #include <map>
 
-#include "common/wakeup_prefetch.h"
 #include "seqlink/types.h"
 
 namespace seqlink::detail {
@@ -45,7 +44,6 @@ class TaskQueue {
 
   // Of the exact tasks. A process has only a few others.
   [[nodiscard]] TimePoint get_next_time() const {
-    record_hot_address(HotData::next_task, tasks_.empty() ? nullptr : &*tasks_.begin());
     for (const auto& [key, entry] : tasks_) {
       if (entry.timing == TaskTiming::exact) return key.time;
     }

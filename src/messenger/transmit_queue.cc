@@ -7,29 +7,9 @@ namespace seqlink::detail {
 
 bool TransmitQueue::add_link(std::shared_ptr<Transmitter> link) {
   const MutexLock lock(mutex_);
-  if (const Duration hold_time = hold_time_.load(std::memory_order_relaxed); hold_time > Duration::zero()) {
-    held_links_.push_back(std::move(link));
-    if (held_links_.size() > 1) return false;
-    message_count_before_hold_ = message_count_.load(std::memory_order_relaxed);
-    release_at_.store(Clock::now() + hold_time, std::memory_order_relaxed);
-    return true;
-  }
   links_.push_back(std::move(link));
   link_count_.store(links_.size(), std::memory_order_relaxed);
   return links_.size() == 1;
-}
-
-HeldOutput TransmitQueue::get_held_output() {
-  const MutexLock lock(mutex_);
-  return {message_count_.load(std::memory_order_relaxed) - message_count_before_hold_,
-          static_cast<std::uint32_t>(held_links_.size())};
-}
-
-void TransmitQueue::release_links() {
-  const MutexLock lock(mutex_);
-  while (!held_links_.empty()) links_.push_back(held_links_.pop_front());
-  link_count_.store(links_.size(), std::memory_order_relaxed);
-  release_at_.store(TimePoint::max(), std::memory_order_relaxed);
 }
 
 void TransmitQueue::flush_links(std::size_t& iteration_work, std::size_t max_link_count) {
@@ -136,7 +116,6 @@ void TransmitQueue::stop_threads() {
   }
   for (std::size_t index = 0; index < threads.size(); ++index) activation_semaphore_.release_permit();
   for (std::thread& thread : threads) thread.join();
-  release_links();
   RingQueue<std::shared_ptr<Transmitter>> links;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
   std::swap(links, links_);

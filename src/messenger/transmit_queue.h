@@ -4,8 +4,6 @@
 // The loop's own thread sends, so a lightly loaded process pays for no thread handoff. A loop that is behind
 // collects more work in each iteration. Above kMaxWorkPerThread, an I/O thread takes the queue over until it
 // is empty, and adds another thread if it is behind too. See journal/io-threads.md.
-//
-// While there is a hold time, added links are held until release_links. Until then they are not in the queue.
 #pragma once
 
 #include <atomic>
@@ -16,7 +14,6 @@
 #include "common/mutex.h"
 #include "common/ring_queue.h"
 #include "messenger/semaphore.h"
-#include "messenger/send_coalescer.h"
 
 namespace seqlink::detail {
 
@@ -44,7 +41,7 @@ class TransmitQueue {
   explicit TransmitQueue(std::size_t max_thread_count) : max_thread_count_(max_thread_count) {}
   ~TransmitQueue() { stop_threads(); }
 
-  // Returns true if the queue was empty, or if the link is the first of a hold.
+  // Returns true if the queue was empty.
   bool add_link(std::shared_ptr<Transmitter> link) ABSL_LOCKS_EXCLUDED(mutex_);
   // Sends on the calling thread until the queue is empty, I/O threads are responsible for it, or it has sent
   // for `max_link_count` links. Other shards can add links as fast as one thread sends.
@@ -58,24 +55,6 @@ class TransmitQueue {
   [[nodiscard]] bool can_start_threads() const { return max_thread_count_ > 0; }
   [[nodiscard]] std::size_t get_link_count() const { return link_count_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool has_links() const { return get_link_count() > 0; }
-
-  // For the SendCoalescer. Concurrent calls can be counted as one.
-  void record_message() {
-    message_count_.store(message_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-  }
-  [[nodiscard]] std::uint32_t get_message_total() const {
-    return message_count_.load(std::memory_order_relaxed);
-  }
-  // The links that are already held keep their release time.
-  void set_hold_time(Duration hold_time) { hold_time_.store(hold_time, std::memory_order_relaxed); }
-  [[nodiscard]] bool has_hold_time() const {
-    return hold_time_.load(std::memory_order_relaxed) > Duration::zero();
-  }
-  // When release_links is due. The maximum while no link is held.
-  [[nodiscard]] TimePoint get_release_time() const { return release_at_.load(std::memory_order_relaxed); }
-  [[nodiscard]] bool has_held_links() const { return get_release_time() != TimePoint::max(); }
-  [[nodiscard]] HeldOutput get_held_output() ABSL_LOCKS_EXCLUDED(mutex_);
-  void release_links() ABSL_LOCKS_EXCLUDED(mutex_);
 
   // Joins the I/O threads and releases the queued links. No thread starts afterwards.
   void stop_threads() ABSL_LOCKS_EXCLUDED(mutex_);
@@ -92,15 +71,10 @@ class TransmitQueue {
 
   const std::size_t max_thread_count_;
   std::atomic<std::size_t> link_count_ = 0;  // The size of links_.
-  std::atomic<std::uint32_t> message_count_ = 0;
-  std::atomic<Duration> hold_time_{};
-  std::atomic<TimePoint> release_at_ = TimePoint::max();  // Changes only under mutex_.
   Semaphore activation_semaphore_;  // Wakes a thread to check pending_activation_count_ and is_stopping_.
 
   Mutex mutex_;
   RingQueue<std::shared_ptr<Transmitter>> links_ ABSL_GUARDED_BY(mutex_);
-  RingQueue<std::shared_ptr<Transmitter>> held_links_ ABSL_GUARDED_BY(mutex_);
-  std::uint32_t message_count_before_hold_ ABSL_GUARDED_BY(mutex_) = 0;
   // An active thread, awake or not yet, checks links_ before it next waits.
   std::size_t active_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::size_t pending_activation_count_ ABSL_GUARDED_BY(mutex_) = 0;

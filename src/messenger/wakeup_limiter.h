@@ -5,7 +5,6 @@
 // the interval grows with the measured wait, and the two settle at an equilibrium.
 // A sudden saturation, as when many daemons start, cannot wait for that: the machine's busiest loop bears the
 // whole deficit. It starts the longest interval at once. See journal/wakeup-limiting.md.
-// SaturationLimiter adds longer intervals for an overloaded machine.
 #pragma once
 
 #include <algorithm>
@@ -13,7 +12,6 @@
 #include <utility>
 
 #include "common/run_queue_delay.h"
-#include "messenger/saturation_limiter.h"
 
 namespace seqlink::detail {
 
@@ -30,7 +28,6 @@ class WakeupLimiter {
   // Counts the events of one poll. Calls read_delay() -> RunQueueDelay only at the end of a window.
   template <typename ReadDelay>
   void record_poll(std::size_t event_count, TimePoint now, ReadDelay&& read_delay) {
-    saturation_limiter_.record_poll(event_count, now, read_delay);
     window_event_count_ += static_cast<Duration::rep>(event_count);
     if (now < window_start_ + kWindow) return;
     const Duration event_gap = (now - window_start_) / std::max(window_event_count_, Duration::rep{1});
@@ -51,9 +48,7 @@ class WakeupLimiter {
   }
 
   // Zero if each event should wake the loop.
-  [[nodiscard]] Duration get_poll_interval() const {
-    return std::max(poll_interval_, saturation_limiter_.get_poll_interval());
-  }
+  [[nodiscard]] Duration get_poll_interval() const { return poll_interval_; }
 
  private:
   // Beyond this, a wake-up is a small part of the cost of its events.
@@ -82,7 +77,6 @@ class WakeupLimiter {
   Duration mean_wait_{};
   TimePoint saturated_until_;
   std::optional<RunQueueDelay> last_delay_;  // At window_start_, if it was read then.
-  SaturationLimiter saturation_limiter_;
 };
 
 }  // namespace seqlink::detail

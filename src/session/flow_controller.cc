@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "common/wakeup_prefetch.h"
-
 namespace seqlink::session {
 namespace {
 
@@ -54,9 +52,6 @@ bool is_blocking_inbox(const SessionState& session, const flow::MemoryBudget& in
 }  // namespace
 
 Duration get_current_tick_interval(const PeerSettings& settings) {
-  record_hot_address(HotData::inbox_limits, &settings.inbox_budget->get_limits());
-  record_hot_address(HotData::send_gate, &settings.send_budget->get_deferral_gate());
-  record_hot_address(HotData::inbox_gate, &settings.inbox_budget->get_deferral_gate());
   const bool has_waiter =
       settings.send_budget->is_under_pressure() || settings.inbox_budget->is_under_pressure() ||
       settings.send_budget->get_deferred_bytes() > 0 || settings.request_scheduler->has_waiter();

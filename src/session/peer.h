@@ -213,15 +213,6 @@ class Peer {
   void handle_partial_record(ConnectionId connection, TimePoint now);
   // Whether something cannot wait for the next message or keepalive.
   [[nodiscard]] bool has_output() const { return connections_.is_streaming() && stream_.has_output(); }
-  // Whether that output includes a keepalive, a probe or its answer, whose delay counts as silence.
-  [[nodiscard]] bool has_liveness_output() const { return liveness_.has_output(); }
-  // Whether accepted messages wait for credit, or are paced by a replay. Each write then enables the next.
-  [[nodiscard]] bool has_paced_messages() const {
-    return context_.session && context_.session->channels.has_channel([this](const ChannelState& channel) {
-      return channel.sender.has_unwritten_message() &&
-             (stream_.is_replay_limited() || !channel.sender.has_credited_message());
-    });
-  }
   // Fills one record for the active connection. Precondition: has_output(), and at least 1 KiB of space.
   void write_frames(wire::FrameWriter& writer, TimePoint now) { stream_.write_frames(writer, now); }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/wakeup_prefetch.h"
-
 namespace seqlink::session {
 namespace {
 
@@ -20,7 +18,6 @@ void ProbeTimers::start_timer(Timer& timer, Kind kind, flow::WakeupHandler& hand
   const MutexLock lock(mutex_);
   if (timer.index_ != kStopped) remove_entry(timer.index_);
   entries_.push_back({&timer, &handler, now, kind});
-  record_hot_address(HotData::probe_entries, entries_.data());
   timer.index_ = static_cast<std::uint32_t>(entries_.size() - 1);
   timer.has_expired_.store(false, std::memory_order_relaxed);
   add_running_count(1);

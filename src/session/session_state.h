@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "common/assert.h"
-#include "common/prefetch.h"
 #include "flow/receive_queues.h"
 #include "session/age_tracker.h"
 #include "session/deferral.h"
@@ -146,10 +145,6 @@ class ChannelList {
     for (unsigned remaining = mask; remaining != 0; remaining &= remaining - 1) {
       if (!function(*by_index_[std::countr_zero(remaining)])) mask &= ~(1U << std::countr_zero(remaining));
     }
-  }
-  void prefetch_channels() const {
-    for (unsigned remaining = used_mask_; remaining != 0; remaining &= remaining - 1)
-      prefetch_object(by_index_[std::countr_zero(remaining)]);
   }
 
   // Start-time fair queuing: returns the eligible channel that is furthest behind its weight, or null. A

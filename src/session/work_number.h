@@ -5,14 +5,11 @@
 #include <atomic>
 #include <cstdint>
 
-#include "common/wakeup_prefetch.h"
-
 namespace seqlink::session {
 
 // Returns a number above 0 and above every earlier result.
 [[nodiscard]] inline std::uint64_t take_work_number() {
   alignas(64) static constinit std::atomic<std::uint64_t> last_number = 0;
-  record_hot_address(HotData::work_number, &last_number);
   return last_number.fetch_add(1, std::memory_order_relaxed) + 1;
 }
 

@@ -9,7 +9,6 @@
 #include <optional>
 
 #include "common/fork_safe_static.h"
-#include "common/wakeup_prefetch.h"
 
 namespace seqlink::transport {
 namespace {
@@ -69,9 +68,6 @@ AesGcm::Tag AesGcm::transform_with_ipsec_mb(bool is_encrypting, const Nonce& non
     return reinterpret_cast<const std::uint8_t*>(bytes.data());
   };
   const auto get_output = [](const Part& part) { return reinterpret_cast<std::uint8_t*>(part.output); };
-  record_hot_address(HotData::cipher_functions, &functions.encryption);
-  record_hot_address(is_encrypting ? HotData::encryption_code : HotData::decryption_code,
-                     reinterpret_cast<const void*>(direction.transform_message));
   gcm_context_data context;
   Tag tag{};
   if (parts.size() == 1) {

@@ -5,7 +5,6 @@
 
 #include "common/allocation.h"
 #include "common/fork_safe_static.h"
-#include "common/wakeup_prefetch.h"
 #include "transport/exit_order.h"
 #include "transport/socket.h"
 
@@ -112,7 +111,6 @@ wire::MutableBytes Connection::get_send_buffer() {
 }
 
 std::size_t Connection::send_bytes(wire::Bytes bytes) {
-  record_hot_address(HotData::send_buffer, bytes.data());
   const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (size >= 0) return static_cast<std::size_t>(size);
   // Makes the socket readable, so that receive_records ends the connection.
@@ -139,9 +137,7 @@ Result<wire::MutableBytes> Connection::receive_bytes(ReadSize read_size) {
       read_size == ReadSize::eight_records && restore_memory_reserve()
           ? get_thread_buffer<8 * kMaxRecordBytes>().first(8 * full_record_bytes_)
           : get_thread_buffer<2 * kMaxRecordBytes>().first(2 * full_record_bytes_);
-  record_hot_address(HotData::receive_buffer, buffer.data());
   std::byte* end = std::copy(partial_record_.begin(), partial_record_.end(), buffer.data());
-  __builtin_prefetch(registration_.get());
   const ssize_t size = ::recv(socket_.get(), end, buffer.size() - partial_record_.size(), 0);
   if (const Error* cause = registration_->get_end_cause()) return tl::unexpected(*cause);
   if (size == 0) return make_error(ErrorCode::io_error, "the peer closed the connection");

@@ -7,7 +7,6 @@
 
 #include "common/assert.h"
 #include "common/result.h"
-#include "common/wakeup_prefetch.h"
 
 namespace seqlink::transport {
 
@@ -70,10 +69,6 @@ std::span<const epoll_event> Poller::wait_for_events_until(TimePoint deadline) {
     count =
         ::epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), should_wait ? -1 : 0);
   } while (count < 0 && errno == EINTR);
-  if (should_wait) {
-    prefetch_addresses(system_library_pages_);
-    prefetch_hot_addresses();
-  }
   SEQLINK_ASSERT(count >= 0, "errno {}", errno);
   const auto end = std::remove_if(events_.begin(), events_.begin() + count,
                                   [](const epoll_event& event) { return event.data.ptr == nullptr; });

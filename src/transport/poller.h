@@ -8,7 +8,6 @@
 #include <span>
 
 #include "common/file.h"
-#include "common/system_library_pages.h"
 #include "seqlink/types.h"
 
 namespace seqlink::transport {
@@ -41,8 +40,6 @@ class Poller {
   // Unlike a timeout argument, a timer stays armed across the waits that share a deadline, and has no slack.
   FileDescriptor timer_;
   TimePoint timer_deadline_;
-  // Beside events_, whose page the kernel has just touched when a wait returns.
-  SystemLibraryPages system_library_pages_ = list_system_library_pages();
   std::array<epoll_event, 256> events_{};
 };
 

@@ -18,7 +18,3 @@ target_link_options(delayed_read_test PRIVATE -Wl,--wrap=recv)
 seqlink_add_test(long_handler_test LABEL integration SOURCES long_handler_test.cc
                  LIBRARIES seqlink::messenger_test_support)
 target_link_options(long_handler_test PRIVATE -Wl,--wrap=send)
-
-seqlink_add_test(cpu_shortage_test LABEL integration SOURCES cpu_shortage_test.cc
-                 LIBRARIES seqlink::messenger_test_support)
-target_link_options(cpu_shortage_test PRIVATE -Wl,--wrap=send,--wrap=pread)

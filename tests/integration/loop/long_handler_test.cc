@@ -2,6 +2,8 @@
 // send here.
 #include <sys/socket.h>
 
+#include <deque>
+
 #include "integration/loop/attached_loops.h"
 #include "integration/messenger/fixture.h"
 
@@ -42,6 +44,28 @@ TEST_F(LongHandlerTest, AnotherThreadWritesItsSendsForThePeersOfEveryShard) {
       for (const TestNode& peer : peers) EXPECT_TRUE(peer.wait_for_deliveries(index + 1));
     }
     EXPECT_EQ(send_count, 0);
+    has_task_ended = true;
+  });
+  EXPECT_TRUE(wait_until([&] { return has_task_ended.load(); }));
+  node->shutdown();
+}
+
+TEST_F(LongHandlerTest, SeparateHandlerThreadWritesOnlyItsFirstSends) {
+  constexpr std::size_t kPeerCount = 32;
+  MessengerConfig config = make_config(0);
+  config.separate_handler_thread = true;
+  const TestNode node(config);
+  std::deque<TestNode> peers;
+  std::vector<Session> sessions;
+  for (std::size_t index = 1; index <= kPeerCount; ++index)
+    sessions.push_back(establish_session(node, peers.emplace_back(make_config(index))));
+
+  std::atomic<bool> has_task_ended = false;
+  node->post_task([&] {
+    send_count = 0;
+    for (const Session& session : sessions) EXPECT_TRUE(session.send(make_message(1)));
+    EXPECT_LE(send_count, 8);
+    for (const TestNode& peer : peers) EXPECT_TRUE(peer.wait_for_deliveries(2));
     has_task_ended = true;
   });
   EXPECT_TRUE(wait_until([&] { return has_task_ended.load(); }));

@@ -100,25 +100,6 @@ TEST_F(TransmitQueueTest, LoopAddsAThreadBesideADelayedOne) {
   link->gate.open();
 }
 
-TEST_F(TransmitQueueTest, HeldLinksWaitForTheirReleaseAndOthersDoNot) {
-  TransmitQueue queue(0);
-  EXPECT_TRUE(queue.add_link(link));
-  queue.set_hold_time(std::chrono::hours(1));
-  EXPECT_TRUE(queue.add_link(link));
-  queue.record_message();
-  run_iteration(queue, 2);
-  EXPECT_EQ(link->inline_send_count, 1);
-  EXPECT_GT(queue.get_release_time(), Clock::now());
-  EXPECT_EQ(queue.get_held_output().message_count, 1);
-  EXPECT_EQ(queue.get_held_output().link_count, 3);
-  queue.release_links();
-  EXPECT_FALSE(queue.has_held_links());
-  run_iteration(queue, 1);
-  EXPECT_EQ(link->inline_send_count, 4);
-  queue.stop_threads();
-  EXPECT_EQ(link.use_count(), 1);
-}
-
 TEST(FlushLimiterTest, FlushesPassThroughTheQueueInProportionToOtherWork) {
   using detail::FlushLimiter;
   FlushLimiter limiter;

@@ -22,7 +22,7 @@ security = "crc"
 [messenger]
 inbox_limit_mib = 64
 connection_timeout_s = 2.5
-limit_wakeups = false
+limit_wakeups = true
 busy_poll_us = 250
 [monitor]
 max_stale_disks = 2
@@ -58,7 +58,7 @@ class ConfigLoaderTest : public test::ClusterTest {
     EXPECT_EQ(config.messenger.security, Security::crc);
     EXPECT_EQ(config.messenger.inbox_limit_bytes, 64U << 20);
     EXPECT_EQ(config.messenger.connection_timeout, std::chrono::milliseconds(2500));
-    EXPECT_FALSE(config.messenger.limit_wakeups);
+    EXPECT_TRUE(config.messenger.limit_wakeups);
     EXPECT_EQ(config.messenger.busy_poll_time, std::chrono::microseconds(250));
     EXPECT_FALSE(config.messenger.is_client);
     EXPECT_THAT(config.messenger.credentials.certificate_pem, HasSubstr("BEGIN CERTIFICATE"));

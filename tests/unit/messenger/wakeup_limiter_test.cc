@@ -70,43 +70,6 @@ TEST_F(WakeupLimiterTest, DoesNotPollForABurstAfterAnIdlePeriod) {
   for (int step = 0; step < 100; ++step) ASSERT_EQ(simulate_load(10ms, 50us, 10us), 0us);
 }
 
-TEST_F(WakeupLimiterTest, LightLoopSleepsLongFromALongWaitUntilTheCpusHaveIdleTime) {
-  simulate_load(2s, 10ms, 100us);
-  EXPECT_EQ(simulate_load(400ms, 10ms, 20ms), SaturationLimiter::kMaxPollInterval);
-  const Duration interval = simulate_load(3s, 10ms, 700us);
-  EXPECT_GT(interval, 20ms);
-  EXPECT_LT(interval, 30ms);
-  EXPECT_EQ(simulate_load(1s, 10ms, 200us), 0us);
-}
-
-TEST_F(WakeupLimiterTest, ModerateWaitsDoNotProlongTheLongInterval) {
-  simulate_load(2s, 10ms, 20ms);
-  EXPECT_EQ(simulate_load(SaturationLimiter::kEpisodeDuration + 200ms, 10ms, 2ms), 0us);
-}
-
-TEST_F(WakeupLimiterTest, OneSaturatedWindowStartsNoLongInterval) {
-  simulate_load(2s, 10ms, 100us);
-  simulate_load(10ms, 10ms, 80ms);
-  for (int step = 0; step < 100; ++step) ASSERT_EQ(simulate_load(10ms, 10ms, 100us), 0us);
-}
-
-TEST_F(WakeupLimiterTest, SenderThatWaitsForEachAnswerKeepsMostOfItsRate) {
-  constexpr Duration kRoundTrip = 8ms;
-  Duration gap = kRoundTrip;
-  int event_count = 0;
-  for (Duration time{}; time < 10s; time += gap, ++event_count)
-    gap = std::max(kRoundTrip, simulate_load(gap, gap, 4ms));
-  EXPECT_GT(event_count, 10s / kRoundTrip * 8 / 10);
-}
-
-TEST_F(WakeupLimiterTest, LastingSaturationEndsTheLongIntervalUntilItHasEnded) {
-  ASSERT_EQ(simulate_load(9s, 10ms, 20ms), SaturationLimiter::kMaxPollInterval);
-  simulate_load(2s, 10ms, 20ms);
-  for (int step = 0; step < 60; ++step) ASSERT_EQ(simulate_load(1s, 10ms, 20ms), 0us);
-  simulate_load(6s, 10ms, 100us);
-  EXPECT_EQ(simulate_load(1s, 10ms, 20ms), SaturationLimiter::kMaxPollInterval);
-}
-
 TEST(RunQueueDelayReaderTest, CountsWakeupsButNotSleepTime) {
   const RunQueueDelayReader reader;
   const TimePoint start = Clock::now();
