@@ -4,7 +4,7 @@
 #   make demo         the smoke workload on a local cluster
 #   make test         all tests, linters, sanitizers and fuzzers; STAGES="release lint" selects some
 #   make lint         formatter checks and linters
-#   make upgrade-test upgrades running clusters of the last two releases, which it builds from the Git history
+#   make upgrade-test upgrades running clusters of the last release, which it builds from the Git history
 #   make audit        the independent check of the guarantees; needs root
 #   make power-loss   power losses of a QEMU guest on ext4, XFS and btrfs; x86-64 only
 #   make benchmark    the benchmarks behind the documented figures

@@ -156,8 +156,8 @@ struct Message {
   // The receiver dispatches the message only once its map has this epoch, and on_map_change has seen it.
   // Only the later messages of this channel and session wait too. After kMapEpochTimeout, a call is rejected
   // with unavailable, and any other message resets the session. Unless the receiver is a ClusterMember or a
-  // ClusterClient of release 0.5.0 or later, the send or the call fails with protocol_error. If the session
-  // has not connected yet, it is reset then.
+  // ClusterClient, the send or the call fails with protocol_error. If the session has not connected yet, it
+  // is reset then.
   MapEpoch min_map_epoch{};
   detail::CallTag call_tag{};
 };

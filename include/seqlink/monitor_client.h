@@ -293,8 +293,7 @@ class MonitorClient {
   [[nodiscard]] Result<WriteResult> compare_and_set(std::string key, WriteCondition condition,
                                                     std::optional<std::string> value);
   [[nodiscard]] Result<ListPage> list_keys(ListOptions options);
-  // Conditions and gets need read access, and the other operations write access. While a monitor runs a
-  // release before 0.5.0, it fails at once with unavailable.
+  // Conditions and gets need read access, and the other operations write access.
   [[nodiscard]] Result<TransactionResult> commit_transaction(Transaction transaction);
 
   void get_value_async(std::string key, Callback<GetResult> callback);
@@ -355,13 +354,13 @@ class MonitorClient {
   [[nodiscard]] Result<void> remove_quota(const std::string& name);
   // Without an admin.* certificate, it returns only the caller's usage.
   [[nodiscard]] Result<QuotaList> list_quotas();
-  // Needs an admin.* certificate. While a monitor runs a release before 0.5.0, it fails with unavailable.
+  // Needs an admin.* certificate.
   [[nodiscard]] Result<EventList> list_events(const EventFilter& filter = {});
 
   // Replaces `path` by a backup with every write that was confirmed before the call. It needs an admin.*
   // certificate, and a quorum at its start. If its monitor fails or is silent for request_timeout, it starts
   // again with another one. Errors, which leave `path` unchanged: unavailable, permission_denied,
-  // shutting_down (cancelled), invalid_argument (`path` is a special file, or no monitor has release 0.5.0),
+  // shutting_down (cancelled), invalid_argument (`path` is a special file),
   // not_found, io_error.
   [[nodiscard]] Result<BackupStatus> write_backup(const std::filesystem::path& path,
                                                   const BackupProgressHandler& on_progress = {});
@@ -378,7 +377,7 @@ class MonitorClient {
   [[nodiscard]] Result<MapEpoch> retire_daemons(const std::vector<std::string>& names);
 
   // Sets a MapValue, or deletes it if `value` is nullopt. It needs a write grant that covers "map:" followed
-  // by `key`. While a monitor runs a release before 0.5.0, it fails at once with unavailable.
+  // by `key`.
   [[nodiscard]] Result<MapValueResult> set_map_value(std::string key, std::optional<std::string> value,
                                                      MapValueCondition condition = {});
   // Empty if the key does not exist. list_daemons without names returns all values.
@@ -391,8 +390,8 @@ class MonitorClient {
   // Fences a client process for at least `duration`, and returns the map epoch from which that holds. A
   // daemon with that epoch dispatches nothing of that client, and the monitors refuse its writes and lease
   // renewals. An existing entry starts again, with the longer of both durations. Both calls need a write
-  // grant that covers "blocklist:" followed by `client_id`. Errors: unavailable (at once, while a monitor or
-  // a daemon that is not retired runs a release before 0.5.0), resource_exhausted (kMaxBlocklistEntryCount).
+  // grant that covers "blocklist:" followed by `client_id`. Errors: resource_exhausted
+  // (kMaxBlocklistEntryCount).
   [[nodiscard]] Result<MapEpoch> blocklist_client(const ClientId& client_id,
                                                   Duration duration = kDefaultBlocklistDuration);
   // Ends the entry, if there is one.

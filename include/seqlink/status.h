@@ -27,7 +27,7 @@ enum class ResetReason {
   fenced,                 // The peer has this client on its blocklist.
   peer_fenced,            // The peer is a client on the blocklist. Its undispatched messages are discarded.
   map_epoch_timeout,      // The receiver did not get the min_map_epoch of a message in time.
-  map_epoch_unsupported,  // A message has a min_map_epoch, and the peer follows no map or runs release 0.4.0.
+  map_epoch_unsupported,  // A message has a min_map_epoch, and the peer follows no map.
   fence_missed,           // As peer_fenced, but the daemon has missed an entry of an unknown client.
 };
 [[nodiscard]] std::string_view to_string(ResetReason reason);

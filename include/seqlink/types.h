@@ -58,7 +58,7 @@ struct Address {
 // Identifies one client process at every daemon and monitor: its certificate's name, '@' and 16 random
 // hexadecimal digits, such as "client.0@5f2c07d1e9a3b846". See docs/guides/fencing.md.
 using ClientId = std::string;
-// Empty if `peer_name` is that of a server. The clients of release 0.4.0 with one name share the number 0.
+// Empty if `peer_name` is that of a server.
 [[nodiscard]] ClientId get_client_id(std::string_view peer_name);
 [[nodiscard]] Result<void> validate_client_id(std::string_view client_id);
 

@@ -5,6 +5,6 @@
 
 namespace seqlink {
 
-inline constexpr std::string_view kVersion = "0.5.1";
+inline constexpr std::string_view kVersion = "0.6.0";
 
 }  // namespace seqlink

@@ -31,8 +31,8 @@ class AbandonedWrites {
   // The timeout of those. It can exceed the client's, and grows without an answer, because commits can be
   // slower than the client's requests allow.
   [[nodiscard]] Duration get_cancellation_timeout(Duration request_timeout) const;
-  // Call once for each. A refusal is an answer too: it applies to the abandoned write as well, or comes from
-  // a leader that cannot cancel. Returns whether more writes are settled now.
+  // Call once for each. A refusal is an answer too: it applies to the abandoned write as well. Returns
+  // whether more writes are settled now.
   [[nodiscard]] bool finish_cancellation(bool is_answered);
 
  private:

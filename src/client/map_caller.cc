@@ -6,7 +6,6 @@
 
 #include "client/monitor_client_state.h"
 #include "common/result.h"
-#include "map/admin_operations.h"
 
 namespace seqlink::client {
 
@@ -14,7 +13,6 @@ using map::proto::AdminReply;
 using map::proto::AdminRequest;
 
 Result<AdminReply> MapCaller::call_map_service(AdminRequest request) {
-  // In a forked child, mutex_ may be held permanently.
   SEQLINK_RETURN_IF_ERROR(router_.get_fork_detector().check_process("MonitorClient"));
   const TimePoint deadline = Clock::now() + router_.get_options().request_timeout;
   proto::Request envelope;
@@ -40,10 +38,6 @@ Result<AdminReply> MapCaller::change_map(proto::Request request, TimePoint deadl
   AdminRequest& change = *request.mutable_admin();
   std::random_device device;
   change.set_request_id(std::uniform_int_distribution<std::uint64_t>(1)(device));
-  {
-    const std::lock_guard lock(mutex_);
-    change.mutable_abandoned_request_ids()->Add(abandoned_request_ids_.begin(), abandoned_request_ids_.end());
-  }
   Result<AdminReply> reply = send_request(request, deadline);
   if (!reply || !reply->is_prepared()) return reply;
   change.set_prepared_epoch(reply->epoch());
@@ -55,16 +49,7 @@ Result<AdminReply> MapCaller::change_map(proto::Request request, TimePoint deadl
                                      ErrorCode::fenced};
   if (!reply && std::ranges::count(kRefusalCodes, reply.error().code) > 0)
     reply = make_error(ErrorCode::outcome_unknown, "the last attempt was refused: " + reply.error().message);
-
-  const std::lock_guard lock(mutex_);
-  if (reply) {
-    for (const std::uint64_t id : change.abandoned_request_ids()) std::erase(abandoned_request_ids_, id);
-  } else if (reply.error().code == ErrorCode::outcome_unknown) {
-    if (std::ssize(abandoned_request_ids_) == map::kMaxAbandonedRequestCount)
-      abandoned_request_ids_.erase(abandoned_request_ids_.begin());
-    abandoned_request_ids_.push_back(change.request_id());
-    router_.abandon_map_change(change);
-  }
+  if (!reply && reply.error().code == ErrorCode::outcome_unknown) router_.abandon_map_change(change);
   return reply;
 }
 

@@ -3,9 +3,6 @@
 // Safe from any thread.
 #pragma once
 
-#include <mutex>
-#include <vector>
-
 #include "client/request_router.h"
 
 namespace seqlink::client {
@@ -24,10 +21,6 @@ class MapCaller {
   [[nodiscard]] Result<map::proto::AdminReply> change_map(proto::Request request, TimePoint deadline);
 
   RequestRouter& router_;
-  std::mutex mutex_;
-  // The changes that may still apply although their calls have ended, oldest first. A leader of release 0.5.0
-  // cancels them only with the next change. Guarded by mutex_.
-  std::vector<std::uint64_t> abandoned_request_ids_;
 };
 
 }  // namespace seqlink::client

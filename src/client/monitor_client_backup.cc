@@ -135,7 +135,6 @@ Result<BackupStatus> MonitorClient::write_backup(const std::filesystem::path& pa
 
   std::set<std::string> failed_names;
   std::vector<std::string> failures;
-  ErrorCode error_code = ErrorCode::invalid_argument;  // While no monitor has known the request.
   while (true) {
     Result<std::vector<MonitorStatus>> monitors = get_monitor_statuses();
     SEQLINK_RETURN_IF_ERROR(monitors);
@@ -148,17 +147,12 @@ Result<BackupStatus> MonitorClient::write_backup(const std::filesystem::path& pa
     Result<void> written = stream_file_atomically(
         *output_path, [&](const ByteSink& write_bytes) { return transfer.copy_file(write_bytes); }, 0600);
     if (!transfer.has_monitor_failed()) return written.map([&] { return transfer.get_status(); });
-    if (written.error().code == ErrorCode::invalid_argument) {
-      written.error().message = fmt::format(
-          "its release {} has no online backup, so upgrade it to 0.5.0 or later", monitor.version);
-    } else {
-      error_code = ErrorCode::unavailable;
-    }
     failed_names.insert(monitor.name);
     failures.push_back(fmt::format("{}: {}", monitor.name, written.error().message));
   }
-  return make_error(error_code, fmt::format("no monitor has provided a backup, and {} is unchanged ({})",
-                                            path.string(), fmt::join(failures, "; ")));
+  return make_error(ErrorCode::unavailable,
+                    fmt::format("no monitor has provided a backup, and {} is unchanged ({})", path.string(),
+                                fmt::join(failures, "; ")));
 }
 
 }  // namespace seqlink

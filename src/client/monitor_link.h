@@ -25,9 +25,6 @@ struct MonitorLink {
   std::uint64_t probed_epoch = 0;                // Of its map position.
   std::set<std::uint64_t> expired_read_numbers;  // The reads whose responses are still to come.
   bool is_of_another_cluster = false;
-  // Whether the monitor, or the leader that has answered its last probe, runs release 0.4.0.
-  bool lacks_transactions = false;
-  bool leader_lacks_transactions = false;
   bool is_connected = false;
   bool serves_local_reads = false;              // And watch streams. Known from its directory.
   std::string wait_reason;                      // From its latest refusal.

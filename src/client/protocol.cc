@@ -405,7 +405,7 @@ tl::unexpected<Error> make_unknown_lease_error(LeaseId id) {
 proto::Response make_response(const proto::Request& request) {
   proto::Response response;
   response.set_request_number(request.request_number());
-  response.set_has_known_operation(request.has_find_leader());  // Distinguishes a leader from one of 0.4.0.
+  response.set_has_known_operation(request.has_find_leader());  // See ClientService::send_response.
   response.set_attempt(request.attempt());
   return response;
 }

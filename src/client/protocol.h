@@ -98,7 +98,7 @@ enum class MessageType : std::uint8_t {
          (request.has_transaction() && request.transaction().operations().empty() &&
           request.transaction().conditions().empty());
 }
-// Whether the request fails while a monitor runs release 0.4.0.
+// Whether the request fails until the cluster has enabled feature version 2.
 [[nodiscard]] inline bool needs_transactions(const proto::Request& request) {
   return request.has_transaction() || request.has_renew_lease() || request.has_list_leases() ||
          request.has_list_quotas() || request.has_list_events() || is_quota_change(request.change_access()) ||

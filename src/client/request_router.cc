@@ -340,13 +340,11 @@ void RequestRouter::handle_message(const Delivery& delivery) {
   const Result<MessageType> type = get_message_type(delivery.message);
   if (type == MessageType::watch_progress) return handle_watch_progress(delivery.message);
   if (type == MessageType::directory) {
-    // Both features are of release 0.5.0.
     proto::Directory received;
-    if (decode_message(delivery.message, MessageType::directory, received))
-      monitors_.at(name).lacks_transactions = !received.accepts_revoked_keys();
+    std::ignore = decode_message(delivery.message, MessageType::directory, received);  // Reported below.
     const Result<bool> has_changed = directory_.apply_message(name, delivery.message);
     if (!has_changed) SEQLINK_LOG(warning, "message from {} ignored: {}", name, has_changed.error().message);
-    monitors_.at(name).serves_local_reads = has_changed && !monitors_.at(name).lacks_transactions;
+    monitors_.at(name).serves_local_reads = has_changed.has_value();
     has_directory_ = has_directory_ || has_changed.has_value();
     if (has_changed.value_or(false)) apply_directory();
     if (has_changed) request_unconfirmed_lists(received);
@@ -373,9 +371,7 @@ void RequestRouter::handle_message(const Delivery& delivery) {
 // A monitor sends its directory before any response, so the report precedes each request that follows one.
 void RequestRouter::report_revoked_keys(const Delivery& directory_delivery) const {
   proto::Directory received;
-  if (!decode_message(directory_delivery.message, MessageType::directory, received) ||
-      !received.accepts_revoked_keys())
-    return;
+  if (!decode_message(directory_delivery.message, MessageType::directory, received)) return;
   std::set<std::string> missing_keys = reported_keys_;
   for (const std::string& key : received.revoked_keys()) missing_keys.erase(key);
   if (missing_keys.empty()) return;
@@ -445,7 +441,6 @@ void RequestRouter::handle_probe_response(const std::string& name, const proto::
     fail_request(leader_requests_.begin()->first, ErrorCode::corrupt_data, response.error_message());
   }
   if (response.code() != proto::OK) return handle_refusal(name, response);
-  link.leader_lacks_transactions = !response.has_known_operation();
   // A probe can wait for its monitor while the client sees later writes, which that monitor may lack.
   const bool has_seen_writes = link.probed_index == seen_position_.index() ||
                                (response.position().leadership_id() == seen_position_.leadership_id() &&
@@ -553,13 +548,6 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
     }
     if (response.is_leader_busy()) followers_.handle_busy_leader(now);
     return complete_request(number, std::move(response));
-  }
-  if (code == proto::INVALID_ARGUMENT && !response.has_known_operation() && is_leader_request &&
-      (entry->second.request.has_transaction() || is_grantable_map_change(entry->second.request))) {
-    const std::string& leader_name = entry->second.request.unreachable_leader();
-    response.set_error_message(
-        describe_disabled_transactions({leader_name.empty() ? name : name + " or " + leader_name}));
-    return fail_with(ErrorCode::unavailable);
   }
   if (code == proto::INVALID_ARGUMENT && is_leader_request &&
       response.attempt() <= entry->second.last_limited_attempt && entry->second.last_limited_attempt > 0) {
@@ -746,15 +734,6 @@ std::set<std::uint64_t>& RequestRouter::get_unsent_numbers(const PendingRequest&
 bool RequestRouter::send_to_target(PendingRequest& pending, TimePoint now) {
   MonitorLink& link = monitors_.at(selector_.get_target());
   const std::string_view unreachable_leader = choose_forwarding_leader(link, now);
-  // Release 0.4.0 refuses a transaction above 16 KiB before it parses the request_number, so that attempt
-  // would stay unanswered.
-  if (needs_transactions(pending.request) && (link.lacks_transactions || link.leader_lacks_transactions)) {
-    pending.is_refused = true;
-    const bool is_target_old = link.lacks_transactions || unreachable_leader.empty();
-    deferred_failures_[pending.request.request_number()] = describe_disabled_transactions(
-        {is_target_old ? selector_.get_target() : std::string(unreachable_leader)});
-    return true;
-  }
   if (is_store_write(pending.request)) {
     pending.request.set_first_pending_number(get_first_pending_number());
     if (pending.unrefused_attempt_count == 0) pending.request.set_first_seen_index(seen_index_);

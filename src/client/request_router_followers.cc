@@ -68,8 +68,7 @@ void RequestRouter::send_to_followers(proto::Request request, Error error, Compl
 }
 
 const MonitorLinks::value_type* RequestRouter::choose_follower() const {
-  // A leader of release 0.4.0 gives its followers no read index.
-  if (is_closed_ || monitors_.at(selector_.get_target()).leader_lacks_transactions) return nullptr;
+  if (is_closed_) return nullptr;
   const auto* follower = policy_ ? &*monitors_.find(policy_->get_home())
                                  : followers_.choose_monitor(monitors_, selector_.get_target());
   return follower && can_serve_local_reads(follower->second) && !directory_.find_conflict(follower->first)

@@ -404,7 +404,7 @@ void Agent::measure_responses(const std::vector<SessionStatus>& sessions, Durati
 
 void Agent::send_probe_report(TimePoint now) {
   const map::MapEntry* entry = map_.find_entry(config_.name);
-  if (state_ != MemberState::up || !entry->supports_flags) return probe_reporter_.cancel_report();
+  if (state_ != MemberState::up) return probe_reporter_.cancel_report();
   probe_reporter_.send_report({entry, peer_count_, connection_wait_.is_waiting()}, now);
 }
 

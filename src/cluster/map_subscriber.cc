@@ -25,9 +25,7 @@ constexpr Duration kUpdateSourceLifetime = std::chrono::seconds(5);
 
 // A recovery and a restore raise incarnation_floor, and nothing else changes it.
 bool is_from_other_history(const map::proto::MapUpdate& update, const map::DaemonMap& known_map) {
-  // A monitor without compact records, of release 0.4.0, answers no barrier.
-  if (update.cluster_record().empty() || !update.has_compact_records() || known_map.get_epoch() == MapEpoch{})
-    return false;
+  if (update.cluster_record().empty() || known_map.get_epoch() == MapEpoch{}) return false;
   const auto record = map::decode_cluster_record(update.cluster_record());
   return record && record->incarnation_floor != known_map.get_cluster_record().incarnation_floor;
 }

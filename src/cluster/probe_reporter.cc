@@ -92,7 +92,7 @@ void ProbeReporter::cancel_report() {
 
 const map::MapEntry* ProbeReporter::find_peer(const std::string& name) const {
   const map::MapEntry* entry = host_.get_map().find_entry(name);
-  return entry != nullptr && entry->state == DaemonState::up && entry->supports_flags ? entry : nullptr;
+  return entry != nullptr && entry->state == DaemonState::up ? entry : nullptr;
 }
 
 bool ProbeReporter::is_awaiting_verdict(const std::string& name) const {

@@ -209,7 +209,7 @@ class AdmissionWindow {
   bool has_waiter_ = false;
   bool was_waiting_ = false;               // A sender has waited since the previous update.
   bool has_moved_ = false;                 // A message has left the backlog.
-  std::optional<QueueState> queue_state_;  // A peer of release 0.5.0 reports none.
+  std::optional<QueueState> queue_state_;  // Empty until the peer's first report.
   // The base delay is the largest of these three.
   Duration path_delay_{};
   Duration reported_delay_{};

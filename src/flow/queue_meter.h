@@ -16,8 +16,8 @@
 // Those messages count only while they feed a queue of arrived ones. Otherwise they wait for memory that
 // something else holds.
 //
-// Some peers obey no limit, such as those of release 0.5.0. They would refill whatever room a limit makes, so
-// the other sources may queue as much as they do.
+// Some peers obey no limit, such as those without admission. They would refill whatever room a limit makes,
+// so the other sources may queue as much as they do.
 #pragma once
 
 #include <cstdint>

@@ -51,8 +51,6 @@ AddressVerification FailureDetector::verify_addresses() const {
     const MapEntry& entry = *observation.entry;
     const StateTimers& timers = observation.timers;
     if (entry.state != DaemonState::up) continue;
-    // A daemon of release 0.4.0 probes neither itself nor all of the neighbors that rely on it.
-    if (observation.status && !observation.status->checks_own_addresses) return {};
     const bool is_new =
         timers.epoch != entry.state_epoch ||
         clock_ - std::max(timers.start_time, observation.report_start_time) < kVerificationLifetime;

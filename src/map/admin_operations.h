@@ -40,7 +40,7 @@ struct EpochChanges {
 }
 // What a write grant must cover. Precondition: is_grantable_change(request).
 [[nodiscard]] std::string get_grant_key(const proto::AdminRequest& request);
-// Whether a monitor of release 0.4.0 would ignore a part of the request's command.
+// Whether the request's command needs feature version 2.
 [[nodiscard]] bool needs_map_features(const proto::AdminRequest& request);
 // Whether the conditions of a CHANGE_VALUE hold after `changes`. Precondition: those do not change its key.
 [[nodiscard]] bool are_conditions_met(const DaemonMap& map, const EpochChanges& changes,

@@ -31,8 +31,8 @@ struct MapChanges : TableChanges {
 };
 
 enum class UpdateFormat {
-  records,  // For subscribers of release 0.4.0.
-  compact,
+  records,  // Whole records, as in the log.
+  compact,  // For subscribers.
 };
 
 class DaemonMap {

@@ -37,8 +37,8 @@ std::optional<MapEntry> make_boot_entry(const DaemonMap& map, const DaemonStatus
                  epoch};
   apply_metadata(status.metadata(), entry);
   entry.boot_start_time_us = status.boot_start_time_us();
-  entry.supports_flags = status.supports_flags();
-  if (entry.supports_flags && status.is_connecting()) set_unresponsive(entry, UnresponsiveCause::connecting);
+  entry.supports_flags = true;
+  if (status.is_connecting()) set_unresponsive(entry, UnresponsiveCause::connecting);
   const MapEntry* previous = map.find_entry(status.name());
   if (previous == nullptr) return entry;
   // A delayed request, or one from a stale map, must not undo a later boot or retirement.
@@ -132,17 +132,10 @@ std::optional<MapEntry> make_requested_entry(const DaemonMap& map, const DaemonS
   // A delayed status must not undo a later change.
   if (status.map_epoch() < current->changed_epoch.value) return std::nullopt;
 
-  // The first case is a daemon that has booted before the last monitor's upgrade.
-  const bool has_flag_change =
-      status.supports_flags() &&
-      (!current->supports_flags || (is_connecting(*current) && !status.is_connecting()));
-  if (status.ip().empty() && status.request() != DaemonStatus::MARK_UP && !has_flag_change)
-    return std::nullopt;
+  const bool has_connected = is_connecting(*current) && !status.is_connecting();
+  if (status.ip().empty() && status.request() != DaemonStatus::MARK_UP && !has_connected) return std::nullopt;
   MapEntry entry = *current;
-  if (has_flag_change) {
-    entry.supports_flags = true;
-    set_unresponsive(entry, std::nullopt);
-  }
+  if (has_connected) set_unresponsive(entry, std::nullopt);
   if (!status.ip().empty()) entry.address = get_address(status);
   if (!is_up && status.request() == DaemonStatus::MARK_UP && !is_suspected(entry) && !entry.is_held) {
     return change_state(entry, DaemonState::up, StateCause::recovery, epoch);

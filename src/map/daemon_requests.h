@@ -7,7 +7,7 @@
 
 namespace seqlink::map {
 
-// An empty `cause` clears the flag. Precondition for setting it: `entry` is up, and has supports_flags.
+// An empty `cause` clears the flag. Precondition for setting it: `entry` is up.
 // change_state keeps the flag while the state stays up.
 void set_unresponsive(MapEntry& entry, std::optional<UnresponsiveCause> cause);
 // Whether the flag is that of a boot, which is no verdict.

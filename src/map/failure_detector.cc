@@ -274,7 +274,7 @@ std::optional<Verdict> FailureDetector::check_recovery(const Observation& observ
                   .map_epoch = map_.get_epoch(),
                   .state = DaemonState::up,
                   .cause = entry.cause == StateCause::boot ? StateCause::boot : StateCause::recovery,
-                  .is_connecting = entry.supports_flags && observation.status->is_connecting};
+                  .is_connecting = observation.status->is_connecting};
   // Its peers' timeouts restart with the mark-up, which must not end a stall that preceded the outage.
   for (const std::string& name : observation.stalled_peers) {
     const auto is_still_bad = [&](const Path& path) {

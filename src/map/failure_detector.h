@@ -103,7 +103,6 @@ class FailureDetector {
     bool is_discounted = false;
     bool is_overloaded = false;
     bool is_starved = false;
-    bool checks_own_addresses = false;
     std::optional<StallCause> stall_cause;  // Never StallCause::network.
     std::vector<Report> impaired_reports;
     std::vector<Report> good_reports;

@@ -168,7 +168,6 @@ void FailureDetector::record_status(const proto::DaemonStatus& status, TimePoint
                         .is_discounted = status.is_discounted(),
                         .is_overloaded = status.is_overloaded(),
                         .is_starved = status.is_overloaded() && !status.is_on_time(),
-                        .checks_own_addresses = status.checks_own_addresses(),
                         .impaired_reports = std::move(previous.impaired_reports),
                         .good_reports = std::move(previous.good_reports),
                         .neighbors = std::move(previous.neighbors),

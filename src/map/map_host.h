@@ -71,9 +71,7 @@ class MapHost {
   [[nodiscard]] virtual std::int64_t get_wall_time_us() const { return 0; }
   // On the leader, true from the moment that the revocation is proposed.
   [[nodiscard]] virtual bool is_key_revoked(const std::string& /*key_fingerprint*/) const { return false; }
-  // Whether the committed feature version includes DaemonInfo::is_unresponsive.
-  [[nodiscard]] virtual bool are_daemon_flags_enabled() const { return true; }
-  // Whether it includes MapMessage.reserves_next_epoch.
+  // Whether the committed feature version includes MapMessage.reserves_next_epoch.
   [[nodiscard]] virtual bool are_epoch_reservations_enabled() const { return false; }
   // Grows with each revocation and each member list that the monitor passes on to its daemons. It is equal on
   // monitors that have applied the same log.

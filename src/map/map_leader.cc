@@ -92,11 +92,6 @@ void MapLeader::handle_status(proto::DaemonStatus message, TimePoint now) {
   proto::DaemonStatus request = status;
   request.set_is_older_boot(rank == BootOrder::Rank::older);
   request.set_boot_start_time_us(status.is_late() ? 0 : start_time_us);
-  // A monitor of release 0.4.0 would drop the flags from the records that it encodes.
-  if (!host_.are_daemon_flags_enabled()) {
-    request.clear_supports_flags();
-    if (!make_requested_entry(map_, request)) return;
-  }
   requests_[status.name()] = std::move(request);
 }
 

@@ -63,7 +63,7 @@ struct MapEntry : DaemonInfo {
   std::uint64_t boot_nonce = 0;
   MapEpoch changed_epoch;
   std::vector<std::uint64_t> superseded_boots;  // See has_superseded_boot.
-  bool supports_flags = false;                  // A precondition of is_unresponsive. See proto::DaemonRecord.
+  bool supports_flags = false;                  // Only release 0.5.1 reads it.
   bool is_removed = false;                      // See proto::DaemonRecord.
   std::int64_t boot_start_time_us = 0;          // Likewise.
 

@@ -227,16 +227,13 @@ class MapService::State {
       return refuse_message(peer_name, fmt::format("cluster_id is \"{:.80}\", expected \"{}\"",
                                                    body->cluster_id(), cluster_id_));
     }
-    const UpdateFormat format =
-        body->accepts_compact_records() ? UpdateFormat::compact : UpdateFormat::records;
     if (body->has_probe_message())
       return probe_relay_.handle_client_message(peer_name, body->probe_message(), can_receive_verdict(now),
                                                 now);
     if (body->has_status()) {
       body->mutable_status()->mutable_key_fingerprints()->Assign(key_fingerprints.begin(),
                                                                  key_fingerprints.end());
-      SEQLINK_RETURN_IF_ERROR(
-          handle_status(peer_name, *body->mutable_status(), body->map_digest(), format, now));
+      SEQLINK_RETURN_IF_ERROR(handle_status(peer_name, *body->mutable_status(), body->map_digest(), now));
       if (body->has_quota_version() && is_serving(now)) send_quota_update(peer_name, body->quota_version());
       return {};
     }
@@ -248,14 +245,13 @@ class MapService::State {
       return make_error(ErrorCode::permission_denied,
                         "expected a status or a subscription from a peer that is no member");
     const MapEpoch epoch{body->subscription().map_epoch()};
-    subscribe_during_election(peer_name, epoch, body->map_digest(), {.format = format}, now);
+    subscribe_during_election(peer_name, epoch, body->map_digest(), {}, now);
     if (!is_serving(now)) return {};
-    return serve_subscriber(peer_name, epoch, is_other_history(epoch, body->map_digest()), {.format = format},
-                            now);
+    return serve_subscriber(peer_name, epoch, is_other_history(epoch, body->map_digest()), {}, now);
   }
 
   Result<void> handle_status(const std::string& peer_name, proto::DaemonStatus& status,
-                             std::uint64_t map_digest, UpdateFormat format, TimePoint now) {
+                             std::uint64_t map_digest, TimePoint now) {
     if (status.name() != get_certificate_name(peer_name)) {
       return make_error(ErrorCode::permission_denied,
                         fmt::format("expected its own status, got that of \"{:.80}\"", status.name()));
@@ -267,9 +263,9 @@ class MapService::State {
         session.contact_time_ms == 0 ? get_heartbeat_time_ms(now) : session.contact_time_ms;
     session = {status.incarnation(), status.boot_nonce(), status.sequence(),
                std::max(status.echoed_time_ms(), previous_time_ms), session.disconnect_time};
-    subscribe_during_election(peer_name, {status.map_epoch()}, map_digest, {.format = format}, now);
+    subscribe_during_election(peer_name, {status.map_epoch()}, map_digest, {}, now);
     if (!is_serving(now)) return {};
-    Interest interest{std::exchange(*status.mutable_peer_filter(), {}), has_impaired_path(status), format};
+    Interest interest{std::exchange(*status.mutable_peer_filter(), {}), has_impaired_path(status)};
     drop_late_reports(status, status.echoed_time_ms(), now);
     status.set_is_disconnected(now < session.disconnect_time + kLateDeliveryInterval);
     const MapEntry* entry = store_.get_map().find_entry(status.name());

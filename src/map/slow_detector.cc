@@ -147,7 +147,7 @@ std::vector<SlowVerdict> SlowDetector::evaluate_daemons(TimePoint now) {
     const auto evidence = evaluation.evidence.find(key);
     const bool has_evidence = evidence != evaluation.evidence.end() && now <= daemon.report_expiry &&
                               now - daemon.unavailable_time >= kMaxReconnectTime &&
-                              daemon.entry->supports_flags && is_slow(daemon, evidence->second, evaluation);
+                              is_slow(daemon, evidence->second, evaluation);
     if (has_evidence) daemon.evidence_time = now;
     if (has_evidence && evidence->second.long_wait_count >= kMinLongWaitCount) daemon.long_wait_time = now;
     if (!has_evidence) {

@@ -158,12 +158,12 @@ void Subscriptions::publish_epoch(TimePoint now) {
   for (auto& [peer_name, subscriber] : subscribers_) send_update(peer_name, subscriber);
 }
 
-const Message& Subscriptions::get_shared_update(MapEpoch base_epoch, UpdateFormat format) {
+const Message& Subscriptions::get_shared_update(MapEpoch base_epoch) {
   if (std::exchange(cached_epoch_, map_.get_epoch()) != map_.get_epoch()) shared_updates_.clear();
-  const auto [cached, is_new] = shared_updates_.try_emplace({base_epoch, format});
+  const auto [cached, is_new] = shared_updates_.try_emplace(base_epoch);
   if (is_new) {
     proto::MapMessage body;
-    *body.mutable_update() = map_.make_update(base_epoch, format);
+    *body.mutable_update() = map_.make_update(base_epoch, UpdateFormat::compact);
     body.set_cluster_id(cluster_id_);
     body.set_map_digest(store_.get_digest(map_.get_epoch()));
     cached->second = encode_map_message(std::move(body));
@@ -174,11 +174,10 @@ const Message& Subscriptions::get_shared_update(MapEpoch base_epoch, UpdateForma
 void Subscriptions::send_update(const std::string& peer_name, Subscriber& subscriber) {
   if (subscriber.sent_epoch >= map_.get_epoch()) return;
   const MapEpoch base_epoch = round_base_epoch(subscriber.sent_epoch, map_.get_epoch());
-  Message update = get_shared_update(base_epoch, subscriber.interest.format);
+  Message update = get_shared_update(base_epoch);
   if (!get_pacer(peer_name).admit_update(peer_name, update.payload.size(), map_.get_epoch(), now_)) return;
   if (const MapEntry* entry = find_own_entry(peer_name);
-      subscriber.interest.format == UpdateFormat::compact && entry != nullptr &&
-      entry->changed_epoch > base_epoch)
+      entry != nullptr && entry->changed_epoch > base_epoch)
     update.metadata = Payload::adopt_string(encode_record(*entry));
   if (host_.send_map_update(peer_name, update, subscriber.sent_epoch))
     subscriber.sent_epoch = map_.get_epoch();

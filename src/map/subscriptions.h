@@ -25,11 +25,10 @@
 
 namespace seqlink::map {
 
-// Which changes a subscriber needs at once, and in which format.
+// Which changes a subscriber needs at once.
 struct Interest {
   std::string peer_filter;  // See DaemonStatus. Empty: every change.
   bool has_impaired_path = false;
-  UpdateFormat format = UpdateFormat::records;
 };
 
 class Subscriptions {
@@ -86,7 +85,7 @@ class Subscriptions {
 
   [[nodiscard]] UrgentChanges collect_urgent_changes(MapEpoch previous_epoch);
   [[nodiscard]] const MapEntry* find_own_entry(std::string_view peer_name) const;
-  [[nodiscard]] const Message& get_shared_update(MapEpoch base_epoch, UpdateFormat format);
+  [[nodiscard]] const Message& get_shared_update(MapEpoch base_epoch);
   [[nodiscard]] UpdatePacer& get_pacer(std::string_view peer_name) {
     return get_peer_role(peer_name) == PeerRole::daemon ? daemon_pacer_ : client_pacer_;
   }
@@ -106,7 +105,7 @@ class Subscriptions {
   MapEpoch published_epoch_;
   std::unordered_map<std::uint64_t, PublishedState> published_states_;  // By the hash of the name.
   MapEpoch cached_epoch_;
-  std::map<std::pair<MapEpoch, UpdateFormat>, Message> shared_updates_;  // From each base to cached_epoch_.
+  std::map<MapEpoch, Message> shared_updates_;  // From each base to cached_epoch_.
 };
 
 }  // namespace seqlink::map

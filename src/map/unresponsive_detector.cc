@@ -49,8 +49,6 @@ bool is_measured(Duration probe_timeout) {
   return probe_timeout > Duration::zero() && probe_timeout != session::ProbeTimeout::kInitialTimeout;
 }
 
-bool may_be_flagged(const MapEntry& entry) { return is_available(entry) && entry.supports_flags; }
-
 }  // namespace
 
 void UnresponsiveDetector::follow_map() {
@@ -186,7 +184,7 @@ void UnresponsiveDetector::set_unanswered_peers(DaemonIndex reporter_index, std:
   }
   for (const DaemonIndex peer : peers) {
     if (!std::ranges::binary_search(previous_peers, peer)) daemons_[peer].reporters.insert(reporter_index);
-    if (may_be_flagged(*daemons_[peer].entry) && is_witness(reporter_index)) suspects_.insert(peer);
+    if (is_available(*daemons_[peer].entry) && is_witness(reporter_index)) suspects_.insert(peer);
   }
   if (peers.empty() && report.session_peers.empty()) {
     reporters_.erase(reporter_index);
@@ -257,7 +255,7 @@ void UnresponsiveDetector::open_inquiries() {
   std::set<const Domain*> racks;
   for (const DaemonIndex index : std::exchange(suspects_, {})) {
     const Daemon& daemon = daemons_[index];
-    if (!may_be_flagged(*daemon.entry)) continue;
+    if (!is_available(*daemon.entry)) continue;
     if (!inquiries_.contains(index)) hosts.insert(daemon.host);
     if (daemon.rack != nullptr) racks.insert(daemon.rack);
   }
@@ -271,7 +269,7 @@ void UnresponsiveDetector::open_inquiries() {
 
 bool UnresponsiveDetector::continue_inquiry(DaemonIndex index, Inquiry& inquiry) {
   const Daemon& daemon = daemons_[index];
-  if (!may_be_flagged(*daemon.entry)) return false;
+  if (!is_available(*daemon.entry)) return false;
   const bool is_reported = has_witness(daemon);
   if (!is_reported && clock_ - inquiry.start_time >= kMaxRepeatInterval + median_timeout_) return false;
   if (clock_ >= inquiry.repeat_time && (is_reported || !has_suspect_answered(index, inquiry))) {
@@ -454,7 +452,7 @@ bool UnresponsiveDetector::is_running(const Daemon& daemon) const {
 
 void UnresponsiveDetector::flag_yielding_zone(const ZoneCut& cut) {
   std::vector<DaemonIndex> indexes = cut.yielding_daemons;
-  std::erase_if(indexes, [this](DaemonIndex index) { return !may_be_flagged(*daemons_[index].entry); });
+  std::erase_if(indexes, [this](DaemonIndex index) { return !is_available(*daemons_[index].entry); });
   if (indexes.empty()) return;
   std::size_t running_count = 0;
   std::size_t unavailable_count = indexes.size() + verdicts_.size();

@@ -25,7 +25,7 @@ struct SuspectedLinks {
   ZoneLinks to_probe;   // Only the answer to a probe can prevent a new verdict. See zone_link_probes.cc.
 };
 
-// The results of the last kReportLifetime. A daemon of release 0.5.0 reports only its failures.
+// The results of the last kReportLifetime.
 struct ProbedLinks {
   ZoneLinks answered;
   ZoneLinks failed;  // A link can be in both.

@@ -188,9 +188,6 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {
     return client_service_->is_key_revoked(key_fingerprint) || is_revocation_known(key_fingerprint);
   }
-  [[nodiscard]] bool are_daemon_flags_enabled() const override {
-    return feature_gate_.get_enabled_version() >= kDaemonFlagsFeatureVersion;
-  }
   [[nodiscard]] bool are_epoch_reservations_enabled() const override {
     return feature_gate_.get_enabled_version() >= kEpochReservationFeatureVersion;
   }

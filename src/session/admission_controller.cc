@@ -162,22 +162,16 @@ bool AdmissionController::try_admit_to_window(ChannelAdmission& admission, bool 
   return false;
 }
 
-Result<void> AdmissionController::handle_report(const wire::DispatchReport& report) {
-  ChannelAdmission& admission = use_channel(report.channel);
-  if (report.dispatched.value > admission.get_accepted_count()) {
-    return wire::make_protocol_error("a report of message {} on channel {} exceeds the last message, {}",
-                                     report.dispatched.value, report.channel, admission.get_accepted_count());
-  }
-  admission.reported_position = std::max(admission.reported_position, report.dispatched);
-  return {};
-}
-
 Result<void> AdmissionController::handle_report(const wire::QueueReport& report, TimePoint now) {
   using Limit = wire::QueueReport::Limit;
   ChannelAdmission& admission = use_channel(report.channel);
   const bool has_progress = report.released > admission.reported_release;
-  SEQLINK_RETURN_IF_ERROR(
-      handle_report(wire::DispatchReport{report.channel, std::max(report.served, report.released)}));
+  const SequenceNumber position = std::max(report.served, report.released);
+  if (position.value > admission.get_accepted_count()) {
+    return wire::make_protocol_error("a report of message {} on channel {} exceeds the last message, {}",
+                                     position.value, report.channel, admission.get_accepted_count());
+  }
+  admission.reported_position = std::max(admission.reported_position, position);
   admission.reported_release = std::max(admission.reported_release, report.released);
   if (!is_enabled()) return {};
   if (has_progress) set_answer_channels(admission, report.answer_channels, now);
@@ -209,9 +203,8 @@ void AdmissionController::set_answer_channels(ChannelAdmission& admission, std::
   admission.dispatched_count_offset += dispatched_count - get_position(admission).inbox_dispatched_count;
 }
 
-// By the channel rule, only a backlog on the same or a higher channel may slow a sender. A peer of release
-// 0.5.0 does not say which of them carry its answers. Messages that are paused or wait for a worker do not
-// show that the dispatch thread is behind.
+// By the channel rule, only a backlog on the same or a higher channel may slow a sender. Messages that are
+// paused or wait for a worker do not show that the dispatch thread is behind.
 AdmissionWindow::Position AdmissionController::get_position(const ChannelAdmission& admission) const {
   const SendChannel& sender = admission.channel->sender;
   const bool is_connected = context_.session->connection.state == ConnectionState::connected;

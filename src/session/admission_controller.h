@@ -55,7 +55,6 @@ class AdmissionController {
   void handle_request(const wire::DispatchRequest& request, TimePoint now) {
     reporter_.handle_request(request, now);
   }
-  [[nodiscard]] Result<void> handle_report(const wire::DispatchReport& report);
   [[nodiscard]] Result<void> handle_report(const wire::QueueReport& report, TimePoint now);
   // Call after each received record, and before write_frames.
   void update_windows(TimePoint now) {

@@ -301,8 +301,7 @@ Result<void> ConnectionManager::handle_resume(const wire::Resume& resume, TimePo
   if (resume.is_early != 0 && active_.origin != Origin::peer_first_flight) return {};
   if (active_.state == State::awaiting_accept) return wire::make_protocol_error("RESUME before ACCEPT");
   if (context_.session->max_sent_map_epoch.value != 0 && !is_map_epoch_supported()) {
-    last_connection_error_ = {ErrorCode::protocol_error,
-                              "min_map_epoch needs a peer that follows the map and has release 0.5.0"};
+    last_connection_error_ = {ErrorCode::protocol_error, "min_map_epoch needs a peer that follows the map"};
     reset_session(ResetReason::map_epoch_unsupported, Disposal::close, now);
     return {};
   }

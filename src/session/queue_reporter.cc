@@ -49,9 +49,7 @@ void QueueReporter::end_session(SessionState& session) {
 }
 
 void QueueReporter::set_peer_frame_types(std::uint64_t frame_types) {
-  if (queues_ == nullptr || !wire::has_frame_type<QueueReport>(frame_types) ||
-      !wire::has_frame_type<wire::DispatchRequest>(frame_types))
-    return member_.reset();
+  if (queues_ == nullptr || !wire::has_frame_type<wire::DispatchRequest>(frame_types)) return member_.reset();
   if (!member_) member_.emplace(*queues_, tenant_, context_.host);
 }
 
@@ -70,7 +68,7 @@ QueueReporter::ChannelReport& QueueReporter::use_report(Channel channel) {
 
 // A release can also wait for the queues of forwards. In an overload each of them multiplies the backlog that
 // forms before the first report, so the dispatch counts wherever no worker's queue follows it.
-// The windows of release 0.5.0 see only the dispatch, and would take the part of any that sees more.
+// Peers that obey no limit would take the part of any window that sees more than the dispatch.
 SequenceNumber QueueReporter::get_position(Channel channel) const {
   const ChannelState* state = context_.session->channels.find_channel(channel);
   if (state == nullptr) return {};
@@ -111,6 +109,7 @@ Duration QueueReporter::get_queue_wait(std::uint8_t channels, TimePoint now) con
 }
 
 void QueueReporter::handle_request(const wire::DispatchRequest& request, TimePoint now) {
+  if (!member_) return;
   ChannelReport& report = use_report(request.channel);
   if (!report.owes_report()) report.next_report_at = now + kReportInterval;
   report.peer_request = request.sequence;
@@ -168,10 +167,6 @@ void QueueReporter::write_reports(wire::FrameWriter& writer, TimePoint now) {
     if (!report.has_new_limit && !(report.owes_report() && position > report.sent_position)) continue;
     report.sent_position = position;
     report.next_report_at = now + kReportInterval;
-    if (!member_) {
-      writer.write_frame(wire::DispatchReport{report.channel, position});
-      continue;
-    }
     const ChannelState* channel = context_.session->channels.find_channel(report.channel);
     const SequenceNumber released =
         channel != nullptr ? channel->receiver.get_last_released() : SequenceNumber{};

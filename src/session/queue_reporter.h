@@ -16,7 +16,7 @@ class QueueReporter {
   void start_session();
   // `session` has ended. What remains of its messages no longer counts.
   void end_session(SessionState& session);
-  // A peer of release 0.5.0 gets DispatchReports, and no limits.
+  // A peer that does not list DispatchRequest has admission turned off. It gets no reports and no limits.
   void set_peer_frame_types(std::uint64_t frame_types);
   void end_connection();
 

@@ -187,8 +187,6 @@ Result<void> SessionStream::handle_control_frame(const wire::Frame& frame, TimeP
         .receiver.handle_credit_return(credit_return->returned_bytes);
   } else if (const auto* dispatch_request = std::get_if<wire::DispatchRequest>(&frame)) {
     flow_.get_admission().handle_request(*dispatch_request, now);
-  } else if (const auto* report = std::get_if<wire::DispatchReport>(&frame)) {
-    return flow_.get_admission().handle_report(*report);
   } else if (const auto* queue_report = std::get_if<wire::QueueReport>(&frame)) {
     return flow_.get_admission().handle_report(*queue_report, now);
   } else if (const auto* ping = std::get_if<wire::Ping>(&frame)) {

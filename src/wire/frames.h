@@ -246,22 +246,22 @@ struct Observe {
   void visit_fields(auto&& visit) { visit(is_observing); }
 };
 
-// Asks for DispatchReports until `sequence` is dispatched. Only for a peer that lists this frame's type.
+// Asks for QueueReports until `sequence` is dispatched. Only for a peer that lists this frame's type.
 struct DispatchRequest {
   Channel channel = 0;
   SequenceNumber sequence;
   void visit_fields(auto&& visit) { visit(channel, sequence); }
 };
 
-// The messages up to `dispatched` have been passed to their handlers.
+// Reserves its type. No supported release sends it, and receiving it is a protocol error.
 struct DispatchReport {
   Channel channel = 0;
   SequenceNumber dispatched;
   void visit_fields(auto&& visit) { visit(channel, dispatched); }
 };
 
-// In place of a DispatchReport, for a peer that lists this frame's type. It describes the queue that all
-// sessions share, and also comes without a request if it has a new limit.
+// Answers a DispatchRequest. It describes the queue that all sessions share, and also comes without a request
+// if it has a new limit.
 struct QueueReport {
   enum class Limit : std::uint8_t {
     unchanged,

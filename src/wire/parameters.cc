@@ -47,6 +47,11 @@ Result<void> read_age(std::string_view name, Bytes bytes, std::optional<Duration
   return {};
 }
 
+bool is_unsupported_release(std::string_view version) {
+  return version == "0.5.0" || version.starts_with("0.4.") || version.starts_with("0.3.") ||
+         version.starts_with("0.2.");
+}
+
 }  // namespace
 
 MessageLimits get_common_limits(MessageLimits left, const MessageLimits& right) {
@@ -93,9 +98,9 @@ Result<Parameters> decode_parameters(Bytes input) {
   if (!validate_name(parameters.software_version)) {
     return make_protocol_error("parameter software_version is not 1 to 64 characters of a name");
   }
-  if (parameters.software_version.starts_with("0.2.") || parameters.software_version.starts_with("0.3.")) {
+  if (is_unsupported_release(parameters.software_version)) {
     return make_protocol_error(
-        "the peer runs release {}, which release {} does not support; upgrade every process to release 0.4.0 "
+        "the peer runs release {}, which release {} does not support; upgrade every process to release 0.5.1 "
         "first",
         parameters.software_version, kVersion);
   }

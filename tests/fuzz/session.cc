@@ -152,7 +152,7 @@ class FuzzedHost final : public PeerHost {
   TimePoint now_{1h};
   Incarnation incarnation_{5};
   const std::vector<std::byte> parameters_ = wire::encode_parameters(
-      {"0.4.0", reader_.choose_from<Duration>({6s, 1ns, Duration::max()}), settings_.limits});
+      {"0.5.1", reader_.choose_from<Duration>({6s, 1ns, Duration::max()}), settings_.limits});
   std::array<std::byte, 4096> buffer_{};
 };
 

@@ -384,14 +384,6 @@ Result<RecoveryPlan> plan_recovery(const ClusterStatus& status) {
             "repeat the command",
             fmt::join(unlisted.file_owners, ", "), fmt::join(unlisted.names, ", "), source->name));
   }
-  for (const MonitorStatus& monitor : status.monitors) {
-    // Release 0.4.0 has no fence.
-    if (is_reachable(monitor) && monitor.max_feature_version < 2) {
-      return make_error(
-          ErrorCode::unavailable,
-          fmt::format("{} runs release {}; upgrade it before a recovery", monitor.name, monitor.version));
-    }
-  }
   plan.source_name = source->name;
   if (std::ranges::any_of(status.monitors, &MonitorStatus::needs_list_confirmation)) {
     plan.description = fmt::format(

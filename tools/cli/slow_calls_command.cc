@@ -74,9 +74,6 @@ void add_slow_calls_command(CLI::App& app, int& exit_status) {
     SEQLINK_RETURN_IF_ERROR(check_may_query(context));
     const auto report = query_daemon(context, *name, *address, map::kSlowCallQueryPayload);
     SEQLINK_RETURN_IF_ERROR(report);
-    if (!report->has_slow_calls())
-      return make_error(ErrorCode::not_found,
-                        *name + " records no slow calls; upgrade it to release 0.5.0 or later");
     return make_report(report->slow_calls(), *row_limit);
   });
 }

@@ -69,8 +69,7 @@ Result<consensus::RecoveryCommand> decode_recovery_scope(const MembershipRequest
                                   scope.wall_time_us(), kMaxCounter));
   }
   if (scope.history_id() == 0) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the request has no history_id; upgrade the seqlink command to 0.5.0 or later");
+    return make_error(ErrorCode::invalid_argument, "the request has no history_id");
   }
   if (scope.incarnation() != environment.get_incarnation().value ||
       scope.deadline_us() <= read_clock_us(environment))

@@ -744,9 +744,7 @@ void ClientService::fail_pending_requests() {
   }
   drop_unproposed_writes([](const std::string&, TimePoint) { return true; }, {ErrorCode::unavailable, ""});
   reads_.fail_pending_reads();
-  std::string leader_name = host_.get_followed_leader();
-  if (host_.get_feature_gate().get_peer_version(leader_name) < kReadIndexFeatureVersion) leader_name.clear();
-  read_indexes_.set_followed_leader(std::move(leader_name));
+  read_indexes_.set_followed_leader(host_.get_followed_leader());
   streams_.handle_leader_change();
   forwarder_.expire_requests(TimePoint::max());
 }

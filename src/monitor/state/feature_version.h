@@ -14,8 +14,6 @@ using FeatureVersion = Counter<struct FeatureVersionTag>;
 inline constexpr FeatureVersion kInitialFeatureVersion{1};  // All that release 0.4.0 supports.
 inline constexpr FeatureVersion kTransactionFeatureVersion{2};
 inline constexpr FeatureVersion kLargeValueFeatureVersion{2};  // See key_values.h.
-inline constexpr FeatureVersion kDaemonFlagsFeatureVersion{2};
-inline constexpr FeatureVersion kReadIndexFeatureVersion{2};  // Only the leader must support it.
 inline constexpr FeatureVersion kQuotaFeatureVersion{2};
 inline constexpr FeatureVersion kEventFeatureVersion{2};
 inline constexpr FeatureVersion kStagingFeatureVersion{2};

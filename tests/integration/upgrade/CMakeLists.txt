@@ -1,3 +1,2 @@
 seqlink_add_pytest(test_previous_release.py integration)
-seqlink_add_pytest(test_release_0_4_0.py integration)
 seqlink_add_pytest(test_released_formats.py integration)

@@ -311,7 +311,6 @@ void NodeWorkload::submit_boot(Cluster& cluster) {
   status.set_boot_nonce(boot_count_);
   status.set_request(map::proto::DaemonStatus::BOOT);
   status.set_host("host");
-  status.set_supports_flags(fences.has_value());
   // A daemon gets the map before its boot. With an epoch that a leader lacks, it would be retired instead.
   std::optional<MapEpoch> map_epoch;
   for (MonitorId id = 0; id < cluster.get_machine_count(); ++id) {

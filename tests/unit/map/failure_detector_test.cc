@@ -65,12 +65,10 @@ TEST_F(FailureDetectorTest, LastingAddressReportsDoNotDisplaceTheQueryOfAnUnhear
   EXPECT_EQ(verdict->cause, StateCause::silence);
 }
 
-TEST_F(FailureDetectorTest, NoDaemonIsUnverifiedUntilAllCheckTheirOwnAddresses) {
+TEST_F(FailureDetectorTest, DaemonIsUnverifiedUntilItsAddressAnswers) {
   add_daemons(2);
-  statuses[0].set_checks_own_addresses(true);
   run_for(2 * kVerificationLifetime);
-  EXPECT_THAT(detector.verify_addresses().unverified_names, testing::IsEmpty());
-  statuses[1].set_checks_own_addresses(true);
+  EXPECT_THAT(detector.verify_addresses().unverified_names, testing::ElementsAre(make_name(0), make_name(1)));
   proto::AddressCheck& check = *statuses[1].add_address_checks();
   check.set_name(make_name(1));
   check.set_has_answered(true);
@@ -90,7 +88,6 @@ TEST_F(FailureDetectorTest, QueueOfADaemonExplainsOnlyTheSlowPathsOfTheSendersIn
 TEST_F(FailureDetectorTest, FailedCheckOutweighsTheOwnAnswerOnlyIfItLastsAndItsSenderHasACurrentMap) {
   add_daemons(2);
   for (const auto& [sender, subject] : {std::pair(0, 0), std::pair(0, 1), std::pair(1, 0)}) {
-    statuses[sender].set_checks_own_addresses(true);
     proto::AddressCheck& check = *statuses[sender].add_address_checks();
     check.set_name(make_name(subject));
     check.set_has_answered(sender == 0);

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "map/compact_records.pb.h"
 #include "map/map_store.h"
 #include "map/name_hash.h"
 
@@ -27,7 +28,6 @@ class MapServiceTest : public testing::Test, public MapHost {
     return true;
   }
   void propose_map_command(std::string command) override { proposals.push_back(std::move(command)); }
-  [[nodiscard]] bool are_daemon_flags_enabled() const override { return are_flags_enabled; }
 
   static DaemonStatus make_boot(const std::string& name, std::uint64_t incarnation = 10) {
     DaemonStatus status;
@@ -98,7 +98,6 @@ class MapServiceTest : public testing::Test, public MapHost {
 
   DaemonStatus boot_connecting_daemon(const std::string& name) {
     DaemonStatus status = make_boot(name);
-    status.set_supports_flags(true);
     status.set_is_connecting(true);
     send_status(status);
     commit_proposals();
@@ -106,7 +105,6 @@ class MapServiceTest : public testing::Test, public MapHost {
   }
 
   TimePoint now{1h};
-  bool are_flags_enabled = true;
   std::vector<std::string> proposals;
   int refusal_count = 0;
   std::string last_command;
@@ -142,20 +140,10 @@ TEST_F(MapServiceTest, MarkDownClearsTheUnresponsiveFlag) {
   EXPECT_FALSE(is_available(get_entry("daemon.0")));
 }
 
-TEST_F(MapServiceTest, DaemonSupportsFlagsOnlyOnceEveryMonitorDoes) {
-  are_flags_enabled = false;
-  const DaemonStatus status = boot_connecting_daemon("daemon.0");
-  commit_periodic_status(status);
-  EXPECT_EQ(service.get_epoch().value, 1);
-  EXPECT_FALSE(get_entry("daemon.0").supports_flags);
-  EXPECT_TRUE(is_available(get_entry("daemon.0")));
-
-  are_flags_enabled = true;
-  commit_periodic_status(status);
-  boot_daemon("daemon.1");
+// A daemon of release 0.5.1 probes only the peers whose entries say so.
+TEST_F(MapServiceTest, BootRecordsTheSupportOfFlags) {
+  boot_daemon("daemon.0");
   EXPECT_TRUE(get_entry("daemon.0").supports_flags);
-  EXPECT_TRUE(is_available(get_entry("daemon.0")));
-  EXPECT_FALSE(get_entry("daemon.1").supports_flags);
 }
 
 TEST_F(MapServiceTest, CrashIsProposedAlthoughTheEpochBudgetIsUsedUp) {
@@ -276,8 +264,11 @@ TEST_F(MapServiceTest, SubscribersAtManyEpochsShareTheEncodingOfTheMap) {
     buffer_sizes[update.data()] = update.size();
     const proto::MapUpdate decoded = decode_map_message(update.get_text()).value().update();
     EXPECT_LE(decoded.base_epoch(), epoch);
-    EXPECT_EQ(decoded.records_size(), kEpochCount - decoded.base_epoch());
-    EXPECT_LE(decoded.records_size(), (kEpochCount - epoch) * 5 / 4);
+    proto::CompactRecords records;
+    ASSERT_TRUE(records.ParseFromString(decoded.compact_records()));
+    const int record_count = records.incarnations_size();
+    EXPECT_EQ(record_count, kEpochCount - decoded.base_epoch());
+    EXPECT_LE(record_count, (kEpochCount - epoch) * 5 / 4);
   }
   std::size_t encoded_bytes = 0;
   for (const auto& [address, size] : buffer_sizes) encoded_bytes += size;

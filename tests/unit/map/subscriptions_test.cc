@@ -79,10 +79,8 @@ class SubscriptionsTest : public testing::Test, public MapHost {
     return commit_update(update);
   }
 
-  void send_status(const std::string& name, std::string_view peer_name, MapEpoch epoch = {1},
-                   bool accepts_compact_records = true) {
+  void send_status(const std::string& name, std::string_view peer_name, MapEpoch epoch = {1}) {
     proto::MapMessage body;
-    body.set_accepts_compact_records(accepts_compact_records);
     proto::DaemonStatus& status = *body.mutable_status();
     status.set_name(name);
     status.set_incarnation(1);
@@ -244,12 +242,7 @@ TEST_F(SubscriptionsTest, RefusedUpdateIsSentAgainOnceTheSessionIsWritable) {
   EXPECT_EQ(get_last_update().base_epoch(), 1);
 }
 
-TEST_F(SubscriptionsTest, DaemonGetsItsOwnRecordInEitherFormat) {
-  send_status("daemon.9", "daemon.1", {}, /*accepts_compact_records=*/false);
-  EXPECT_FALSE(get_last_update().has_compact_records());
-  EXPECT_EQ(decode_record(get_last_update().records(0)).value().boot_nonce, 77);
-
-  service.handle_session_reset("daemon.9");
+TEST_F(SubscriptionsTest, DaemonGetsItsOwnWholeRecordBesideTheCompactUpdate) {
   send_status("daemon.9", "daemon.1", {});
   EXPECT_TRUE(get_last_update().records().empty());
   EXPECT_EQ(decode_record(last_message.metadata.get_text()).value().boot_nonce, 77);

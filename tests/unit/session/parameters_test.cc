@@ -7,7 +7,7 @@ namespace {
 
 using testing::HasSubstr;
 
-Parameters make_parameters() { return {"0.4.0", std::chrono::seconds(6), {{1, 2, 3, 4, 5, 6, 7, 8}, 9}}; }
+Parameters make_parameters() { return {"0.5.1", std::chrono::seconds(6), {{1, 2, 3, 4, 5, 6, 7, 8}, 9}}; }
 
 TEST(ParametersTest, UnknownParametersAndFrameTypesAreAccepted) {
   Parameters parameters = make_parameters();
@@ -27,12 +27,12 @@ TEST(ParametersTest, EveryTruncationIsRefused) {
 
 TEST(ParametersTest, UnsupportedReleaseIsRefusedWithTheUpgradeStep) {
   Parameters parameters = make_parameters();
-  for (const std::string version : {"0.2.0", "0.3.0"}) {
+  for (const std::string version : {"0.2.0", "0.3.0", "0.4.0", "0.5.0"}) {
     parameters.software_version = version;
     const auto result = decode_parameters(encode_parameters(parameters));
     ASSERT_FALSE(result) << version;
     EXPECT_THAT(result.error().message,
-                testing::AllOf(HasSubstr(version), HasSubstr("to release 0.4.0 first")));
+                testing::AllOf(HasSubstr(version), HasSubstr("to release 0.5.1 first")));
   }
   parameters.software_version = "0.30.0";
   EXPECT_TRUE(decode_parameters(encode_parameters(parameters)));
