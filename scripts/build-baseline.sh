@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: build-baseline.sh REVISION DIRECTORY [TARGET...]
 # Builds the libraries and the monitor of a Git revision with this working tree's load generator and checker.
+# The revision is release 0.5.1 or later.
 # The programs are then in DIRECTORY/build/release/bin. A second call for the same revision updates them.
 # A TARGET, such as seqlink-datapath-benchmark, is built in addition.
 set -euo pipefail
@@ -25,10 +26,6 @@ rm -rf tools/bench tools/check benchmarks/datapath
 cp -r "$source_directory/benchmarks/datapath" benchmarks/
 cp -r "$source_directory/tools/bench" "$source_directory/tools/check" tools/
 echo "add_subdirectory(../../benchmarks/datapath datapath)" >>tools/bench/CMakeLists.txt
-cp "$source_directory/include/seqlink/retry_budget.h" include/seqlink/
-cp "$source_directory/src/common/crc32c.h" src/common/
-# Release 0.4.0 has the memory limits in src/session.
-[[ -d src/flow ]] || sed -i 's|"flow/|"session/|; s|flow::|session::|' tools/bench/workload/workload.cc
 cmake --preset release --log-level WARNING -DSEQLINK_BUILD_TESTS=OFF -DSEQLINK_BUILD_PYTHON=OFF
 cmake --build --preset release --parallel "${JOBS:-$(nproc)}" --target seqlink_cli seqlink-load seqlink-monitor \
   "${@:3}"

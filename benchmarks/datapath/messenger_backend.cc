@@ -7,15 +7,8 @@
 #include "backends.h"
 #include "common/assert.h"
 #include "seqlink/messenger.h"
-#include "support/cluster/unwrap_result.h"
-
-// scripts/build-baseline.sh also builds this file with release 0.4.0, which has neither batches nor busy
-// polling.
-#if __has_include("seqlink/send_batch.h")
 #include "seqlink/send_batch.h"
-#else
-struct SendBatch {};
-#endif
+#include "support/cluster/unwrap_result.h"
 
 namespace seqlink::datapath {
 namespace {
@@ -36,10 +29,6 @@ Message make_message(const Payload& payload, const Header& header) {
 
 void assert_success(const auto& result) {
   SEQLINK_ASSERT(result.has_value(), "{}", to_string(result.error()));
-}
-
-void set_busy_poll_time(auto& config, Duration time) {
-  if constexpr (requires { config.busy_poll_time; }) config.busy_poll_time = time;
 }
 
 // The daemon, or one peer.
@@ -248,7 +237,7 @@ class MessengerDriver final : public BackendDriver {
                            .data_directory = data_directory_ / name,
                            .listen_address = address,
                            .security = context_.options.is_encrypted ? Security::encrypted : Security::crc};
-    set_busy_poll_time(config, std::chrono::microseconds(context_.options.busy_poll_us));
+    config.busy_poll_time = std::chrono::microseconds(context_.options.busy_poll_us);
     return config;
   }
 

@@ -7,16 +7,18 @@
 namespace seqlink::check {
 namespace {
 
+using namespace std::chrono_literals;
+
 using RecordsBySecond = std::vector<std::vector<const LatencyRecord*>>;
 
 struct SurvivingLatency {
   LatencyHistogram total;
+  std::map<std::uint32_t, LatencyHistogram> totals_by_source;
   std::optional<double> worst_second_p99_ms;
   std::optional<double> after_verdict_p99_ms;
   std::vector<std::pair<std::size_t, double>> p99_ms_by_second;
 };
 
-// Leaves out the records whose source is unknown.
 RecordsBySecond index_records(const History& history) {
   RecordsBySecond records(count_seconds(history));
   for (const auto& processes : history.daemons) {
@@ -87,6 +89,7 @@ std::vector<SurvivingLatency> measure_fault(const History& history, const Livene
     for (const LatencyRecord* record : records[second]) {
       if (!is_surviving[record->source]) continue;
       streams[record->traffic_index].total.add_record(*record);
+      streams[record->traffic_index].totals_by_source[record->source].add_record(*record);
       if (second >= fault_seconds.front()) histograms[record->traffic_index].add_record(*record);
     }
     for (std::size_t index = 0; index < streams.size(); ++index) {
@@ -164,7 +167,7 @@ void add_fault_latencies(const History& history, const LivenessSummary& liveness
     Report& fault = report["faults"][fault_index];
     for (std::size_t index = 0; index < streams.size(); ++index) {
       const std::string& name = history.run.traffic_names[index];
-      const auto& [total, p99_ms, after_verdict_p99_ms, p99_ms_by_second] = streams[index];
+      const auto& [total, totals_by_source, p99_ms, after_verdict_p99_ms, p99_ms_by_second] = streams[index];
       // Null, not 0, so that a stream without a surviving source cannot seem to meet a target.
       const bool has_operations = total.get_count() > 0;
       fault["surviving_worst_second_p99_ms"][name] = p99_ms ? Report(*p99_ms) : Report();
@@ -174,6 +177,13 @@ void add_fault_latencies(const History& history, const LivenessSummary& liveness
       fault["surviving_max_ms"][name] = has_operations ? Report(total.compute_percentile_ms(1)) : Report();
       fault["surviving_refused"][name] = has_operations ? Report(total.get_refused_count()) : Report();
       fault["surviving_reset"][name] = has_operations ? Report(total.get_reset_count()) : Report();
+      fault["surviving_over_100_ms"][name] = has_operations ? Report(total.count_above(100ms)) : Report();
+      fault["surviving_over_1_s"][name] = has_operations ? Report(total.count_above(1s)) : Report();
+      const auto worst_source = std::ranges::max_element(
+          totals_by_source, {}, [](const auto& entry) { return entry.second.compute_percentile_ms(0.99); });
+      fault["surviving_worst_source"][name] = has_operations ? Report(worst_source->first) : Report();
+      fault["surviving_worst_source_p99_ms"][name] =
+          has_operations ? Report(worst_source->second.compute_percentile_ms(0.99)) : Report();
     }
   }
 }

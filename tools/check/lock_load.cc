@@ -7,9 +7,6 @@
 
 namespace seqlink::check {
 
-// The tools are also built with the library of release 0.4.0, to measure that.
-#if __has_include("seqlink/lease.h")
-
 namespace {
 
 using namespace std::chrono_literals;
@@ -114,8 +111,6 @@ class LockHolder {
 
 }  // namespace
 
-Result<void> check_lock_support() { return {}; }
-
 std::jthread start_lock_holder(const ProcessConfig& config, RecordFile& file, TimePoint start_time,
                                TimePoint stop_time) {
   static std::atomic<std::uint64_t> turn_count = 0;
@@ -129,16 +124,5 @@ std::jthread start_lock_holder(const ProcessConfig& config, RecordFile& file, Ti
     }
   });
 }
-
-#else
-
-Result<void> check_lock_support() {
-  return make_error(ErrorCode::invalid_argument,
-                    "monitor_traffic.lock_holders needs the library of release 0.5.0");
-}
-
-std::jthread start_lock_holder(const ProcessConfig&, RecordFile&, TimePoint, TimePoint) { return {}; }
-
-#endif
 
 }  // namespace seqlink::check

@@ -10,8 +10,6 @@
 
 namespace seqlink::check {
 
-// Errors: invalid_argument, if the library is that of a release without leases.
-[[nodiscard]] Result<void> check_lock_support();
 // `file` must outlive the thread.
 [[nodiscard]] std::jthread start_lock_holder(const ProcessConfig& config, RecordFile& file,
                                              TimePoint start_time, TimePoint stop_time);

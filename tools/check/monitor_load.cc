@@ -166,7 +166,6 @@ Result<std::unique_ptr<MonitorLoad>> MonitorLoad::create(MonitorLoadConfig confi
                     "and at least 1 with preload_mib (got {})",
                     config.key_count, kMaxValueBytes, config.value_bytes));
   }
-  if (config.lock_holder_count > 0) SEQLINK_RETURN_IF_ERROR(check_lock_support());
   ProcessConfig process_config;
   process_config.messenger.name = config.client_name;
   process_config.messenger.credentials = config.credentials;

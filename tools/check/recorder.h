@@ -24,8 +24,9 @@ enum class OperationOutcome { completed, refused, reset };
 
 struct FinishedOperation {
   std::size_t traffic_index = 0;
-  // The daemon that started it, or another of that machine that is the target of exactly the same faults.
-  // Operations with equal sources share their records, which keeps a history small.
+  // The daemon that started it. In a run on several machines, it can be another daemon of that machine that
+  // is the target of exactly the same faults: equal sources share their records, which keeps the history
+  // small.
   std::uint32_t source = 0;
   Duration scheduled_time{};  // From the start of the measured interval.
   Duration latency{};         // Ignored for a refused operation, which counts as 60 s.

@@ -38,6 +38,7 @@ ReportSection make_totals_section(const Report& report) {
            {"longest reconnect", field("max_reconnect_ms") + " ms"},
            {"false mark-downs", field("false_mark_downs")},
            {"false unresponsive verdicts", field("false_unresponsive")},
+           {"healthy operations over 1 s", field("healthy_operations_over_1_s")},
            {"retried operations", field("retried_operations")}}};
 }
 
@@ -94,15 +95,16 @@ std::string format_fault_name(const Report& fault) {
 }
 
 ReportSection make_surviving_section(const Report& report) {
-  ReportSection section{
-      "Operations of surviving sources (latency in ms)",
-      true,
-      {{"fault", "traffic", "worst 1 s p99", "max", "refused", "reset", "p99 after verdict"}}};
+  ReportSection section{"Operations of surviving sources (latency in ms)",
+                        true,
+                        {{"fault", "traffic", "worst 1 s p99", "max", "refused", "reset", "p99 after verdict",
+                          "over 100 ms", "over 1 s", "worst source p99"}}};
   for (const Report& fault : report.at("faults")) {
     for (const auto& traffic : report.at("traffic").items()) {
       auto& row = section.rows.emplace_back(std::vector{format_fault_name(fault), traffic.key()});
       for (const char* key : {"surviving_worst_second_p99_ms", "surviving_max_ms", "surviving_refused",
-                              "surviving_reset", "surviving_after_verdict_p99_ms"})
+                              "surviving_reset", "surviving_after_verdict_p99_ms", "surviving_over_100_ms",
+                              "surviving_over_1_s", "surviving_worst_source_p99_ms"})
         row.push_back(format_field(fault.at(key), traffic.key()));
     }
   }
@@ -247,6 +249,11 @@ std::vector<std::string> describe_verdict(const Report& report) {
   std::vector<std::string> lines{fmt::format("{} ({} messages checked)", kResults.at(get_exit_status(report)),
                                              format_field(report, "checked_messages"))};
   if (report.at("monitor").value("syncs", 0) == 0) lines.emplace_back("P5 was not tested: no monitor synced");
+  if (report.at("healthy_operations_over_1_s") != 0) {
+    lines.push_back(
+        fmt::format("{} operations between healthy daemons missed P3's 1 s; only those over 5 s fail a run",
+                    format_field(report, "healthy_operations_over_1_s")));
+  }
   for (const auto& traffic : report.at("traffic").items())
     describe_fault_effects(report, traffic.key(), lines);
   for (const Report& detail : report.at("violation_details")) lines.push_back(detail);

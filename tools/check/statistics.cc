@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 #include <set>
+#include <utility>
 
 namespace seqlink::check {
 namespace {
@@ -184,12 +185,21 @@ double LatencyHistogram::compute_percentile_ms(double fraction) const {
     for (std::size_t index = 0; index < octave.counts.size(); ++index) {
       cumulative_count += octave.counts[index];
       if (static_cast<double>(cumulative_count) < rank) continue;
-      const std::uint64_t bound_ns = (octave.counts.size() + index + 1)
-                                     << (exponent - LatencyRecord::kBucketBits);
-      return round_figure(static_cast<double>(std::min(bound_ns, octave.max_ns)) / 1e6);
+      return round_figure(static_cast<double>(octave.get_upper_bound_ns(exponent, index)) / 1e6);
     }
   }
   return 0;
+}
+
+std::uint64_t LatencyHistogram::count_above(std::chrono::nanoseconds latency) const {
+  std::uint64_t count = 0;
+  for (const auto& [exponent, octave] : octaves_) {
+    for (std::size_t index = 0; index < octave.counts.size(); ++index) {
+      if (std::cmp_greater(octave.get_upper_bound_ns(exponent, index), latency.count()))
+        count += octave.counts[index];
+    }
+  }
+  return count;
 }
 
 std::uint64_t count_slow_operations(const LatencyRecord& record, std::uint64_t min_latency_ns) {
@@ -283,20 +293,20 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
   }
   report["traffic"] = timeline["traffic"] = Report::object();
   std::uint64_t retried_count = 0;
-  const auto get_retry_figure = [&](std::uint64_t count) {
-    return history.has_operation_details() ? Report(count) : Report();
-  };
+  std::uint64_t healthy_late_count = 0;
   for (std::size_t index = 0; index < traffics.size(); ++index) {
     const auto& [all, healthy, quiet, all_by_second, healthy_by_second] = traffics[index];
     const std::vector<double> p99_by_second = list_percentiles(all_by_second, 0.99);
     // The refused operations have the highest latencies.
     const double admitted_fraction = 1 - static_cast<double>(all.get_refused_count()) /
                                              std::max(1.0, static_cast<double>(all.get_count()));
+    const std::uint64_t late_count = healthy.count_above(kPromisedDelay) - healthy.get_refused_count();
+    healthy_late_count += late_count;
     const std::string& name = history.run.traffic_names[index];
     report["traffic"][name] = {{"completed", count_completed(all)},
                                {"refused", all.get_refused_count()},
                                {"reset", all.get_reset_count()},
-                               {"retried", get_retry_figure(all.get_retried_count())},
+                               {"retried", all.get_retried_count()},
                                {"p50_ms", all.compute_percentile_ms(0.5)},
                                {"p99_ms", all.compute_percentile_ms(0.99)},
                                {"p999_ms", all.compute_percentile_ms(0.999)},
@@ -305,6 +315,8 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
                                {"admitted_p99_ms", all.compute_percentile_ms(0.99 * admitted_fraction)},
                                {"healthy_p99_ms", healthy.compute_percentile_ms(0.99)},
                                {"healthy_max_ms", healthy.compute_percentile_ms(1)},
+                               {"healthy_over_1_s", late_count},
+                               {"healthy_refused", healthy.get_refused_count()},
                                {"quiet_p99_ms", quiet.compute_percentile_ms(0.99)},
                                {"quiet_refused", quiet.get_refused_count()},
                                {"quiet_reset", quiet.get_reset_count()}};
@@ -327,7 +339,8 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
       report["faults"][fault_index]["reset"][name] = reset_count;
     }
   }
-  report["retried_operations"] = get_retry_figure(retried_count);
+  report["retried_operations"] = retried_count;
+  report["healthy_operations_over_1_s"] = healthy_late_count;
 }
 
 void add_refusing_sessions(const History& history, const LivenessSummary& liveness, Report& report) {

@@ -1,6 +1,8 @@
 // Rates, CPU cost and latency percentiles of a run, for the measured interval and for each of its seconds.
 #pragma once
 
+#include <algorithm>
+#include <chrono>
 #include <map>
 
 #include "check/findings.h"
@@ -16,6 +18,8 @@ class LatencyHistogram {
   void add_record(const LatencyRecord& record);
   // `fraction` is in (0, 1]. Returns 0 for an empty histogram.
   [[nodiscard]] double compute_percentile_ms(double fraction) const;
+  // Includes the bucket that contains `latency`, so an operation that is up to 3.2% faster can count.
+  [[nodiscard]] std::uint64_t count_above(std::chrono::nanoseconds latency) const;
 
   [[nodiscard]] std::uint64_t get_count() const { return count_; }
   [[nodiscard]] std::uint64_t get_refused_count() const { return refused_count_; }
@@ -24,6 +28,11 @@ class LatencyHistogram {
 
  private:
   struct Octave {
+    [[nodiscard]] std::uint64_t get_upper_bound_ns(unsigned exponent, std::size_t index) const {
+      return std::min<std::uint64_t>((counts.size() + index + 1) << (exponent - LatencyRecord::kBucketBits),
+                                     max_ns);
+    }
+
     std::uint64_t max_ns = 0;
     std::array<std::uint64_t, 1U << LatencyRecord::kBucketBits> counts{};
   };
@@ -45,6 +54,9 @@ class LatencyHistogram {
 // Rounds to three decimal places.
 [[nodiscard]] double round_figure(double value);
 
+// P3's bound. It presumes spare CPU time, so the report counts its misses, and only those of kLatencyLimitNs
+// fail a run.
+inline constexpr std::chrono::seconds kPromisedDelay{1};
 inline constexpr std::uint64_t kLatencyLimitNs = 5'000'000'000;
 
 // Refused operations, which are recorded with a nominal latency, do not count.

@@ -43,6 +43,22 @@ TEST_F(FaultLatencyTest, CountsEveryOperationOfASurvivingSourceAlsoAfterPacking)
   EXPECT_EQ(build_report({directory}).value(), report);
 }
 
+TEST_F(FaultLatencyTest, CountsSurvivingOperationsOverEachLimitAndFindsTheWorstSource) {
+  add_fault("pause", 5, 2, {0});
+  record_operations(50, 0, 5, 2000);
+  record_operations(1000, 1, 5, 2);
+  record_operations(1, 1, 5, 0, {.outcome = OperationOutcome::refused});
+  record_operations(1, 1, 6, 1001);
+  record_operations(5, 2, 5, 96);
+  record_operations(3, 2, 6, 101);
+  record_operations(9, 2, 20, 3000);
+  const Report fault = finish_and_report()["faults"][0];
+  EXPECT_EQ(fault["surviving_over_100_ms"]["writes"], 5);
+  EXPECT_EQ(fault["surviving_over_1_s"]["writes"], 2);
+  EXPECT_EQ(fault["surviving_worst_source"]["writes"], 2);
+  EXPECT_EQ(fault["surviving_worst_source_p99_ms"]["writes"], 101);
+}
+
 TEST_F(FaultLatencyTest, RefusedOperationCountsAsSixtySeconds) {
   add_fault("pause", 5, 2, {0});
   record_operations(98, 1, 6, 1);
@@ -77,6 +93,7 @@ TEST_F(FaultLatencyTest, StreamWithoutASurvivingSourceHasNoFigure) {
   const Report fault = finish_and_report()["faults"][0];
   EXPECT_TRUE(fault["surviving_worst_second_p99_ms"]["writes"].is_null());
   EXPECT_TRUE(fault["surviving_max_ms"]["writes"].is_null());
+  EXPECT_TRUE(fault["surviving_over_100_ms"]["writes"].is_null());
 }
 
 TEST_F(FaultLatencyTest, TargetOfAnotherFaultIsLeftOutOnlyWhileThatFaultStopsIt) {

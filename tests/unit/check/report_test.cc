@@ -87,29 +87,25 @@ TEST_F(ReportTest, PageNamesDateVersionSeedAndTheUntestedPromise) {
   EXPECT_THAT(html, HasSubstr("P5 was not tested"));
 }
 
-TEST(ReleasedHistoryTest, HistoryOfFormat1GivesTheFiguresThatItsReleaseReported) {
-  const std::filesystem::path directory = SEQLINK_SOURCE_DIRECTORY "/tests/unit/check/history-0.1.0";
-  Report expected = Report::parse(read_file(directory / "report.json").value());
-  expected["violations"]["undrained"] = 0;       // That release counted them as lost.
-  expected["violations"]["slow_operation"] = 0;  // It had no such check.
-  const Report report = build_report({directory}).value();
-  EXPECT_EQ(report["version"], "0.1.0");
-  for (const char* key : {"checked_messages", "violations", "errors", "handshakes", "monitor"})
-    EXPECT_EQ(nlohmann::json(report[key]), nlohmann::json(expected[key])) << key;
-  EXPECT_EQ(report["faults"][0]["recovery_ms"], expected["faults"][0]["recovery_ms"]);
-}
-
-TEST(ReleasedHistoryTest, HistoryOfFormat2GivesEveryFigureThatItsReleaseReported) {
-  const std::filesystem::path directory = SEQLINK_SOURCE_DIRECTORY "/tests/unit/check/history-0.4.0";
+TEST(ReleasedHistoryTest, HistoryOfThePreviousReleaseGivesEveryFigureThatItReported) {
+  const std::filesystem::path directory = SEQLINK_SOURCE_DIRECTORY "/tests/unit/check/history-0.5.1";
   const Report expected = Report::parse(read_file(directory / "report.json").value()).flatten();
-  const Report report = build_report({directory}).value();
-  const Report figures = report.flatten();
+  const Report figures = build_report({directory}).value().flatten();
   for (const auto& figure : expected.items())
     EXPECT_EQ(figures.at(figure.key()), figure.value()) << figure.key();
-  // Its verdict was `down`, and its pack names neither sources nor retries.
-  EXPECT_EQ(report["faults"][0].at("unresponsive_ms"), report["faults"][0].at("detection_ms"));
-  EXPECT_TRUE(report["faults"][0]["surviving_max_ms"]["writes"].is_null());
-  EXPECT_TRUE(report["retried_operations"].is_null());
+}
+
+TEST_F(ReportTest, CountsHealthyOperationsOverOneSecondWithoutFailingTheRun) {
+  record_operations(7, 0, 960);
+  record_operations(3, 0, 1001);
+  record_operations(2, 0, 1, OperationOutcome::refused);
+  recorders[0]->record_operation({.latency = std::chrono::seconds(2), .is_healthy = false});
+  const Report report = finish_and_report();
+  EXPECT_EQ(report["traffic"]["writes"]["healthy_over_1_s"], 3);
+  EXPECT_EQ(report["traffic"]["writes"]["healthy_refused"], 2);
+  EXPECT_EQ(report["healthy_operations_over_1_s"], 3);
+  EXPECT_EQ(get_violations(report), ViolationCounts{});
+  EXPECT_THAT(format_report_table(report), HasSubstr("3 operations between healthy daemons missed P3's 1 s"));
 }
 
 TEST_F(ReportTest, CountsARefusedOperationAsSixtySeconds) {

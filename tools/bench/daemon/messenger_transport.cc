@@ -15,14 +15,7 @@ namespace seqlink::bench {
 namespace {
 
 // The only definition of the verdict. Failover, unresponsive_ms and false_unresponsive all follow it.
-// scripts/build-baseline.sh also compiles it with the headers of release 0.4.0.
-bool should_fail_over_from(const auto& daemon) {
-  if constexpr (requires { is_available(daemon); }) {
-    return !is_available(daemon) || daemon.is_slow;
-  } else {
-    return daemon.state != DaemonState::up;
-  }
-}
+bool should_fail_over_from(const DaemonInfo& daemon) { return !is_available(daemon) || daemon.is_slow; }
 
 class MessengerTransport final : public SessionTransport {
  public:

@@ -7,16 +7,6 @@ namespace seqlink::bench {
 
 using check::OperationOutcome;
 
-namespace {
-
-// scripts/build-baseline.sh also compiles this with the headers of release 0.4.0.
-bool is_overloaded(const auto& session, Channel channel) {
-  if constexpr (requires { session.is_overloaded(channel); }) return session.is_overloaded(channel);
-  return false;
-}
-
-}  // namespace
-
 OperationTracker::OperationTracker(const DaemonContext& context, Transport& transport,
                                    SessionTransport* sessions)
     : context_(context),
@@ -111,7 +101,7 @@ void OperationTracker::start_operation(const std::shared_ptr<Operation>& operati
     refuse_expired_writes(peer_index, queues);
     const bool is_full = queues.requests.size() >= queue_capacity ||
                          (may_shed && link.handle != nullptr &&
-                          is_overloaded(sessions_->get_session(peer_index), traffic.channel));
+                          sessions_->get_session(peer_index).is_overloaded(traffic.channel));
     if (is_full) count_refusal(peer_index, *operation);
     return is_full;
   });

@@ -36,8 +36,8 @@ std::string derive_cluster_id(const CertificateAuthority& authority) {
   return fmt::format("bench-{:016x}", std::hash<std::string>{}(authority.certificate_pem));
 }
 
-// For each daemon, the first daemon of its machine that is the target of exactly the same faults, and
-// on the same side of each cut link.
+// For each daemon, itself. On several machines, the first daemon of its machine that is the target of exactly
+// the same faults, and on the same side of each cut link.
 std::vector<std::uint32_t> list_recorded_sources(const RunConfig& config) {
   std::vector<std::vector<std::uint32_t>> fault_keys(config.workload.cluster.daemon_count);
   for (const FaultOccurrence& fault : list_fault_occurrences(config.workload)) {
@@ -50,8 +50,9 @@ std::vector<std::uint32_t> list_recorded_sources(const RunConfig& config) {
   std::map<std::pair<std::string, std::vector<std::uint32_t>>, std::uint32_t> first_daemons;
   std::vector<std::uint32_t> sources(fault_keys.size());
   for (std::uint32_t daemon = 0; daemon < sources.size(); ++daemon) {
-    const std::string machine =
-        config.placement.is_multi_host ? config.placement.daemons[daemon].address.ip : "";
+    sources[daemon] = daemon;
+    if (!config.placement.is_multi_host) continue;
+    const std::string& machine = config.placement.daemons[daemon].address.ip;
     sources[daemon] = first_daemons.try_emplace({machine, fault_keys[daemon]}, daemon).first->second;
   }
   return sources;

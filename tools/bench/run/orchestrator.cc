@@ -40,12 +40,7 @@ double to_milliseconds(Duration duration) { return 1e3 * to_seconds(duration); }
 // Without those of pinned daemons.
 std::uint32_t count_usable_cores() { return static_cast<std::uint32_t>(list_usable_cores().size()); }
 
-// scripts/build-baseline.sh also compiles this file with release 0.4.0, whose status lacks the index.
-template <typename Status>
-bool has_trimmed_log(const Status& status) {
-  if constexpr (requires { status.log_base_index; }) return status.log_base_index > 0;
-  return true;
-}
+bool has_trimmed_log(const MonitorStatus& status) { return status.log_base_index > 0; }
 
 Duration sum_cpu_time(std::span<ClusterProcess* const> processes) {
   Duration total{};
@@ -210,7 +205,7 @@ class Orchestrator {
     const Result<bool> is_trimmed = loop_.run_until(
         [this] {
           const auto statuses = monitor_client_->get_monitor_statuses();
-          return statuses && std::ranges::all_of(*statuses, has_trimmed_log<MonitorStatus>);
+          return statuses && std::ranges::all_of(*statuses, has_trimmed_log);
         },
         Clock::now() + kMonitorCatchUpTimeout);
     SEQLINK_RETURN_IF_ERROR(is_trimmed);
