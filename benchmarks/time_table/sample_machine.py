@@ -6,6 +6,7 @@ the machine's CPU ticks and TCP counters, and how long its threads have run and 
 Every fifth line also has the round-trip times and unsent bytes of the TCP connections.
 """
 
+import glob
 import json
 import os
 import re
@@ -21,11 +22,12 @@ SOCKET_SAMPLE_PERIOD = 5
 def read_thread_times() -> dict[Path, tuple[str, int, int]]:
     """Returns each thread's name, and its running and runnable nanoseconds."""
     times = {}
-    for path in Path("/proc").glob("[0-9]*/task/*"):
+    # Unlike Path.glob, glob.iglob skips a directory that disappears during the scan.
+    for path in map(Path, glob.iglob("/proc/[0-9]*/task/*")):
         try:
             running_ns, runnable_ns, _ = map(int, (path / "schedstat").read_text().split())
             times[path] = (path / "comm").read_text().strip(), running_ns, runnable_ns
-        except OSError:  # The thread has ended.
+        except (OSError, ValueError):  # The thread has ended.
             continue
     return times
 

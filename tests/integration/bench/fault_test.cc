@@ -51,6 +51,18 @@ TEST_P(DaemonFaultTest, RestartResetsEverySessionOfTheTarget) {
   EXPECT_GE(run_fault(format_fault("restart", "daemons", 0.2)).at("session_resets"), kPeerCount);
 }
 
+// The checker fails a run in which a target of this fault has no clean exit.
+TEST_P(DaemonFaultTest, ShutdownEndsTheTargetCleanlyAndRestartsIt) {
+  EXPECT_GE(run_fault(format_fault("shutdown", "daemons", 0.2)).at("session_resets"), kPeerCount);
+}
+
+TEST_F(BenchTest, BadPathWithoutAnAlternativeDelaysTheWritesOfEverySource) {
+  const nlohmann::json report =
+      run_for_report(prepare_command(3, 0, format_fault("bad_path", "hosts", 0.6) + "paths = 1"), true);
+  EXPECT_GT(report.at("faults").at(0).at("surviving_worst_second_p99_ms").at("writes"), 300);
+  EXPECT_EQ(report.at("session_resets"), 0);
+}
+
 TEST_F(BenchTest, UpgradeReplacesEachProcessOfThePreviousProgramsOnce) {
   for (const char* name : {"seqlink-load", "seqlink-monitor"}) {
     ASSERT_TRUE(write_file_atomically(

@@ -102,6 +102,15 @@ TEST(FaultPlanTest, RepetitionsAreOrderedAndEndWithTheRun) {
   EXPECT_THAT(times, ElementsAre(2s, 3s, 6s));
 }
 
+TEST(FaultPlanTest, RollingFaultHitsEachTargetOnce) {
+  Workload workload = make_workload(5, 2);
+  workload.faults = {{.kind = FaultKind::shutdown, .count = 2, .repeat_period = 1s, .is_rolling = true}};
+  std::vector<std::vector<std::uint32_t>> targets;
+  for (const FaultOccurrence& occurrence : list_fault_occurrences(workload))
+    targets.push_back(occurrence.daemons);
+  EXPECT_THAT(targets, ElementsAre(ElementsAre(0, 1), ElementsAre(2, 3), ElementsAre(4)));
+}
+
 TEST(FaultPlanTest, FractionRoundsUp) {
   FaultTargetSelector selector(make_workload(100, 4));
   EXPECT_EQ(selector.select_targets({1, {.fraction = 0.07}}).size(), 7);

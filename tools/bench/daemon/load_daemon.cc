@@ -61,7 +61,12 @@ Result<void> LoadDaemon::run() {
   SEQLINK_RETURN_IF_ERROR(start_transport());
   TimePoint wake_time = Clock::now();
   while (true) {
-    if (wait_for_signal({SIGUSR1}, wake_time)) apply_faults();
+    const std::optional<int> signal_number = wait_for_signal({SIGUSR1, SIGTERM}, wake_time);
+    if (signal_number == SIGTERM) {
+      generator_.cancel_schedule();
+      break;
+    }
+    if (signal_number) apply_faults();
     const Phase phase = context_.get_phase();
     if (phase == Phase::exiting) break;
     wake_time = TimePoint::max();
@@ -290,7 +295,7 @@ void LoadDaemon::run_lock_holder(const std::stop_token& stop_token) {
 }
 
 int run_workload_daemon(const DaemonArguments& arguments, const DaemonTransportFactory& create_transport) {
-  block_signals({SIGUSR1});
+  block_signals({SIGUSR1, SIGTERM});
   // Threads inherit the value. A failure leaves the priority as it was.
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
   const Result<void> result = load_daemon_context(arguments).and_then(

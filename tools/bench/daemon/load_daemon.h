@@ -22,7 +22,8 @@ class LoadDaemon final : public SessionHandler {
  public:
   LoadDaemon(const DaemonContext& context, const DaemonTransportFactory& create_transport);
 
-  // Returns at the end of the run. Precondition: SIGUSR1 is blocked in every thread.
+  // Returns at the end of the run, or after SIGTERM. Precondition: SIGUSR1 and SIGTERM are blocked in every
+  // thread.
   [[nodiscard]] Result<void> run();
 
  private:

@@ -104,7 +104,9 @@ std::shared_ptr<Operation> LoadGenerator::draw_operation(Share& share, Duration 
 }
 
 void LoadGenerator::fill_idle_slots(Share& share, Duration now) {
-  if (now < share.stream.traffic.start_time || now >= share.stream.traffic.stop_time) return;
+  if (is_schedule_cancelled_ || now < share.stream.traffic.start_time ||
+      now >= share.stream.traffic.stop_time)
+    return;
   for (std::uint32_t count = share.idle_slot_count.exchange(0); count > 0; --count) {
     std::unique_lock lock(share.random_mutex);
     const std::shared_ptr<Operation> operation = draw_operation(share, now, now);
@@ -115,6 +117,7 @@ void LoadGenerator::fill_idle_slots(Share& share, Duration now) {
 }
 
 Duration LoadGenerator::start_due_operations(Worker& worker) {
+  if (is_schedule_cancelled_) return Duration::max();
   const Duration now = context_.get_run_time();
   Duration next_time = Duration::max();
   for (Share& share : worker.shares) {
@@ -168,6 +171,7 @@ void LoadGenerator::stop_sender_threads() {
 }
 
 void LoadGenerator::refuse_remaining_operations() {
+  if (is_schedule_cancelled_) return;
   const Duration now = context_.get_run_time();
   for (Worker& worker : workers_) {
     for (Share& share : worker.shares) {

@@ -25,6 +25,8 @@ class LoadGenerator {
   void start_workers(Duration time);
   // Whether every scheduled operation has been started.
   [[nodiscard]] bool is_finished() const { return unfinished_worker_count_ == 0; }
+  // No further operation starts, and none counts as refused. Any thread.
+  void cancel_schedule() { is_schedule_cancelled_ = true; }
   void stop_sender_threads();
   // Refuses the operations that were never started. Precondition: no worker runs.
   void refuse_remaining_operations();
@@ -77,6 +79,7 @@ class LoadGenerator {
   OperationTracker& tracker_;
   std::vector<Stream> streams_;
   std::atomic<std::size_t> unfinished_worker_count_;
+  std::atomic<bool> is_schedule_cancelled_ = false;
   std::deque<Worker> workers_;
 };
 

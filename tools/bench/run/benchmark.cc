@@ -30,6 +30,10 @@ namespace fs = std::filesystem;
 
 constexpr int kExitViolation = 1;
 
+bool has_fault(const Workload& workload, bool (*matches_kind)(FaultKind)) {
+  return std::ranges::any_of(workload.faults, matches_kind, &FaultSpec::kind);
+}
+
 bool has_fault_kind(const Workload& workload, FaultKind kind) {
   return std::ranges::count(workload.faults, kind, &FaultSpec::kind) > 0;
 }
@@ -129,10 +133,11 @@ Result<void> wait_for_previous_processes(const fs::path& run_directory) {
 }
 
 Result<int> run_on_one_of_many_hosts(const BenchOptions& options, RunConfig config) {
-  if (config.workload.needs_packet_relay() || has_fault_kind(config.workload, FaultKind::power_loss)) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        "--hosts supports neither [network] nor packet_delay_ms nor power_loss: inject them from outside");
+  if (config.workload.needs_packet_relay() || has_fault_kind(config.workload, FaultKind::power_loss) ||
+      has_fault(config.workload, is_path_fault)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--hosts supports neither [network] nor packet_delay_ms nor power_loss, bad_path or "
+                      "firewall_flush: inject them from outside");
   }
   auto placement = load_multi_host_placement(options.hosts_path, config.workload.cluster, options.host_index);
   SEQLINK_RETURN_IF_ERROR(placement);
@@ -249,8 +254,7 @@ Result<int> run_on_this_host(const BenchOptions& options, RunConfig config) {
   if (!options.history_directory.empty())
     SEQLINK_RETURN_IF_ERROR(check_directory_is_empty("--history", options.history_directory));
   const Result<void> isolation = enter_network_namespace();
-  if (has_fault_kind(config.workload, FaultKind::partition) ||
-      has_fault_kind(config.workload, FaultKind::power_loss) || config.workload.needs_packet_relay()) {
+  if (has_fault(config.workload, needs_packet_filter) || config.workload.needs_packet_relay()) {
     SEQLINK_RETURN_IF_ERROR(isolation.and_then(check_partition_support).map_error([](Error error) {
       error.message = "network faults and conditions: " + error.message;
       return error;

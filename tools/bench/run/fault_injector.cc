@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr Duration kMaxRecoveryTime = 10s;
+constexpr Duration kShutdownTimeout = 30s;
 constexpr Duration kRoleTimeout = 5s;
 constexpr Duration kStatusTimeout = 100ms;
 constexpr Duration kStatusPeriod = 10ms;
@@ -188,11 +189,13 @@ Result<void> FaultInjector::begin_fault(const FaultOccurrence& occurrence,
   if (spec.is_between_targets && list_side(fault, false).daemons.empty()) fault.targets = {};
 
   if (const std::vector<ClusterProcess*> processes = list_processes(fault.targets); !processes.empty()) {
-    for (ClusterProcess* process : processes) SEQLINK_RETURN_IF_ERROR(apply_fault(fault, *process));
+    if (!is_path_fault(spec.kind)) {
+      for (ClusterProcess* process : processes) SEQLINK_RETURN_IF_ERROR(apply_fault(fault, *process));
+    }
     SEQLINK_RETURN_IF_ERROR(apply_network_fault(fault));
     if (spec.kind == FaultKind::power_loss) schedule_power_off(fault, planned_end_time);
-    if (is_restart(spec.kind) || spec.kind == FaultKind::pause || spec.kind == FaultKind::partition ||
-        spec.kind == FaultKind::slow)
+    if (is_restart(spec.kind) || spec.kind == FaultKind::pause || spec.kind == FaultKind::slow ||
+        needs_packet_filter(spec.kind))
       loop_.schedule_event(planned_end_time, [this, fault] { return end_fault(fault); });
   }
   if (is_mark_down(spec.kind) && monitor_client_ != nullptr && config_.placement.has_client &&
@@ -232,6 +235,8 @@ Result<void> FaultInjector::apply_fault(const ActiveFault& fault, ClusterProcess
   if (!target.process) return {};
   if (spec.kind == FaultKind::pause || spec.kind == FaultKind::power_loss) {
     target.process->send_signal(SIGSTOP);
+  } else if (spec.kind == FaultKind::shutdown) {
+    target.process->send_signal(SIGTERM);
   } else if (target.is_held_down) {
     target.process->request_kill();
   } else if (spec.kind == FaultKind::drop_connections && target.slot == nullptr) {
@@ -247,6 +252,8 @@ Result<void> FaultInjector::apply_network_fault(const ActiveFault& fault) {
   const std::vector<std::string> ips = list_ips(list_processes(fault.targets));
   if (spec.packet_delay > Duration::zero()) return relay_->add_delay(ips, spec.packet_delay);
   if (spec.kind == FaultKind::power_loss) return add_total_partition(number, ips);
+  if (spec.kind == FaultKind::bad_path) return add_bad_path(number, ips, spec.bad_path);
+  if (spec.kind == FaultKind::firewall_flush) return add_flushed_firewall(number, ips);
   if (spec.kind != FaultKind::partition) return {};
   if (!spec.is_between_targets) return add_partition(number, ips, spec.is_one_way);
   return add_link_partition(number, list_ips(list_processes(list_side(fault, true))),
@@ -271,16 +278,31 @@ void FaultInjector::schedule_power_off(const ActiveFault& fault, TimePoint end_t
 Result<void> FaultInjector::end_fault(const ActiveFault& fault) {
   const FaultSpec& spec = fault.occurrence.spec;
   const std::vector<ClusterProcess*> processes = list_processes(fault.targets);
+  // The orchestrator reaps the targets. One that has to be killed fails the run, because it has no clean
+  // exit.
+  const auto is_running = [](const ClusterProcess* target) {
+    return target->process && target->process->is_running();
+  };
+  if (spec.kind == FaultKind::shutdown && Clock::now() < fault.start_time + kShutdownTimeout &&
+      !fault.is_replayed && std::ranges::any_of(processes, is_running)) {
+    ++pending_request_count_;
+    loop_.schedule_event(Clock::now() + kStatusPeriod, [this, fault] {
+      --pending_request_count_;
+      return end_fault(fault);
+    });
+    return {};
+  }
   if (spec.packet_delay > Duration::zero())
     SEQLINK_RETURN_IF_ERROR(relay_->add_delay(list_ips(processes), -spec.packet_delay));
-  if (spec.kind == FaultKind::partition || spec.kind == FaultKind::power_loss)
-    SEQLINK_RETURN_IF_ERROR(remove_partition(fault.occurrence.number));
+  if (needs_packet_filter(spec.kind)) SEQLINK_RETURN_IF_ERROR(remove_partition(fault.occurrence.number));
   const TimePoint end_time = Clock::now();
   const bool is_end_replayed = fault.end_time < replay_end_time_;
   for (ClusterProcess* process : processes) {
     ClusterProcess& target = *process;
     if (target.slot != nullptr)
       target.slot->handler_delay = target.slot->handler_delay.load() - spec.handler_delay;
+    if (target.slot != nullptr && spec.kind == FaultKind::shutdown)
+      raise_time(target.slot->fault_end_time, end_time);
     if (is_restart(spec.kind)) target.is_held_down = false;
     if (!target.process || is_end_replayed) continue;
     if (spec.kind == FaultKind::pause) target.process->send_signal(SIGCONT);
@@ -319,7 +341,7 @@ void FaultInjector::request_mark_down(const ActiveFault& fault) {
 
 void FaultInjector::notify_daemons(const ActiveFault& fault) {
   const FaultSpec& spec = fault.occurrence.spec;
-  if (is_monitor_target(spec.target)) return;
+  if (is_monitor_target(spec.target) || is_path_fault(spec.kind)) return;
   const bool affects_peers =
       closes_sessions(spec.kind) || (is_rebind(spec.kind) && config_.workload.cluster.monitor_count == 0);
   const std::span<ClusterProcess> daemons = cluster_.get_daemons();

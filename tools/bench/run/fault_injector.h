@@ -27,7 +27,7 @@ class FaultInjector {
   // that rejoins needs.
   void schedule_faults(TimePoint start_time);
 
-  // Whether a fault waits for the monitors.
+  // Whether a fault waits for the monitors, or for the exit of its targets.
   [[nodiscard]] bool is_busy() const { return pending_request_count_ > 0; }
   [[nodiscard]] Duration get_max_mark_down_commit_time() const { return max_mark_down_commit_time_; }
 

@@ -11,13 +11,16 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <memory>
 
-#include "bench/workload/workload.h"
 #include "common/result.h"
 
 namespace seqlink::bench {
 namespace {
+
+constexpr std::string_view kAcceptOtherPackets = "ip saddr != @isolated ip daddr != @isolated accept;";
+constexpr std::string_view kFlowKey = "ip saddr . ip daddr . tcp sport . tcp dport";
 
 Result<void> write_proc_file(const char* path, std::string_view text) {
   const FileDescriptor file(::open(path, O_WRONLY | O_CLOEXEC));
@@ -70,12 +73,14 @@ Result<void> enable_interface(const std::string& name, std::uint16_t attribute_t
 
 // The input hook drops silently. The output hook returns EPERM to the sender.
 Result<void> add_filter_table(std::uint32_t partition_id, std::span<const std::string> isolated_ips,
-                              std::string_view input_rules, std::string_view output_rules = "") {
+                              std::string_view input_rules, std::string_view output_rules = "",
+                              std::string_view further_sets = "") {
   std::string commands = fmt::format(
       "table ip partition_{} {{\n"
       "  set isolated {{ type ipv4_addr; elements = {{ {} }}; }}\n"
+      "  {}\n"
       "  chain input {{ type filter hook input priority 0; {} }}\n",
-      partition_id, fmt::join(isolated_ips, ", "), input_rules);
+      partition_id, fmt::join(isolated_ips, ", "), further_sets, input_rules);
   if (!output_rules.empty())
     commands += fmt::format("  chain output {{ type filter hook output priority 0; {} }}\n", output_rules);
   return run_nftables_commands(commands + "}\n");
@@ -112,6 +117,31 @@ Result<void> add_link_partition(std::uint32_t partition_id, std::span<const std:
 Result<void> add_total_partition(std::uint32_t partition_id, std::span<const std::string> ips) {
   // At the input hook, a packet that the relay delays could arrive after the partition has ended.
   return add_filter_table(partition_id, ips, "ip daddr @isolated drop;", "ip saddr @isolated drop;");
+}
+
+Result<void> add_bad_path(std::uint32_t partition_id, std::span<const std::string> ips,
+                          const BadPathSpec& spec) {
+  constexpr double kLossSteps = 1e6;
+  std::string conditions = "meta l4proto tcp";
+  if (spec.path_count > 1) {
+    conditions += spec.is_symmetric
+                      ? fmt::format(" symhash mod {} == 0", spec.path_count)
+                      : fmt::format(" jhash {} mod {} seed {} == 0", kFlowKey, spec.path_count, partition_id);
+  }
+  if (spec.loss_percent < 100) {
+    conditions += fmt::format(" numgen random mod {:.0f} < {:.0f}", kLossSteps,
+                              std::floor(kLossSteps * spec.loss_percent / 100));
+  }
+  return add_filter_table(partition_id, ips, fmt::format("{} {} drop;", kAcceptOtherPackets, conditions));
+}
+
+Result<void> add_flushed_firewall(std::uint32_t partition_id, std::span<const std::string> ips) {
+  // A SYN and its answer each register their own direction.
+  return add_filter_table(partition_id, ips,
+                          fmt::format("{0} tcp flags & syn != 0 add @flows {{ {1} }}; {1} != @flows drop;",
+                                      kAcceptOtherPackets, kFlowKey),
+                          "",
+                          fmt::format("set flows {{ typeof {}; flags dynamic; size 16777216; }}", kFlowKey));
 }
 
 Result<void> remove_partition(std::uint32_t partition_id) {

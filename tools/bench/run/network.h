@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "bench/workload/workload.h"
 #include "common/file.h"
 #include "seqlink/error.h"
 
@@ -28,6 +29,13 @@ namespace seqlink::bench {
                                               std::span<const std::string> second_ips);
 // Drops every packet from or to `ips`.
 [[nodiscard]] Result<void> add_total_partition(std::uint32_t partition_id, std::span<const std::string> ips);
+// Drops the TCP packets from or to `ips` that take the bad path.
+[[nodiscard]] Result<void> add_bad_path(std::uint32_t partition_id, std::span<const std::string> ips,
+                                        const BadPathSpec& spec);
+// Drops the packets from or to `ips` of each TCP connection that is open now, as a firewall that has lost its
+// state does.
+[[nodiscard]] Result<void> add_flushed_firewall(std::uint32_t partition_id, std::span<const std::string> ips);
+// Removes any of the filters above.
 [[nodiscard]] Result<void> remove_partition(std::uint32_t partition_id);
 
 [[nodiscard]] Result<void> run_nftables_commands(const std::string& commands);

@@ -23,6 +23,10 @@ Duration get_resume_time(const FaultSpec& spec) {
                                                                 : spec.start_time;
 }
 
+std::uint32_t count_groups(const ClusterSpec& cluster, FaultTarget target) {
+  return is_monitor_target(target) ? cluster.monitor_count : count_domains(cluster, target);
+}
+
 }  // namespace
 
 void add_rolling_restart(Workload& workload) {
@@ -45,9 +49,13 @@ std::vector<FaultOccurrence> list_fault_occurrences(const Workload& workload) {
   std::vector<FaultOccurrence> occurrences;
   std::multimap<Duration, FaultSpec> specs;  // Equal times keep the file's order.
   for (FaultSpec spec : workload.faults) {
+    if (spec.is_rolling) spec.target_index = 0;
     do {
       specs.emplace(spec.start_time, spec);
       spec.start_time += spec.repeat_period;
+      if (spec.is_rolling &&
+          (*spec.target_index += spec.count) >= count_groups(workload.cluster, spec.target))
+        break;
     } while (spec.repeat_period > Duration::zero() && spec.start_time < workload.duration);
   }
   occurrences.reserve(specs.size());
@@ -74,13 +82,12 @@ std::vector<std::uint32_t> FaultTargetSelector::select_targets(
   const auto process_count = static_cast<std::uint32_t>(resume_times.size());
   const bool has_role = is_role_target(spec.target);
   const auto is_candidate = [&](std::uint32_t process) {
-    if (spec.target_index.value_or(process) != process) return false;
     return has_role ? std::ranges::count(monitors_in_role, process) > 0
                     : resume_times[process] <= spec.start_time;
   };
 
   const bool has_monitors = is_monitor_target(spec.target);
-  const std::uint32_t group_count = has_monitors ? process_count : count_domains(cluster_, spec.target);
+  const std::uint32_t group_count = count_groups(cluster_, spec.target);
   std::vector<std::vector<std::uint32_t>> groups(group_count);
   for (std::uint32_t process = 0; process < process_count; ++process) {
     if (is_candidate(process))
@@ -90,6 +97,8 @@ std::vector<std::uint32_t> FaultTargetSelector::select_targets(
   std::vector<std::uint32_t> targets;
   for (const std::uint32_t group :
        Random(seed_, SeedDomain::faults, {fault.number}).draw_permutation(group_count)) {
+    if (spec.target_index && (group < *spec.target_index || group >= *spec.target_index + spec.count))
+      continue;
     targets.insert(targets.end(), groups[group].begin(), groups[group].end());
     if (!groups[group].empty() && --remaining_groups == 0) break;
   }

@@ -28,10 +28,11 @@ constexpr double kMaxFaultRepetitions = 100000;
 // In the order of the enumerators.
 const std::vector<std::string_view>& get_fault_kind_names() {
   static const std::vector<std::string_view> names{
-      "pause",      "kill",          "restart",         "wipe",
-      "rollback",   "mark_down",     "mark_down_reset", "drop_connections",
-      "partition",  "slow_consumer", "rebind",          "rebind_reset",
-      "power_loss", "slow"};
+      "pause",         "kill",          "restart",         "wipe",
+      "rollback",      "mark_down",     "mark_down_reset", "drop_connections",
+      "partition",     "slow_consumer", "rebind",          "rebind_reset",
+      "power_loss",    "slow",          "shutdown",        "bad_path",
+      "firewall_flush"};
   return names;
 }
 
@@ -275,8 +276,8 @@ void check_fault_keys(const TomlTable& table, const FaultSpec& fault) {
   const auto report_inapplicable = [&](std::string_view key) {
     table.report_error(key, fmt::format("this value does not apply to kind \"{}\"", to_string(kind)));
   };
-  if (kind == FaultKind::pause || kind == FaultKind::partition || kind == FaultKind::slow_consumer ||
-      kind == FaultKind::power_loss || kind == FaultKind::slow) {
+  if (kind == FaultKind::pause || kind == FaultKind::slow_consumer || kind == FaultKind::slow ||
+      needs_packet_filter(kind)) {
     table.require_keys({"duration_s"});
   }
   if ((is_mark_down(kind) || kind == FaultKind::kill || kind == FaultKind::drop_connections) &&
@@ -291,6 +292,14 @@ void check_fault_keys(const TomlTable& table, const FaultSpec& fault) {
   for (const char* key : {"handler_delay_ms", "packet_delay_ms"}) {
     if (table.has_key(key) && kind != FaultKind::slow) report_inapplicable(key);
   }
+  for (const char* key : {"paths", "loss_percent", "symmetric"}) {
+    if (table.has_key(key) && kind != FaultKind::bad_path) report_inapplicable(key);
+  }
+  if (fault.bad_path.loss_percent == 0) table.report_error("loss_percent", "must be positive");
+  if (fault.is_rolling &&
+      (fault.count == 0 || fault.repeat_period == Duration::zero() || is_role_target(fault.target)))
+    table.report_error("rolling",
+                       "needs count, repeat_every_s, and a target other than leader or sync_provider");
   if (kind == FaultKind::slow && fault.handler_delay + fault.packet_delay == Duration::zero())
     table.report_error("kind", "\"slow\" needs a positive handler_delay_ms or packet_delay_ms");
 }
@@ -327,6 +336,10 @@ FaultSpec read_fault(const TomlTable& table, const Workload& workload) {
       .includes_leader = table.get_boolean("with_leader"),
       .handler_delay = read_delay(table, "handler_delay_ms"),
       .packet_delay = read_delay(table, "packet_delay_ms"),
+      .bad_path = {.path_count = read_count(table, "paths", 1, 65536, BadPathSpec().path_count),
+                   .loss_percent = table.get_number("loss_percent", 0, 100).value_or(100),
+                   .is_symmetric = table.get_boolean("symmetric").value_or(false)},
+      .is_rolling = table.get_boolean("rolling").value_or(false),
   };
   if (is_role_target(fault.target) && !table.has_key("count") && !table.has_key("fraction")) {
     fault.count = 1;

@@ -133,12 +133,24 @@ enum class FaultKind {
   rebind_reset,
   power_loss,
   slow,
+  shutdown,
+  bad_path,
+  firewall_flush,
 };
 [[nodiscard]] std::string_view to_string(FaultKind kind);
 
 [[nodiscard]] inline bool is_restart(FaultKind kind) {
   return kind == FaultKind::restart || kind == FaultKind::wipe || kind == FaultKind::rollback ||
-         kind == FaultKind::power_loss;
+         kind == FaultKind::power_loss || kind == FaultKind::shutdown;
+}
+
+// Both ends stay alive, and a new connection can reach them. So the targets count as healthy.
+[[nodiscard]] inline bool is_path_fault(FaultKind kind) {
+  return kind == FaultKind::bad_path || kind == FaultKind::firewall_flush;
+}
+
+[[nodiscard]] inline bool needs_packet_filter(FaultKind kind) {
+  return kind == FaultKind::partition || kind == FaultKind::power_loss || is_path_fault(kind);
 }
 
 [[nodiscard]] inline bool is_rebind(FaultKind kind) {
@@ -164,6 +176,13 @@ enum class FaultTarget { daemons, hosts, racks, zones, monitors, leader, sync_pr
   return target == FaultTarget::monitors || is_role_target(target);
 }
 
+// One of several equal-cost paths drops packets. A hash of the addresses and ports selects a packet's path.
+struct BadPathSpec {
+  std::uint32_t path_count = 8;
+  double loss_percent = 100;
+  bool is_symmetric = false;  // Both directions of a connection take the same path.
+};
+
 struct FaultSpec {
   Duration start_time{};
   FaultKind kind = FaultKind::pause;
@@ -177,7 +196,10 @@ struct FaultSpec {
   std::optional<bool> includes_leader;  // Empty: only if the leader is in a target rack or zone.
   Duration handler_delay{};
   Duration packet_delay{};
-  std::optional<std::uint32_t> target_index;  // Replaces the draw.
+  std::optional<std::uint32_t> target_index;  // Replaces the draw: the first of `count` consecutive targets.
+  BadPathSpec bad_path;
+  bool is_rolling =
+      false;  // Each repetition takes the next `count` targets, and the last one ends the series.
 };
 
 [[nodiscard]] inline bool can_hit_monitors(const FaultSpec& fault) {
