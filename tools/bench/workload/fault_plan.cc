@@ -53,9 +53,9 @@ std::vector<FaultOccurrence> list_fault_occurrences(const Workload& workload) {
     do {
       specs.emplace(spec.start_time, spec);
       spec.start_time += spec.repeat_period;
-      if (spec.is_rolling &&
-          (*spec.target_index += spec.count) >= count_groups(workload.cluster, spec.target))
-        break;
+      if (!spec.is_rolling) continue;
+      *spec.target_index += spec.count;
+      if (*spec.target_index >= count_groups(workload.cluster, spec.target)) break;
     } while (spec.repeat_period > Duration::zero() && spec.start_time < workload.duration);
   }
   occurrences.reserve(specs.size());
