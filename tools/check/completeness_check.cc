@@ -24,7 +24,7 @@ void check_daemons(const History& history, Findings& findings) {
   std::vector<bool> has_full_disk(history.daemons.size());
   for (const Fault& fault : history.faults) {
     for (const std::uint32_t daemon : fault.daemons) {
-      kill_counts[daemon] += fault.ends_process() ? 1 : 0;
+      kill_counts[daemon] += fault.ends_process() && fault.kind != "shutdown" ? 1 : 0;
       if (fault.kind == "disk_full") has_full_disk[daemon] = true;
     }
   }

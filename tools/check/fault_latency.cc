@@ -48,6 +48,7 @@ std::vector<bool> find_surviving_sources(const History& history, const LivenessS
   std::vector<bool> is_surviving(history.daemons.size(), true);
   for (std::size_t index = 0; index < history.faults.size(); ++index) {
     const Fault& fault = history.faults[index];
+    if (fault.affects_only_paths()) continue;
     const bool stops_targets = !fault.is_transparent() && fault.end_unix_s > fault.start_unix_s;
     if (index != fault_index && !(stops_targets && is_exposed(seconds_by_fault[index], second))) continue;
     for (const std::uint32_t daemon :

@@ -23,22 +23,17 @@ enum class Violation {
   slow_reconnect,
   memory,
   replica_diverged,
+  missing_replica,
+  call_result,
   monitor_prefix,
   monitor_linearizability,
 };
-inline constexpr std::array<std::string_view, 13> kViolationNames = {"lost",
-                                                                     "duplicated",
-                                                                     "reordered",
-                                                                     "corrupted",
-                                                                     "stale_incarnation",
-                                                                     "stalled",
-                                                                     "slow_operation",
-                                                                     "undrained",
-                                                                     "slow_reconnect",
-                                                                     "memory",
-                                                                     "replica_diverged",
-                                                                     "monitor_prefix",
-                                                                     "monitor_linearizability"};
+inline constexpr std::array<std::string_view, 15> kViolationNames = {
+    "lost",           "duplicated",        "reordered",
+    "corrupted",      "stale_incarnation", "stalled",
+    "slow_operation", "undrained",         "slow_reconnect",
+    "memory",         "replica_diverged",  "missing_replica",
+    "call_result",    "monitor_prefix",    "monitor_linearizability"};
 
 struct Findings {
   static constexpr std::size_t kMaxDescriptions = 5;  // For each kind of violation, and for errors.

@@ -14,9 +14,9 @@ namespace seqlink::check {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunManifest, version, workload, transport, security, rate_scale, seed,
                                    daemon_count, session_count, monitor_count, send_queue_limit_bytes,
-                                   inbox_limit_bytes, traffic_names, spare_peer_counts, has_monitor_traffic,
-                                   start_unix_s, duration_s, host_index, core_count, local_daemons,
-                                   local_monitors)
+                                   inbox_limit_bytes, traffic_names, spare_peer_counts,
+                                   required_replica_counts, has_monitor_traffic, start_unix_s, duration_s,
+                                   host_index, core_count, local_daemons, local_monitors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, fault_index, kind, at_s, start_unix_s, end_unix_s, daemons,
                                    monitors, first_side)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureRecord, host_index, descriptions, times_unix_s)
@@ -46,7 +46,8 @@ Result<T> read_json(const fs::path& path) {
   const auto text = read_file(path);
   SEQLINK_RETURN_IF_ERROR(text);
   try {
-    const auto value = nlohmann::json::parse(*text);
+    auto value = nlohmann::json::parse(*text);
+    value.emplace("required_replica_counts", nlohmann::json::array());  // Release 0.5.1 has none.
     if (value.at("format_version") == kFormatVersion) return value.get<T>();
     return make_error(ErrorCode::corrupt_data,
                       fmt::format("{}: format_version is not {}", path.string(), kFormatVersion));
@@ -171,12 +172,14 @@ fs::path find_unused_path(const fs::path& directory, std::string_view prefix, st
 }  // namespace
 
 bool Fault::is_transparent() const {
-  return kind == "clock_step" || kind == "slow_network" || kind == "disk_full";
+  return kind == "clock_step" || kind == "slow_network" || kind == "disk_full" || affects_only_paths();
 }
 
+bool Fault::affects_only_paths() const { return kind == "bad_path" || kind == "firewall_flush"; }
+
 bool Fault::ends_process() const {
-  constexpr std::array<std::string_view, 6> kKinds = {"kill",     "restart",    "wipe",
-                                                      "rollback", "power_loss", "destroy"};
+  constexpr std::array<std::string_view, 7> kKinds = {"kill",       "restart", "wipe",    "rollback",
+                                                      "power_loss", "destroy", "shutdown"};
   return std::ranges::count(kKinds, kind) > 0;
 }
 

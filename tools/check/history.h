@@ -17,10 +17,12 @@ struct Fault : FaultRecord {
   std::vector<std::uint32_t> hosts;  // Only for an external fault.
   double clock_offset_s = 0;         // Only for clock_step.
 
-  // Whether the targets' processes end without a clean exit.
+  // Whether the targets' processes end. Only those of a `shutdown` exit cleanly.
   [[nodiscard]] bool ends_process() const;
   // Whether it excuses no stall, slow reconnect, mark-down or verdict.
   [[nodiscard]] bool is_transparent() const;
+  // Whether it broke some connections of its targets, which can still reach their peers over new ones.
+  [[nodiscard]] bool affects_only_paths() const;
   // Whether it cut only a link, with these two daemons on opposite sides.
   [[nodiscard]] bool separates_daemons(std::uint32_t left, std::uint32_t right) const;
 };

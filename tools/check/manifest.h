@@ -31,6 +31,8 @@ struct RunManifest {
   // By traffic_index: how many daemons can fail while each request still has a peer to fail over to. It is 0
   // without `failover`.
   std::vector<std::uint32_t> spare_peer_counts;
+  // By traffic_index: the distinct replicas that a completed write needs.
+  std::vector<std::uint32_t> required_replica_counts;
   bool has_monitor_traffic = false;
   double start_unix_s = 0;  // Start of the measured interval.
   double duration_s = 0;

@@ -30,6 +30,8 @@ void visit_tables(const auto& visit) {
   visit(&ProcessHistory::syncs);
   visit(&ProcessHistory::reply_runs);
   visit(&ProcessHistory::lock_steps);
+  visit(&ProcessHistory::call_streams);
+  visit(&ProcessHistory::call_groups);
 }
 
 tl::unexpected<Error> make_corrupt_error(std::string message) {
@@ -197,7 +199,6 @@ std::string encode_pack(std::vector<ProcessHistory> processes) {
       row_counts.push_back((process.*table).size());
       rows.insert(rows.end(), (process.*table).begin(), (process.*table).end());
     }
-    if (std::is_same_v<T, LockRecord> && rows.empty()) return;  // The last table is optional.
     write_table(output, row_counts);
     write_table(output, rows);
   });
@@ -216,7 +217,7 @@ Result<std::vector<ProcessHistory>> decode_pack(std::string_view bytes) {
   bool is_valid = read_table(input, process_records);
   std::vector<ProcessHistory> processes(process_records.size());
   visit_tables([&]<typename T>(std::vector<T> ProcessHistory::* table) {
-    if (std::is_same_v<T, LockRecord> && input.empty()) return;
+    if (T::kType >= LockRecord::kType && input.empty()) return;  // Release 0.5.1 ends its packs here.
     std::vector<std::uint64_t> row_counts;
     std::vector<T> rows;
     is_valid = is_valid && read_table(input, row_counts) && read_table(input, rows) &&

@@ -24,6 +24,8 @@ struct ProcessHistory {
   std::vector<SyncRecord> syncs;
   std::vector<ReplyRunRecord> reply_runs;
   std::vector<LockRecord> lock_steps;
+  std::vector<CallStreamRecord> call_streams;
+  std::vector<CallGroupRecord> call_groups;
 
   // The last time at which the process is known to have taken part in the run.
   [[nodiscard]] std::int64_t get_end_us() const;

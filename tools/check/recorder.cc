@@ -1,5 +1,7 @@
 #include "check/recorder.h"
 
+#include <absl/container/inlined_vector.h>
+#include <absl/hash/hash.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -20,12 +22,16 @@ namespace seqlink::check {
 struct HandleState {
   std::array<OutboundRecord*, kChannelCount> streams{};  // Each is created by its first make_stamp.
   std::array<ReplyRunRecord*, kChannelCount> reply_runs{};
+  std::array<CallStreamRecord*, kChannelCount> call_streams{};  // Each is created by its first call.
   std::uint16_t peer = 0;
   std::uint32_t handle = 0;
   // Guarded by the recorder's mutex.
   std::optional<TimePoint> pending_since;
   EventRecord* stall = nullptr;
   std::map<Channel, std::set<std::uint64_t>> withdrawn_counters;
+  // The calls that the reset ended unsent, until its notice shows which of them it returns.
+  std::vector<std::pair<Channel, std::uint64_t>> unsent_calls;
+  std::optional<ChannelCounters> notice_end_counters;  // The first counter after those in the notice.
 };
 
 namespace {
@@ -36,6 +42,9 @@ using CurrentRuns = std::array<RunRecord*, kChannelCount>;
 
 constexpr Duration kStallThreshold = std::chrono::seconds(5);
 constexpr Duration kRefusedLatency = std::chrono::seconds(60);
+// The checker adds up records with equal keys, so an index may forget them. That bounds its size in a long
+// run.
+constexpr std::size_t kMaxIndexedRecordCount = 1024;
 
 bool is_same_handle(const RunRecord* run, const Stamp& stamp) {
   return run != nullptr && run->process == stamp.process && run->handle == stamp.handle;
@@ -72,8 +81,9 @@ std::uint64_t get_confirmed_counter(const HandleState& handle, Channel channel, 
   return get_counter(handle, channel, sequence + 1) - 1;
 }
 
-void store_channel_notice(const HandleState& handle, OutboundRecord& stream,
-                          const ResetNotice::ChannelNotice& notice) {
+// Returns the first counter after those that the notice confirms or returns.
+std::uint64_t store_channel_notice(const HandleState& handle, OutboundRecord& stream,
+                                   const ResetNotice::ChannelNotice& notice) {
   const auto channel = static_cast<Channel>(stream.channel);
   stream.notice_confirmed = get_confirmed_counter(handle, channel, notice.last_confirmed.value);
   std::uint64_t expected_counter = stream.notice_confirmed + 1;
@@ -92,6 +102,29 @@ void store_channel_notice(const HandleState& handle, OutboundRecord& stream,
       stream.first_never_sent = stamp->counter;
     }
   }
+  return expected_counter;
+}
+
+// Not linear, so that no two errors cancel each other in a sum.
+std::uint64_t hash_counter(std::uint64_t counter) { return absl::HashOf(counter); }
+
+// Requires the recorder's mutex.
+CallStreamRecord& count_call_result(const RecordedCall& call) {
+  CallStreamRecord& stream = *load_field(call.handle->call_streams[call.stamp.channel]);
+  ++stream.reported_count;
+  stream.reported_digest += hash_counter(call.stamp.counter);
+  return stream;
+}
+
+// The reply's own stamp decides, and not the session that the library names.
+bool is_reply_to_call(const CountedReply& reply) {
+  const Stamp& call = reply.call.stamp;
+  const auto get_request_id = [](const Stamp& stamp) {
+    return std::span(stamp.application_data).subspan(kRequestIdOffset, kRequestIdBytes);
+  };
+  const std::optional<Stamp> stamp = parse_stamp(reply.header);
+  return stamp && stamp->sender == call.receiver && stamp->receiver == call.sender &&
+         std::ranges::equal(get_request_id(*stamp), get_request_id(call));
 }
 
 }  // namespace
@@ -108,6 +141,8 @@ struct Recorder::State {
 
   std::mutex mutex;  // Guards the members below, and the ProcessRecord.
   std::unordered_map<std::uint64_t, LatencyRecord*> latency_records;
+  std::map<std::tuple<std::int32_t, std::uint16_t, bool, bool, std::uint32_t>, CallGroupRecord*>
+      group_records;
   std::unordered_map<std::uint32_t, std::uint32_t> handle_counts;
   std::deque<HandleState> handles;
 
@@ -124,6 +159,19 @@ struct Recorder::State {
                     .peer = handle.peer,
                     .kind = kind,
                     .channel = channel});
+  }
+
+  void add_withdrawal(HandleState& handle, Channel channel, std::uint64_t counter) {
+    handle.withdrawn_counters[channel].insert(counter);
+    append_call_event(EventKind::withdrawal, handle, channel, counter);
+  }
+
+  // A call on a session that was already reset has a counter but no sequence number, like a withdrawn one.
+  void withdraw_calls_after_notice(HandleState& handle) {
+    if (!handle.notice_end_counters) return;
+    for (const auto& [channel, counter] : std::exchange(handle.unsent_calls, {})) {
+      if (counter >= (*handle.notice_end_counters)[channel]) add_withdrawal(handle, channel, counter);
+    }
   }
 
   RunRecord& start_run(const Stamp& stamp, std::uint32_t payload_checksum) {
@@ -197,8 +245,7 @@ void Recorder::record_accepted(HandleState* handle, const Stamp& stamp) {
 
 void Recorder::record_withdrawal(HandleState* handle, Channel channel, std::uint64_t counter) {
   const std::lock_guard lock(state_->mutex);
-  handle->withdrawn_counters[channel].insert(counter);
-  state_->append_call_event(EventKind::withdrawal, *handle, channel, counter);
+  state_->add_withdrawal(*handle, channel, counter);
 }
 
 void Recorder::record_abandonment(HandleState* handle, Channel channel, std::uint64_t counter) {
@@ -219,6 +266,54 @@ void Recorder::record_reply(HandleState* handle, const Stamp& call, const Stamp&
                                                       .first_reply = reply.counter});
   }
   ++run->count;
+}
+
+void Recorder::record_call_start(const RecordedCall& call) {
+  if (call.handle == nullptr) return;
+  record_accepted(call.handle, call.stamp);
+  CallStreamRecord*& stream = call.handle->call_streams[call.stamp.channel];
+  if (stream == nullptr) {
+    store_field(stream, &state_->file->append_record(CallStreamRecord{.peer = call.handle->peer,
+                                                                      .channel = call.stamp.channel,
+                                                                      .handle = call.handle->handle}));
+  }
+  ++stream->started_count;
+  stream->started_digest += hash_counter(call.stamp.counter);
+}
+
+void Recorder::record_other_result(const RecordedCall& call, bool is_ended_unsent) {
+  if (call.handle == nullptr) return;
+  const std::lock_guard lock(state_->mutex);
+  count_call_result(call);
+  if (!is_ended_unsent) return;
+  call.handle->unsent_calls.emplace_back(static_cast<Channel>(call.stamp.channel), call.stamp.counter);
+  state_->withdraw_calls_after_notice(*call.handle);
+}
+
+void Recorder::record_call_group(const FinishedCallGroup& group) {
+  absl::InlinedVector<std::uint16_t, 4> repliers;
+  const std::lock_guard lock(state_->mutex);
+  for (const CountedReply& reply : group.replies) {
+    if (reply.call.handle == nullptr) continue;
+    CallStreamRecord& stream = count_call_result(reply.call);
+    stream.last_counted_call = std::max(stream.last_counted_call, reply.call.stamp.counter);
+    if (is_reply_to_call(reply) && std::ranges::count(repliers, stream.peer) == 0)
+      repliers.push_back(stream.peer);
+  }
+  const CallGroupRecord key{.second = static_cast<std::int32_t>(
+                                std::chrono::floor<std::chrono::seconds>(group.scheduled_time).count()),
+                            .traffic_index = static_cast<std::uint16_t>(group.traffic_index),
+                            .is_to_primary = group.is_to_primary,
+                            .has_succeeded = group.has_succeeded,
+                            .replier_count = static_cast<std::uint32_t>(repliers.size())};
+  if (state_->group_records.size() >= kMaxIndexedRecordCount) state_->group_records.clear();
+  CallGroupRecord*& record = state_->group_records[{key.second, key.traffic_index, group.is_to_primary,
+                                                    group.has_succeeded, key.replier_count}];
+  if (record == nullptr) record = &state_->file->append_record(key);
+  ++record->group_count;
+  record->target_count += group.target_count;
+  record->hedge_count += group.hedge_count;
+  record->failover_count += group.failover_count;
 }
 
 std::optional<Stamp> Recorder::record_delivery(std::uint32_t peer_index, Channel channel,
@@ -283,13 +378,15 @@ void Recorder::record_confirmed(HandleState* handle, const ChannelCounters& conf
 
 void Recorder::record_reset(HandleState* handle, const ResetNotice& notice, bool is_final_close) {
   const std::lock_guard lock(state_->mutex);
+  ChannelCounters& end_counters = handle->notice_end_counters.emplace();
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     OutboundRecord* stream = load_field(handle->streams[channel]);
     if (stream == nullptr) continue;
-    store_channel_notice(*handle, *stream, notice.channels[channel]);
+    end_counters[channel] = store_channel_notice(*handle, *stream, notice.channels[channel]);
     stream->is_final_close = is_final_close;
     store_field(stream->has_notice, 1);
   }
+  state_->withdraw_calls_after_notice(*handle);
   if (!is_final_close) {
     state_->append_event(EventKind::reset, Clock::now(), handle->peer,
                          static_cast<std::int64_t>(notice.reason));
@@ -357,9 +454,6 @@ void Recorder::record_operation(const FinishedOperation& operation) {
       .source = operation.source};
 
   const std::lock_guard lock(state_->mutex);
-  // The checker adds up records with equal keys, so the index may forget them. That bounds its size in a long
-  // run.
-  constexpr std::size_t kMaxIndexedRecordCount = 1024;
   if (state_->latency_records.size() >= kMaxIndexedRecordCount) state_->latency_records.clear();
   LatencyRecord*& record = state_->latency_records[empty_record.get_key()];
   if (record == nullptr) record = &state_->file->append_record(empty_record);

@@ -35,6 +35,29 @@ struct FinishedOperation {
   bool is_retried = false;  // One of its requests failed over.
 };
 
+// A call that a group has started.
+struct RecordedCall {
+  HandleState* handle = nullptr;  // Null if the peer had no session. Such a call is not recorded.
+  Stamp stamp;
+};
+
+// A reply that a group has returned to its callback, and the call that it names.
+struct CountedReply {
+  RecordedCall call;
+  std::span<const std::byte> header;
+};
+
+struct FinishedCallGroup {
+  std::size_t traffic_index = 0;
+  Duration scheduled_time{};
+  bool is_to_primary = false;  // See CallGroupRecord.
+  bool has_succeeded = false;
+  std::uint32_t target_count = 0;
+  std::uint32_t hedge_count = 0;
+  std::uint32_t failover_count = 0;
+  std::span<const CountedReply> replies;
+};
+
 using ChannelCounters = std::array<std::uint64_t, kChannelCount>;
 
 class Recorder {
@@ -62,6 +85,14 @@ class Recorder {
   void record_abandonment(HandleState* handle, Channel channel, std::uint64_t counter);
   // Call after sending the reply to a call, in the critical section of make_stamp.
   void record_reply(HandleState* handle, const Stamp& call, const Stamp& reply);
+
+  // Takes the place of record_accepted for each call of a group, spares included.
+  void record_call_start(const RecordedCall& call);
+  // Call for each result that a group reports apart from its counted replies. `is_ended_unsent`: the call was
+  // never sent because its session was reset. The reset notice omits it if the reset preceded the call.
+  void record_other_result(const RecordedCall& call, bool is_ended_unsent = false);
+  // Call in the group's callback.
+  void record_call_group(const FinishedCallGroup& group);
 
   // Verifies a message and folds it into its stream's hash chain. Returns its stamp, or nothing if it is
   // corrupt or misrouted. Precondition: calls for one `peer_index` do not overlap.

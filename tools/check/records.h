@@ -196,6 +196,35 @@ struct LockRecord {
   std::uint32_t padding;
 };
 
+// The calls that groups made in one stream, updated in place. A digest is the sum of the hashes of the calls'
+// counters, so equal digests show that the reported calls are the started ones, in any order.
+struct CallStreamRecord {
+  static constexpr std::uint32_t kType = 11;
+  std::uint16_t peer;
+  std::uint16_t channel;
+  std::uint32_t handle;
+  std::uint64_t started_count;
+  std::uint64_t started_digest;
+  std::uint64_t reported_count;
+  std::uint64_t reported_digest;
+  std::uint64_t last_counted_call;  // The highest counter of a call whose reply counted toward its group.
+};
+
+// The call groups with equal values of the first five members, updated in place.
+struct CallGroupRecord {
+  static constexpr std::uint32_t kType = 12;
+  std::int32_t second;  // In which their operations were scheduled. Negative in the warm-up.
+  std::uint16_t traffic_index;
+  std::uint8_t is_to_primary;  // The targets are the primaries of a client write, and not its replicas.
+  std::uint8_t has_succeeded;
+  std::uint32_t replier_count;  // The distinct peers whose replies to this very request the group returned.
+  std::uint32_t group_count;
+  std::uint32_t target_count;
+  std::uint32_t hedge_count;
+  std::uint32_t failover_count;  // The spares that are not hedges.
+  std::uint32_t padding;
+};
+
 template <typename T>
 concept Record = std::has_unique_object_representations_v<T> && sizeof(T) % 8 == 0 && T::kType != 0;
 

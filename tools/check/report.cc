@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "check/call_group_check.h"
 #include "check/completeness_check.h"
 #include "check/fault_latency.h"
 #include "check/liveness_check.h"
@@ -126,6 +127,7 @@ Result<Report> build_report(const std::vector<std::filesystem::path>& history_di
   check_completeness(*history, findings);
   check_memory(*history, findings);
   const std::uint64_t checked_count = check_streams(*history, findings);
+  const std::uint64_t checked_write_count = check_call_groups(*history, findings);
   const LivenessSummary liveness = check_liveness(*history, findings);
   check_operation_latency(*history, liveness, findings);
   check_failover_latency(*history, liveness, findings);
@@ -149,11 +151,13 @@ Result<Report> build_report(const std::vector<std::filesystem::path>& history_di
   add_throughput(*history, report, timeline);
   report["faults"] = list_faults(*history, liveness);
   add_traffic(*history, liveness, report, timeline);
+  add_spare_shares(*history, liveness, report);
   add_fault_latencies(*history, liveness, report);
   add_refusing_sessions(*history, liveness, report);
   add_process_totals(*history, liveness, report);
   report["monitor"] = *std::move(monitor);
   report["checked_messages"] = checked_count;
+  report["checked_writes"] = checked_write_count;
   const bool has_operations = std::ranges::any_of(report["traffic"], [](const Report& traffic) {
     return traffic["completed"] != 0 || traffic["refused"] != 0 || traffic["reset"] != 0;
   });

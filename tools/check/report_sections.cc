@@ -39,7 +39,9 @@ ReportSection make_totals_section(const Report& report) {
            {"false mark-downs", field("false_mark_downs")},
            {"false unresponsive verdicts", field("false_unresponsive")},
            {"healthy operations over 1 s", field("healthy_operations_over_1_s")},
-           {"retried operations", field("retried_operations")}}};
+           {"retried operations", field("retried_operations")},
+           {"hedged calls (%)", field("hedged_percent")},
+           {"hedged calls without a fault (%)", field("quiet_hedged_percent")}}};
 }
 
 ReportSection make_traffic_section(const Report& report) {

@@ -15,6 +15,9 @@ namespace seqlink::check {
 using ApplicationData = std::array<std::byte, 32>;
 // In byte 0 of ApplicationData: the message is checked, but left out of the message and byte rates.
 inline constexpr std::byte kUncountedFlag{0x80};
+// The bytes of ApplicationData that identify the request of a call group. Each reply repeats them.
+inline constexpr std::size_t kRequestIdOffset = 8;
+inline constexpr std::size_t kRequestIdBytes = 8;
 
 // A stream is one channel of one handle: (sender, process, receiver, handle, channel).
 struct Stamp {

@@ -163,6 +163,10 @@ std::vector<std::size_t> list_fault_seconds(const History& history, const Livene
   return seconds;
 }
 
+std::vector<bool> find_all_faulted_seconds(const History& history, const LivenessSummary& liveness) {
+  return find_faulted_seconds(history, liveness, [](const Fault&) { return true; });
+}
+
 double round_figure(double value) { return std::round(value * 1000) / 1000; }
 
 void LatencyHistogram::add_record(const LatencyRecord& record) {
@@ -272,8 +276,7 @@ void add_throughput(const History& history, Report& report, Report& timeline) {
 
 void add_traffic(const History& history, const LivenessSummary& liveness, Report& report, Report& timeline) {
   const std::vector<bool> has_external_fault = find_external_fault_seconds(history, liveness);
-  const std::vector<bool> is_faulted =
-      find_faulted_seconds(history, liveness, [](const Fault&) { return true; });
+  const std::vector<bool> is_faulted = find_all_faulted_seconds(history, liveness);
   const std::vector<LatencyHistogram> empty_seconds(is_faulted.size());
   std::vector<TrafficHistograms> traffics(history.run.traffic_names.size(),
                                           {{}, {}, {}, empty_seconds, empty_seconds});
@@ -345,8 +348,7 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
 
 void add_refusing_sessions(const History& history, const LivenessSummary& liveness, Report& report) {
   constexpr std::size_t kMaxSessionCount = 20;
-  const std::vector<bool> is_faulted =
-      find_faulted_seconds(history, liveness, [](const Fault&) { return true; });
+  const std::vector<bool> is_faulted = find_all_faulted_seconds(history, liveness);
   using SenderAndReceiver = std::pair<std::uint32_t, std::uint32_t>;
   std::map<SenderAndReceiver, SessionRefusals> sessions;
   for (std::uint32_t daemon = 0; daemon < history.daemons.size(); ++daemon) {

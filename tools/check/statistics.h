@@ -50,6 +50,9 @@ class LatencyHistogram {
 [[nodiscard]] std::vector<std::size_t> list_fault_seconds(const History& history,
                                                           const LivenessSummary& liveness,
                                                           std::size_t fault_index);
+// For each second, whether it is among those of any fault.
+[[nodiscard]] std::vector<bool> find_all_faulted_seconds(const History& history,
+                                                         const LivenessSummary& liveness);
 
 // Rounds to three decimal places.
 [[nodiscard]] double round_figure(double value);

@@ -30,6 +30,12 @@ TEST_F(CompletenessCheckTest, ReportsACrashAndAMissingDaemonAsErrors) {
       testing::ElementsAre(testing::HasSubstr("daemon 1 had no clean exit"), "daemon 2 has no records"));
 }
 
+TEST_F(CompletenessCheckTest, ShutdownNeedsACleanExit) {
+  recorders.erase(1);
+  add_fault("shutdown", 1, 1, {1});
+  EXPECT_THAT(list_errors(), ElementsAre(testing::HasSubstr("daemon 1 had no clean exit")));
+}
+
 TEST_F(CompletenessCheckTest, ReportsAFailedProcessUnlessAFaultOnItsHostExplainsIt) {
   ASSERT_TRUE(append_failures(directory, {0, {"monitor.0 was ended by signal 6"}}));
   for (const char* kind : {"pause", "power_loss"})

@@ -109,6 +109,12 @@ TEST_F(FaultLatencyTest, TargetOfAnotherFaultIsLeftOutOnlyWhileThatFaultStopsIt)
   EXPECT_EQ(fault["surviving_max_ms"]["writes"], 500);
 }
 
+TEST_F(FaultLatencyTest, TargetOfAPathFaultSurvives) {
+  add_fault("bad_path", 5, 2, {0});
+  record_operations(10, 0, 5, 2000);
+  EXPECT_EQ(finish_and_report()["faults"][0]["surviving_max_ms"]["writes"], 2000);
+}
+
 TEST_F(FaultLatencyTest, KillLastsUntilItsVerdict) {
   recorders[0]->record_connection_change(1, {ConnectionState::connected, get_time(-1), get_time(-1), 1});
   recorders.erase(0);

@@ -114,6 +114,7 @@ check::RunManifest make_manifest(const RunConfig& config, TimePoint start_time) 
   for (const TrafficSpec& traffic : workload.traffic) {
     manifest.traffic_names.push_back(traffic.name);
     manifest.spare_peer_counts.push_back(count_spare_peers(workload.cluster, traffic));
+    manifest.required_replica_counts.push_back(traffic.required_count);
   }
   for (const ProcessPlacement& daemon : config.placement.daemons)
     manifest.core_count += daemon.pinned_cores.size();

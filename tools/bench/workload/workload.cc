@@ -185,6 +185,7 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
   const std::uint32_t max_replica_count = is_client_write ? workload.cluster.peers_per_daemon : 0;
   traffic.replica_count = read_count(table, "replicas", std::min(1U, max_replica_count), max_replica_count,
                                      std::min(2U, max_replica_count));
+  traffic.required_count = std::max(traffic.fanout, traffic.replica_count);
   traffic.rate_per_daemon = table.get_number("rate_per_daemon", 0, kMaxRate).value_or(0);
   traffic.concurrency = read_count(table, "concurrency", 1, 1000000, 0);
   traffic.sizes = read_sizes(table, max_bytes);

@@ -82,7 +82,8 @@ struct TrafficSpec {
   std::string name;
   TrafficPattern pattern = TrafficPattern::replicate;
   std::uint32_t fanout = 1;
-  std::uint32_t replica_count = 0;  // Only for client_write.
+  std::uint32_t replica_count = 0;   // Only for client_write.
+  std::uint32_t required_count = 1;  // Of the `replica_count` replicas, or else of the `fanout` peers.
   double rate_per_daemon = 0;
   std::uint32_t concurrency = 0;  // 0 for open-loop traffic.
   std::vector<WeightedSize> sizes;
