@@ -293,6 +293,7 @@ bool Agent::poll_refusal_repeats(TimePoint now) {
 
 void Agent::handle_peer_connection(std::string_view peer_name, TimePoint now) {
   probe_reporter_.handle_peer_connection(peer_name, now);
+  connection_wait_.record_connection(now);
   if (observer_.handle_connection(peer_name)) schedule_urgent_status(map::kRecoveryStatusInterval, now);
 }
 
@@ -444,6 +445,7 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
   const bool is_boot = status.request() == DaemonStatus::BOOT;
   if (is_boot) {
     status.set_host(config_.host);
+    status.set_stored_incarnation(config_.stored_incarnation.value);
     *status.mutable_metadata() = map::encode_metadata(describe_self(config_));
   }
   const map::MapEntry* own_entry = map_.find_entry(config_.name);

@@ -65,6 +65,7 @@ struct AgentConfig {
   std::string cluster_id;
   DaemonLabels labels;
   std::optional<Address> client_address;
+  Incarnation stored_incarnation;  // That of the previous process with this data directory, or 0.
 };
 
 class Agent {
@@ -93,7 +94,8 @@ class Agent {
   [[nodiscard]] MemberState get_state() const { return state_; }
   [[nodiscard]] AwaitedPeers get_awaited_peers() const {
     AwaitedPeers peers = observer_.get_awaited_peers();
-    peers.has_up_peer |= probe_reporter_.is_awaiting_connection();
+    peers.has_up_peer |=
+        probe_reporter_.is_awaiting_connection() || connection_wait_.is_awaiting_connection();
     return peers;
   }
   [[nodiscard]] AddressChecker& get_address_checker() { return observer_.get_address_checker(); }

@@ -16,9 +16,15 @@ constexpr Duration kBacklogGrowthTime = std::chrono::seconds(2);
 void ConnectionWait::start_wait(TimePoint now, Duration check_delay) {
   is_waiting_ = true;
   start_time_ = progress_time_ = now;
-  backlog_count_ = 0;
+  backlog_count_ = missing_connection_count_ = 0;
   backlogged_peers_.reset();
   next_check_time_ = now + check_delay;
+}
+
+void ConnectionWait::record_connection(TimePoint now) {
+  if (missing_connection_count_ > 0) --missing_connection_count_;
+  if (missing_connection_count_ == 0 && is_awaiting_connection())
+    next_check_time_ = std::min(next_check_time_, now);
 }
 
 // Only a new minimum is progress, because the backlog of a permanently saturated link also varies.
@@ -60,8 +66,9 @@ void ConnectionWait::check_sessions(const std::vector<SessionStatus>& sessions, 
   backlogged_peers_ = std::move(backlogged_peers);
   record_backlog(message_count, now);
   const TimePoint end_time = std::min(progress_time_ + kTimeout, start_time_ + kMaxDuration);
-  is_waiting_ =
-      (has_backlog || 100 * unconnected_count > kMaxUnconnectedPercent * peer_count) && now < end_time;
+  missing_connection_count_ =
+      unconnected_count - std::min(unconnected_count, kMaxUnconnectedPercent * peer_count / 100);
+  is_waiting_ = (has_backlog || missing_connection_count_ > 0) && now < end_time;
   const Duration interval = std::clamp((now - start_time_) / 8, kMinCheckInterval, kMaxCheckInterval);
   next_check_time_ = is_waiting_ ? std::min(now + interval, end_time) : TimePoint::max();
 }

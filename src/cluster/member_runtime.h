@@ -88,7 +88,10 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   void update_peer(const std::string& name, const PeerInfo& info) override {
     messenger_->update_peer(name, info);
   }
-  void mark_joined() override { messenger_->mark_joined(); }
+  void mark_joined() override {
+    awaited_peers_ = {.has_up_peer = true};  // The first session can connect before the agent returns.
+    messenger_->mark_joined();
+  }
   [[nodiscard]] Result<Incarnation> advance_incarnation(Incarnation floor, bool is_for_boot) override;
   [[nodiscard]] std::optional<Duration> read_run_queue_wait() const override;
   [[nodiscard]] Duration read_run_time() const override { return delay_reader_->read_delay().run_time; }

@@ -71,7 +71,9 @@ bool PeerObserver::match_sessions(const std::vector<SessionStatus>& sessions) {
     }
   }
   for (const PeerState& peer : peers_) {
-    if (peer.session == nullptr) histories_.emplace(peer.name, peer.history);
+    if (peer.session != nullptr) continue;
+    histories_.emplace(peer.name, peer.history);
+    ended_peers_.insert(peer.entry);
   }
   const std::size_t ended_count =
       std::erase_if(peers_, [](const PeerState& peer) { return peer.session == nullptr; });
@@ -103,6 +105,13 @@ void PeerObserver::select_peers(const std::vector<SessionStatus>& sessions) {
     if (get_peer_role(session.peer_name) == PeerRole::daemon)
       hashes.push_back(map::hash_name(session.peer_name));
   }
+  // An application may open its next session only once the map shows that peer available. A session can end
+  // before the map shows why, so a peer stays for at least one more selection.
+  std::erase_if(unavailable_peers_, [](const map::MapEntry* entry) {
+    return is_available(*entry) || entry->state == DaemonState::retired;
+  });
+  unavailable_peers_.merge(std::exchange(ended_peers_, {}));
+  for (const map::MapEntry* entry : unavailable_peers_) hashes.push_back(map::hash_name(entry->name));
   peer_filter_.assign(hashes.size() * map::kFilterBytesPerName, '\0');
   for (const std::uint64_t hash : hashes) map::add_to_filter(peer_filter_, hash);
 }

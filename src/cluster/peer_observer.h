@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -120,6 +121,8 @@ class PeerObserver {
   std::vector<const map::MapEntry*> neighbors_;
   MapEpoch selection_epoch_;
   std::size_t selection_session_count_ = 0;
+  std::set<const map::MapEntry*> ended_peers_;        // Whose sessions have ended since the last selection.
+  std::set<const map::MapEntry*> unavailable_peers_;  // Former peers that stay in peer_filter_.
   std::string peer_filter_;
   std::uint32_t up_peer_count_ = 0;
   std::uint32_t up_peer_host_count_ = 0;  // See DaemonStatus.peer_host_count.

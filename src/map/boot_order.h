@@ -2,7 +2,8 @@
 // was cut off during its start does not displace a later one. Owned by the leader's thread.
 //
 // Between terms, only the monitors' wall clocks compare two starts. They may be wrong, so they refuse no
-// boot. They only make it wait until the entry's process is heard or has ended.
+// boot. They only make it wait until the entry's process is heard or has ended, and only if nothing refutes
+// them.
 #pragma once
 
 #include <algorithm>
@@ -32,7 +33,7 @@ class BootOrder {
   [[nodiscard]] static std::int64_t estimate_start_time_us(const proto::DaemonStatus& status,
                                                            std::int64_t wall_time_us) {
     if (wall_time_us == 0 || !status.has_boot_age_ms()) return 0;
-    return wall_time_us - 1000 * static_cast<std::int64_t>(std::min(status.boot_age_ms(), kMaxAgeMs));
+    return wall_time_us - get_age_us(status);
   }
 
   // `start_time_us` is from estimate_start_time_us.
@@ -52,8 +53,10 @@ class BootOrder {
     const bool has_other_address = status.ip() != entry->address.ip || status.port() != entry->address.port;
     const bool may_run = entry->state == DaemonState::up && has_other_address;
     if (current == boots.end()) {  // The entry is from an earlier term.
+      // Only one process at a time can lock a data directory.
+      if (status.stored_incarnation() >= entry->incarnation.value) return Rank::not_older;
       const bool has_started_earlier =
-          start_time < term_start_time_ && start_time_us != 0 && start_time_us < entry->boot_start_time_us;
+          start_time < term_start_time_ && is_earlier_by_wall_clock(status, start_time_us, *entry);
       if (has_started_earlier && has_other_address && entry->state != DaemonState::retired &&
           !has_process_ended(*entry))
         return Rank::undecided;
@@ -86,6 +89,17 @@ class BootOrder {
     TimePoint start_time = TimePoint::max();
     std::optional<TimePoint> timely_status_time;  // Of the latest one.
   };
+
+  // A stored start that is still in the future proves that the two wall clocks disagree.
+  static bool is_earlier_by_wall_clock(const proto::DaemonStatus& status, std::int64_t start_time_us,
+                                       const MapEntry& entry) {
+    return start_time_us != 0 && start_time_us < entry.boot_start_time_us &&
+           entry.boot_start_time_us <= start_time_us + get_age_us(status);
+  }
+
+  static std::int64_t get_age_us(const proto::DaemonStatus& status) {
+    return 1000 * static_cast<std::int64_t>(std::min(status.boot_age_ms(), kMaxAgeMs));
+  }
 
   // Returns its start time. The boots that have not committed count too: another BOOT can follow a commit at
   // once.

@@ -127,7 +127,8 @@ std::optional<MapEntry> make_requested_entry(const DaemonMap& map, const DaemonS
   if (current == nullptr || !is_status_of_entry(status, *current) || current->state == DaemonState::retired)
     return std::nullopt;
   const bool is_up = current->state == DaemonState::up;
-  if (is_up && status.request() == DaemonStatus::MARK_DOWN)
+  // Also if it is down, so that its earlier request to be marked up no longer counts.
+  if (status.request() == DaemonStatus::MARK_DOWN && (is_up || current->cause != StateCause::shutdown))
     return change_state(*current, DaemonState::down, StateCause::shutdown, epoch);
   // A delayed status must not undo a later change.
   if (status.map_epoch() < current->changed_epoch.value) return std::nullopt;
@@ -138,6 +139,7 @@ std::optional<MapEntry> make_requested_entry(const DaemonMap& map, const DaemonS
   if (has_connected) set_unresponsive(entry, std::nullopt);
   if (!status.ip().empty()) entry.address = get_address(status);
   if (!is_up && status.request() == DaemonStatus::MARK_UP && !is_suspected(entry) && !entry.is_held) {
+    if (status.is_connecting()) set_unresponsive(entry, UnresponsiveCause::connecting);
     return change_state(entry, DaemonState::up, StateCause::recovery, epoch);
   }
   if (entry == *current) return std::nullopt;

@@ -14,6 +14,7 @@
 #include "map/blocklist_operations.h"
 #include "map/blocklist_timers.h"
 #include "map/daemon_requests.h"
+#include "map/held_messages.h"
 #include "map/map_leader.h"
 #include "map/map_store.h"
 #include "map/name_hash.h"
@@ -231,6 +232,11 @@ class MapService::State {
       return probe_relay_.handle_client_message(peer_name, body->probe_message(), can_receive_verdict(now),
                                                 now);
     if (body->has_status()) {
+      const proto::DaemonStatus::Request request = body->status().request();
+      held_requests_.discard_message(peer_name);
+      if (!is_serving(now) &&
+          (request == proto::DaemonStatus::BOOT || request == proto::DaemonStatus::MARK_DOWN))
+        held_requests_.hold_message(peer_name, {message, now, key_fingerprints});
       body->mutable_status()->mutable_key_fingerprints()->Assign(key_fingerprints.begin(),
                                                                  key_fingerprints.end());
       SEQLINK_RETURN_IF_ERROR(handle_status(peer_name, *body->mutable_status(), body->map_digest(), now));
@@ -300,6 +306,9 @@ class MapService::State {
       current_map_time_ = now;
       host_.send_map_message(peer_name, get_heartbeat({}, now));
       return probe_relay_.handle_monitor_message(body->batch().probe_message(), now);
+    } else if (body->has_batch()) {
+      // A follower learns of a leader before that one has applied the entries of earlier terms.
+      held_batches_.hold_message(peer_name, {message, now});
     } else if (body->has_crash_queries() && peer_name == leader_name_) {
       send_to_witnesses(body->crash_queries());
     } else if (body->has_heartbeat() && peer_name == leader_name_) {
@@ -316,17 +325,21 @@ class MapService::State {
   // The leader applies each epoch first, so it is enough to have reached its previous heartbeat, if that is
   // recent. The map is applied before the store's write, and the revocations after it, so they can lag alone.
   void check_lag(const proto::Heartbeat& heartbeat, TimePoint now) {
-    const auto has_reached_leader = [&] {
-      return store_.get_map().get_epoch() >= leader_epoch_ &&
-             host_.get_directory_version() >= leader_directory_version_;
-    };
-    const bool has_reached_previous =
-        leader_heartbeat_time_ > now - kLeaderContactTimeout && has_reached_leader();
+    const bool has_reached_previous = has_reached_leader(now);
     leader_heartbeat_time_ = now;
     leader_epoch_ = {heartbeat.epoch()};
     leader_directory_version_ = heartbeat.directory_version();
-    if (!has_reached_previous && !has_reached_leader()) return;
-    leader_contact_time_ = current_map_time_ = now;
+    if (has_reached_previous || has_reached_leader(now)) record_current_map(now);
+  }
+
+  [[nodiscard]] bool has_reached_leader(TimePoint now) const {
+    return leader_heartbeat_time_ > now - kLeaderContactTimeout &&
+           store_.get_map().get_epoch() >= leader_epoch_ &&
+           host_.get_directory_version() >= leader_directory_version_;
+  }
+
+  void record_current_map(TimePoint time) {
+    leader_contact_time_ = current_map_time_ = time;
     has_caught_up_ = true;
   }
 
@@ -376,6 +389,8 @@ class MapService::State {
   ProbeRelay probe_relay_;
   BlocklistTimers blocklist_timers_;
   std::unordered_map<std::string, DaemonSession> daemon_sessions_;
+  HeldMessages held_requests_;  // Of boots and shutdowns, by session.
+  HeldMessages held_batches_;   // By monitor.
 
   std::string leader_name_;
   std::uint64_t term_ = 0;
@@ -423,6 +438,9 @@ void MapService::set_leader(std::string_view leader_name, std::uint64_t term, Ti
   state_->leader_name_ = leader_name;
   state_->term_ = term;
   state_->restart_role(now);
+  if (!state_->leader_) return;
+  for (const auto& [name, batch] : state_->held_batches_.take_messages(now))
+    handle_message(name, batch.message, now);
 }
 
 void MapService::handle_message(const std::string& monitor_name, const Message& message, TimePoint now) {
@@ -438,6 +456,7 @@ void MapService::handle_client_message(const std::string& peer_name, const Messa
 }
 
 void MapService::handle_disconnect(const std::string& peer_name, TimePoint now) {
+  state_->held_requests_.discard_message(peer_name);
   const auto session = state_->daemon_sessions_.find(peer_name);
   if (session == state_->daemon_sessions_.end() || !state_->is_serving(now)) return;
   // A connection that had stopped working has timed out on one side, which says nothing about the process.
@@ -455,6 +474,7 @@ void MapService::handle_disconnect(const std::string& peer_name, TimePoint now) 
 void MapService::handle_session_reset(const std::string& peer_name) {
   state_->subscriptions_.cancel_subscription(peer_name);
   state_->daemon_sessions_.erase(peer_name);
+  state_->held_requests_.discard_message(peer_name);
   state_->probe_relay_.remove_session(peer_name);
 }
 
@@ -519,6 +539,12 @@ Result<void> MapService::check_not_fenced(std::string_view peer_name) const {
 
 void MapService::handle_tick(TimePoint now) {
   State& state = *state_;
+  if (!state.has_caught_up_ && state.has_reached_leader(now))
+    state.record_current_map(*state.leader_heartbeat_time_);
+  if (state.is_serving(now)) {
+    for (const auto& [peer_name, request] : state.held_requests_.take_messages(now))
+      handle_client_message(peer_name, request.message, now, request.key_fingerprints);
+  }
   std::vector<BlocklistEntry> expired_entries =
       state.blocklist_timers_.update_timers(state.store_.get_map().get_blocklist(), now);
   if (state.leader_) {

@@ -13,11 +13,6 @@ namespace {
 // Nothing more is queued for a paused or dead daemon. It gets one merged update if it returns.
 constexpr Duration kSubscriptionLifetime = std::chrono::seconds(5);
 
-// So few subscribers of one monitor get a restart or an arrival at once.
-constexpr std::size_t kMaxUnspreadUpdateCount = 16;
-// Longer than the boots of a group of daemons take, so that most subscribers get them in one update.
-constexpr Duration kRestartSpreadTime = std::chrono::milliseconds(300);
-
 // Rounds the lag up to three significant bits. An update then spans under a quarter more epochs, and there
 // are at most 33 different ones to each epoch, wherever the subscribers are.
 MapEpoch round_base_epoch(MapEpoch known_epoch, MapEpoch epoch) {
@@ -59,7 +54,6 @@ void Subscriptions::handle_refused_update(const std::string& peer_name, MapEpoch
 
 void Subscriptions::cancel_subscriptions() {
   subscribers_.clear();
-  scheduled_updates_.clear();
   published_states_.clear();
   published_epoch_ = cached_epoch_ = {};
 }
@@ -70,22 +64,14 @@ Subscriptions::UrgentChanges Subscriptions::collect_urgent_changes(MapEpoch prev
                                                   map_.get_blocklist().get_changed_epoch() > previous_epoch};
   for (const MapEntry* entry : map_.list_changed_entries(previous_epoch)) {
     const std::uint64_t hash = hash_name(entry->name);
-    const PublishedState previous = std::exchange(
-        published_states_[hash],
-        {entry->incarnation, entry->state == DaemonState::up, entry->is_unresponsive, is_connecting(*entry)});
-    if (entry->state == DaemonState::up && !has_probe_flag(*entry) && !entry->is_slow) {
-      const bool has_booted = entry->incarnation != previous.incarnation;
-      const bool is_first_boot = previous.incarnation == Incarnation{};
-      if (has_booted ? !previous.is_up : previous.is_connecting && !entry->is_unresponsive) {
-        (has_booted && !is_first_boot ? changes.restarts : changes.arrivals).push_back(hash);
-        continue;
-      }
-    }
+    const PublishedState previous =
+        std::exchange(published_states_[hash], {is_available(*entry), entry->is_unresponsive});
     const bool has_flag_changed = entry->is_unresponsive != previous.is_unresponsive;
     // No work fails over to avoid a stalled daemon, and overload stalls many.
     if (entry->is_stalled && !has_flag_changed) continue;
     changes.for_impaired_peers.push_back(hash);
-    if (has_flag_changed || entry->is_slow || has_process_started_or_ended(*entry, previous_epoch))
+    if (has_flag_changed || entry->is_slow || (is_available(*entry) && !previous.is_available) ||
+        has_process_started_or_ended(*entry, previous_epoch))
       changes.for_all_peers.push_back(hash);
     // A peer_filter lacks the sessions that were opened after its status.
     changes.is_for_all_subscribers |= entry->is_unresponsive && !is_connecting(*entry);
@@ -98,21 +84,7 @@ const MapEntry* Subscriptions::find_own_entry(std::string_view peer_name) const 
                                                       : nullptr;
 }
 
-void Subscriptions::schedule_update(Subscribers::value_type& subscriber) {
-  if (std::exchange(subscriber.second.is_update_scheduled, true)) return;
-  const TimePoint previous_time = scheduled_updates_.empty() ? now_ : scheduled_updates_.back().first;
-  scheduled_updates_.emplace_back(
-      std::min(previous_time + kRestartSpreadTime / std::ssize(subscribers_), now_ + kRestartSpreadTime),
-      subscriber.first);
-}
-
 void Subscriptions::send_waiting_updates() {
-  for (; !scheduled_updates_.empty() && scheduled_updates_.front().first <= now_;
-       scheduled_updates_.pop_front()) {
-    const auto found = subscribers_.find(scheduled_updates_.front().second);
-    if (found != subscribers_.end() && std::exchange(found->second.is_update_scheduled, false))
-      send_update(found->first, found->second);
-  }
   for (UpdatePacer* pacer : {&daemon_pacer_, &client_pacer_}) {
     while (const std::optional<std::string> peer_name = pacer->take_next_subscriber(now_)) {
       if (has_subscription(*peer_name)) send_update(*peer_name);
@@ -129,10 +101,7 @@ void Subscriptions::publish_epoch(TimePoint now) {
     return now - subscriber.second.renewal_time > kSubscriptionLifetime;
   });
   const UrgentChanges changes = collect_urgent_changes(previous_epoch);
-  std::vector<Subscribers::value_type*> restart_peers;
-  std::vector<Subscribers::value_type*> arrival_peers;
-  for (Subscribers::value_type& item : subscribers_) {
-    auto& [peer_name, subscriber] = item;
+  for (auto& [peer_name, subscriber] : subscribers_) {
     const Interest& interest = subscriber.interest;
     const MapEntry* own_entry = find_own_entry(peer_name);
     const auto is_peer = [&](std::uint64_t hash) { return is_in_filter(interest.peer_filter, hash); };
@@ -140,18 +109,7 @@ void Subscriptions::publish_epoch(TimePoint now) {
         std::ranges::any_of(interest.has_impaired_path ? changes.for_impaired_peers : changes.for_all_peers,
                             is_peer)) {
       send_update(peer_name, subscriber);
-    } else if (std::ranges::any_of(changes.restarts, is_peer)) {
-      restart_peers.push_back(&item);
-    } else if (std::ranges::any_of(changes.arrivals, is_peer)) {
-      arrival_peers.push_back(&item);
     }
-  }
-  if (restart_peers.size() + arrival_peers.size() <= kMaxUnspreadUpdateCount) {
-    for (const auto* peers : {&restart_peers, &arrival_peers}) {
-      for (Subscribers::value_type* item : *peers) send_update(item->first, item->second);
-    }
-  } else {
-    for (Subscribers::value_type* item : restart_peers) schedule_update(*item);
   }
   if (!changes.is_for_all_subscribers) return;
   // Those for which a message may be waiting have been sent theirs first.

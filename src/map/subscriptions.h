@@ -4,16 +4,15 @@
 // subscribers that lag by about as many epochs share one encoded payload.
 //
 // Every subscriber gets an is_unresponsive verdict, a value or a setting at once. A daemon gets another
-// change at once only if a message may wait for it: a change of its own entry, the end of a peer's process, a
-// change of a peer's flag, and any change of a peer while it reports an impaired path. The rest answers its
-// next status, so that an epoch does not wake the whole cluster at one moment.
+// change at once only if a message may wait for it: a change of its own entry, the start or end of a peer's
+// process, a change of a peer's flag, a peer that becomes available, and any change of a peer while it
+// reports an impaired path. The rest answers its next status, so that an epoch does not wake the whole
+// cluster at one moment. The leader's budget of epochs bounds the rate of these updates. See
+// journal/restart-waits.md.
 //
-// Daemons start in groups, over several epochs. If that concerns many subscribers, they learn of a restart in
-// turn, and of a first boot or of a peer's readiness with their next status. See journal/storm-cost.md.
 // Sans-I/O, and owned by the map service's thread.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <string>
 #include <unordered_map>
@@ -60,26 +59,20 @@ class Subscriptions {
     MapEpoch sent_epoch;
     TimePoint renewal_time;
     Interest interest;
-    bool is_update_scheduled = false;
   };
 
   using Subscribers = std::map<std::string, Subscriber>;
 
   // Of a daemon at published_epoch_.
   struct PublishedState {
-    Incarnation incarnation;
-    bool is_up = false;
+    bool is_available = false;
     bool is_unresponsive = false;
-    bool is_connecting = false;
   };
 
   // The changes since the last published epoch, as hashes of names.
   struct UrgentChanges {
     std::vector<std::uint64_t> for_all_peers;
     std::vector<std::uint64_t> for_impaired_peers;  // Includes the others.
-    // These two are in neither of those.
-    std::vector<std::uint64_t> restarts;  // Of daemons that were not up.
-    std::vector<std::uint64_t> arrivals;  // First boots, and ends of the flag `connecting`.
     bool is_for_all_subscribers = false;
   };
 
@@ -89,7 +82,6 @@ class Subscriptions {
   [[nodiscard]] UpdatePacer& get_pacer(std::string_view peer_name) {
     return get_peer_role(peer_name) == PeerRole::daemon ? daemon_pacer_ : client_pacer_;
   }
-  void schedule_update(Subscribers::value_type& subscriber);
   void send_waiting_updates();
   void send_update(const std::string& peer_name, Subscriber& subscriber);
 
@@ -98,7 +90,6 @@ class Subscriptions {
   MapHost& host_;
   std::string cluster_id_;
   Subscribers subscribers_;
-  std::deque<std::pair<TimePoint, std::string>> scheduled_updates_;  // By time.
   UpdatePacer daemon_pacer_;
   UpdatePacer client_pacer_;
   TimePoint now_;  // Of the last renewal or publication.

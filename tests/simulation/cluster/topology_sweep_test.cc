@@ -395,12 +395,11 @@ TEST(ConstantCutTest, DaemonThatOnlyFlaggedOnesWithAMonitorReachIsNotFlagged) {
   EXPECT_EQ(replay_seed(2006675, 24, draw_cut_with_monitors), std::nullopt);
 }
 
-// See journal/bug-820-cut-daemon-without-monitor-is-flagged.md for these three.
-TEST(ConstantCutKnownIssueTest, DaemonThatFindsAMonitorAsTheLimitOnFlagsEndsIsNotFlagged) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(4008109, 100, draw_cut_with_monitors), std::nullopt),
-                          "the flag of daemon.3 ended");
+TEST(ConstantCutTest, DaemonThatFindsAMonitorAsTheLimitOnFlagsEndsIsNotFlagged) {
+  EXPECT_EQ(replay_seed(4008109, 100, draw_cut_with_monitors), std::nullopt);
 }
 
+// See journal/bug-820-cut-daemon-without-monitor-is-flagged.md for these two.
 TEST(ConstantCutKnownIssueTest, DaemonWithoutAMonitorIsNotFlaggedWithTheCutOffRestOfItsRack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(4009419, 100, draw_cut_with_monitors), std::nullopt),
                           "the flag of daemon.6 ended");

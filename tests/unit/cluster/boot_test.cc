@@ -17,14 +17,16 @@ constexpr const char* kName = "daemon.0";
 class Process : public AgentHost {
  public:
   // All processes of a test share the clock `now`.
-  Process(std::uint64_t incarnation, std::uint64_t boot_nonce, TimePoint& now, std::uint16_t port = 7000)
+  Process(std::uint64_t incarnation, std::uint64_t boot_nonce, TimePoint& now, std::uint16_t port = 7000,
+          Incarnation stored_incarnation = {})
       : incarnation_{incarnation}, now_(now) {
     agent.emplace(AgentConfig{.name = kName,
                               .host = "host",
                               .address = {"10.0.0.1", port},
                               .incarnation = incarnation_,
                               .boot_nonce = boot_nonce,
-                              .monitor_names = {"monitor.0"}},
+                              .monitor_names = {"monitor.0"},
+                              .stored_incarnation = stored_incarnation},
                   static_cast<AgentHost&>(*this), now_);
   }
 
@@ -324,16 +326,39 @@ TEST_F(BootTest, NewLeaderKeepsASilentReplacementOfAProcessThatWasCutOff) {
   EXPECT_THAT(old_process.retirement_causes, ElementsAre(StateCause::boot));
 }
 
-TEST_F(BootTest, NewLeaderWhoseClockIsBehindDelaysASuccessorOnlyUntilTheRetirementOrItsRestart) {
+// Bug 910.
+TEST_F(BootTest, StoredStartInTheFutureOfANewLeaderDelaysNoSuccessor) {
   exchange_statuses(old_process);
   Process successor(2000, 3, now, 7001);
-  now += std::chrono::seconds(1);
+  now += std::chrono::seconds(8);
   boot_order = map::BootOrder(now);
-  wall_clock_offset -= std::chrono::hours(1);
+  wall_clock_offset -= std::chrono::hours(2);
   exchange_statuses(successor);
+  expect_owner(3);
+}
+
+// The stored start is in the leader's past, and still later than that of the successor.
+TEST_F(BootTest, SuccessorWithTheSameDataDirectoryBootsWhateverTheClocks) {
+  exchange_statuses(old_process);
+  Process successor(2000, 3, now, 7001, /*stored_incarnation=*/{1000});
+  now += std::chrono::minutes(2);
+  boot_order = map::BootOrder(now);
+  wall_clock_offset -= std::chrono::minutes(1);
+  successor.receive_map(leader_map);
+  handle_status(take_boot_request(successor));
+  expect_owner(3);
+}
+
+TEST_F(BootTest, NewLeaderWhoseClockIsBehindDelaysAReplacementOnlyUntilTheRetirement) {
+  exchange_statuses(old_process);
+  Process replacement(2000, 3, now, 7001);
+  now += std::chrono::minutes(2);
+  boot_order = map::BootOrder(now);
+  wall_clock_offset -= std::chrono::minutes(1);
+  exchange_statuses(replacement);
   expect_owner(1);
   retire_daemon(StateCause::down_timeout);
-  exchange_statuses(successor);
+  exchange_statuses(replacement);
   expect_owner(3);
 
   wall_clock_offset -= std::chrono::hours(1);

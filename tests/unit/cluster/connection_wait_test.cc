@@ -59,6 +59,25 @@ TEST_F(ConnectionWaitTest, TimeoutCountsFromTheLastProgressOfTheConnections) {
   while (is_waiting_after_check()) ASSERT_LE(wait.get_next_deadline(), now + ConnectionWait::kTimeout);
 }
 
+TEST_F(ConnectionWaitTest, CheckIsDueWithTheConnectionThatCanEndTheWait) {
+  for (SessionStatus& session : sessions) session.connection.state = ConnectionState::disconnected;
+  const TimePoint now = TimePoint() + std::chrono::milliseconds(1);
+  wait.start_after_boot(now);
+  int check_count = 0;
+  for (std::size_t index = 0; index < 95; ++index) {
+    ASSERT_TRUE(wait.is_waiting());
+    sessions[index].connection.state = ConnectionState::connected;
+    wait.record_connection(now);
+    if (wait.get_next_deadline() > now) continue;
+    wait.check_sessions(sessions, daemon_map, now);
+    ++check_count;
+  }
+  EXPECT_FALSE(wait.is_waiting());
+  EXPECT_EQ(check_count, 2);
+  wait.record_connection(now);
+  EXPECT_EQ(wait.get_next_deadline(), TimePoint::max());
+}
+
 TEST_F(ConnectionWaitTest, DoesNotWaitForAFewUnreachablePeers) {
   for (std::size_t index = 0; index < 6; ++index) {
     sessions[index].connection.state = ConnectionState::disconnected;

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "map/compact_records.pb.h"
+#include "map/daemon_requests.h"
 #include "map/map_store.h"
 #include "map/name_hash.h"
 
@@ -130,6 +131,80 @@ TEST_F(MapServiceTest, BootedDaemonIsUnresponsiveUntilItHasConnected) {
   commit_periodic_status(status);
   EXPECT_EQ(service.get_summary().connecting_count, 0);
   EXPECT_TRUE(is_available(get_entry("daemon.0")));
+}
+
+TEST_F(MapServiceTest, BootsThatPrecedeTheElectionJoinTheFirstEpoch) {
+  service.set_leader("", 2, now);
+  send_status(make_boot("daemon.0"));
+  proto::MapMessage body;
+  *body.mutable_batch()->add_statuses() = make_boot("daemon.1");
+  service.handle_message("monitor.1", encode_map_message(body), now);
+  service.set_leader("monitor.0", 2, now += 500ms);
+  commit_proposals();
+  EXPECT_EQ(service.get_epoch(), MapEpoch{1});
+  EXPECT_EQ(service.get_summary().up_count, 2);
+}
+
+TEST_F(MapServiceTest, HeldBootEndsWithItsConnectionItsSuccessorOrItsInterval) {
+  service.set_leader("", 2, now);
+  send_status(make_boot("daemon.0"));
+  now += 900ms;
+  for (const char* name : {"daemon.1", "daemon.2", "daemon.3"}) send_status(make_boot(name));
+  service.handle_disconnect("daemon.1#1", now);
+  DaemonStatus status = make_boot("daemon.2");
+  status.set_request(DaemonStatus::NONE);
+  send_status(status);
+  service.set_leader("monitor.0", 2, now += 200ms);
+  commit_proposals();
+  EXPECT_EQ(service.get_summary().up_count, 1);
+  EXPECT_EQ(get_entry("daemon.3").state, DaemonState::up);
+}
+
+TEST_F(MapServiceTest, FollowerServesAHeldBootAsSoonAsItHasTheLeadersEpoch) {
+  boot_daemon("daemon.0");
+  MapService follower("monitor.1", *this);
+  proto::MapMessage boot;
+  *boot.mutable_status() = make_boot("daemon.1");
+  follower.handle_client_message("daemon.1#1", encode_map_message(boot), now);
+  follower.set_leader("monitor.0", 1, now);
+  proto::MapMessage heartbeat;
+  heartbeat.mutable_heartbeat()->set_epoch(1);
+  follower.handle_message("monitor.0", encode_map_message(heartbeat), now);
+  follower.handle_tick(now);
+  EXPECT_FALSE(updates.contains("daemon.1#1"));
+  std::ignore = follower.apply_command(last_command, now);
+  follower.handle_tick(now);
+  EXPECT_TRUE(updates.contains("daemon.1#1"));
+}
+
+// Bug 965.
+TEST_F(MapServiceTest, HeldDaemonThatShutsDownIsNotMarkedUpAtItsRelease) {
+  DaemonStatus status = boot_connecting_daemon("daemon.0");
+  status.set_is_connecting(false);
+  send_admin_request(AdminRequest::HOLD, {"daemon.0"});
+  commit_proposals();
+  for (int count = 0; count < 30; ++count) {
+    status.set_request(count < 29 ? DaemonStatus::MARK_UP : DaemonStatus::MARK_DOWN);
+    status.set_map_epoch(service.get_epoch().value);
+    send_status(status);
+    commit_proposals();
+  }
+  EXPECT_EQ(get_entry("daemon.0").cause, StateCause::shutdown);
+  send_admin_request(AdminRequest::RELEASE, {"daemon.0"});
+  for (int count = 0; count < 10; ++count) commit_proposals();
+  EXPECT_EQ(get_entry("daemon.0").state, DaemonState::down);
+}
+
+TEST_F(MapServiceTest, DaemonThatIsMarkedUpBeforeItHasConnectedKeepsItsFlag) {
+  DaemonStatus status = boot_connecting_daemon("daemon.0");
+  send_admin_request(AdminRequest::MARK_DOWN, {"daemon.0"});
+  commit_proposals();
+  status.set_request(DaemonStatus::MARK_UP);
+  status.set_map_epoch(service.get_epoch().value);
+  send_status(status);
+  commit_proposals();
+  EXPECT_EQ(get_entry("daemon.0").state, DaemonState::up);
+  EXPECT_TRUE(is_connecting(get_entry("daemon.0")));
 }
 
 TEST_F(MapServiceTest, MarkDownClearsTheUnresponsiveFlag) {

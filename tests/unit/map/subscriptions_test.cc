@@ -115,7 +115,7 @@ TEST_F(SubscriptionsTest, OtherChangesOfTheFlagGoOnlyToPeersAtOnce) {
   EXPECT_EQ(commit_flag(std::nullopt, /*is_stalled=*/true), Names{});
 }
 
-// More peers of daemon.500 than get its arrival at once.
+// The subscribers are peers of daemon.500.
 class ManySubscriptionsTest : public SubscriptionsTest {
  protected:
   static constexpr std::size_t kPeerCount = 60;
@@ -134,7 +134,8 @@ class ManySubscriptionsTest : public SubscriptionsTest {
   std::size_t commit_state(std::uint64_t incarnation, StateCause cause,
                            std::optional<UnresponsiveCause> flag = std::nullopt) {
     const MapEpoch epoch = service.get_epoch().get_next();
-    const DaemonState state = cause == StateCause::boot ? DaemonState::up : DaemonState::down;
+    const bool is_up = cause == StateCause::boot || cause == StateCause::recovery;
+    const DaemonState state = is_up ? DaemonState::up : DaemonState::down;
     if (state != entry_.state || incarnation != entry_.incarnation.value) entry_.state_epoch = epoch;
     entry_.incarnation = {incarnation};
     entry_.state = state;
@@ -146,34 +147,25 @@ class ManySubscriptionsTest : public SubscriptionsTest {
     return commit_update(update).size();
   }
 
-  // Returns the number of updates.
-  std::size_t advance_time(std::chrono::milliseconds duration) {
-    recipients.clear();
-    service.handle_tick(now += duration);
-    return recipients.size();
-  }
-
  private:
   MapEntry entry_{{.name = "daemon.500", .host = "host.50", .address = {"192.0.2.50", 7000}}};
 };
 
-TEST_F(ManySubscriptionsTest, FirstBootAndReadinessAnswerTheNextStatus) {
-  EXPECT_EQ(commit_state(1, StateCause::boot, UnresponsiveCause::connecting), 0);
-  EXPECT_EQ(advance_time(400ms), 0);
-  EXPECT_EQ(send_statuses(), kPeerCount);
-  EXPECT_EQ(commit_state(1, StateCause::boot), 0);
-  EXPECT_EQ(send_statuses(), kPeerCount);
+TEST_F(ManySubscriptionsTest, BootsAndReadinessGoToThePeersAtOnce) {
+  send_status("daemon.1", "daemon.8");
+  for (const std::uint64_t incarnation : {1, 2}) {
+    EXPECT_EQ(commit_state(incarnation, StateCause::boot, UnresponsiveCause::connecting), kPeerCount);
+    EXPECT_EQ(commit_state(incarnation, StateCause::boot), kPeerCount);
+    EXPECT_EQ(commit_state(incarnation, StateCause::crash), kPeerCount);
+  }
+  EXPECT_EQ(send_statuses(), 0);
 }
 
-TEST_F(ManySubscriptionsTest, RestartsOfSeveralEpochsReachEachPeerOnceAndInTurn) {
+TEST_F(ManySubscriptionsTest, MarkUpGoesToThePeersAtOnce) {
   std::ignore = commit_state(1, StateCause::boot);
-  for (const std::uint64_t incarnation : {1, 2}) {
-    EXPECT_EQ(commit_state(incarnation, StateCause::crash), kPeerCount);
-    EXPECT_EQ(commit_state(incarnation + 1, StateCause::boot, UnresponsiveCause::connecting), 0);
-  }
-  EXPECT_EQ(advance_time(100ms), kPeerCount / 3);
-  EXPECT_EQ(advance_time(200ms), kPeerCount * 2 / 3);
-  EXPECT_EQ(advance_time(300ms), 0);
+  EXPECT_EQ(commit_state(1, StateCause::administrator), 0);
+  EXPECT_EQ(send_statuses(), kPeerCount);
+  EXPECT_EQ(commit_state(1, StateCause::recovery), kPeerCount);
 }
 
 TEST_F(ManySubscriptionsTest, ChangesThatRequestsWaitForGoAtOnce) {
