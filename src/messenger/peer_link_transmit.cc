@@ -116,8 +116,10 @@ Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFET
   const bool keeps_mutex = writer == Writer::closing_caller;
   if (active_ == nullptr || (is_sending_ && !keeps_mutex)) return {};
   Outcome outcome;
-  if (peer_.has_output() && !active_->connection.has_unsent_bytes()) {
-    std::size_t record_count = writer == Writer::loop ? kLoopRecordsPerSend : kMaxRecordsPerSend;
+  // A send that takes all output leaves the rest of record_count to what other threads add during it. They
+  // have found is_sending_ set, and a handler can keep the loop from continuing for them.
+  std::size_t record_count = writer == Writer::loop ? kLoopRecordsPerSend : kMaxRecordsPerSend;
+  while (record_count > 0 && peer_.has_output() && !active_->connection.has_unsent_bytes()) {
     const bool was_sending = std::exchange(is_sending_, true);
     send_mutex_.lock();
     ++socket_write_count_;
@@ -128,12 +130,12 @@ Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFET
       if (!keeps_mutex) mutex_.unlock();
       return false;
     };
-    outcome.sent_bytes = connection.send_records(write_record);
+    outcome.sent_bytes += connection.send_records(write_record);
     send_mutex_.unlock();
     if (!keeps_mutex) mutex_.lock();
     is_sending_ = was_sending;
-    // Another thread may have replaced the connection or added output during the send.
-    if (active_ == nullptr) return outcome;
+    if (active_ == nullptr) return outcome;  // Another thread has closed the connection during the send.
+    if (writer == Writer::io_thread) break;  // It requeues the link, which collects more output meanwhile.
   }
   const bool has_output = peer_.has_output();
   if (!has_output && outcome.sent_bytes == 0) return outcome;

@@ -18,3 +18,7 @@ target_link_options(delayed_read_test PRIVATE -Wl,--wrap=recv)
 seqlink_add_test(long_handler_test LABEL integration SOURCES long_handler_test.cc
                  LIBRARIES seqlink::messenger_test_support)
 target_link_options(long_handler_test PRIVATE -Wl,--wrap=send)
+
+seqlink_add_test(overlapping_write_test LABEL integration SOURCES overlapping_write_test.cc
+                 LIBRARIES seqlink::messenger_test_support)
+target_link_options(overlapping_write_test PRIVATE -Wl,--wrap=send)

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include "seqlink/application_loop.h"
+#include "support/messenger/has_thread.h"
 #include "support/messenger/test_node.h"
 
 namespace seqlink::test {
@@ -15,6 +16,12 @@ inline MessengerConfig make_application_config(const TestEnvironment& environmen
   // daemon.N belongs to shard N.
   config.choose_shard = [](std::string_view peer_name) { return peer_name.back() - '0'; };
   return config;
+}
+
+// The thread that stores a peer's incarnation for daemon.0 then updates the link, and writes its output.
+inline bool has_stored_peer_incarnation(const TestEnvironment& environment) {
+  return std::filesystem::exists(environment.directory / "daemon.0" / "peer-incarnations") &&
+         !has_thread("seqlink-peers");
 }
 
 class AttachedLoops {

@@ -5,7 +5,6 @@
 #include "integration/loop/attached_loops.h"
 #include "messenger/flush_limiter.h"
 #include "seqlink/send_batch.h"
-#include "support/messenger/has_thread.h"
 
 namespace seqlink::test {
 namespace {
@@ -20,6 +19,7 @@ class ShardTest : public testing::Test {
   void SetUp() override {
     ASSERT_TRUE(session.send(make_message(next_index++)));
     wait_for_confirmation();
+    ASSERT_TRUE(loops.run_until([&] { return has_stored_peer_incarnation(environment); }));
   }
 
   void wait_for_confirmation() {
@@ -60,11 +60,6 @@ class ShardTest : public testing::Test {
 };
 
 TEST_F(ShardTest, OwnerWritesTheSendsOfABatchedRoundAtOnce) {
-  // The thread that stores the peer's incarnation then updates the link, and would write its queued sends.
-  ASSERT_TRUE(loops.run_until([&] {
-    return std::filesystem::exists(environment.directory / "daemon.0" / "peer-incarnations") &&
-           !has_thread("seqlink-peers");
-  }));
   const std::uint64_t write_count = count_writes();
   run_batched_round([&] {
     for (int count = 0; count < 20; ++count) send_next_message();
