@@ -34,6 +34,7 @@
 namespace seqlink {
 
 namespace detail {
+class CallGroup;
 class MapAccess;
 class PauseHold;
 class PeerDirectory;
@@ -113,6 +114,13 @@ class Session {
   // send. Precondition: channel < kChannelCount.
   [[nodiscard]] bool is_overloaded(Channel channel = 0) const;
 
+  // Whether a call of a call group (see call_group.h) on `channel` is late by comparison with this process's
+  // other calls. That lasts until a reply is on time, no late call is outstanding, or is_available changes.
+  // Prefer another peer meanwhile. Takes no lock. Precondition: channel < kChannelCount.
+  [[nodiscard]] bool is_late(Channel channel = 0) const;
+  // See Messenger::set_peer_available. Takes no lock.
+  [[nodiscard]] bool is_available() const;
+
   // Like send, but waits for queue space. Adds the errors timed_out and called_in_handler.
   [[nodiscard]] SendResult send_wait(const Message& message, Duration timeout) const;
 
@@ -175,6 +183,7 @@ class Session {
  private:
   friend class DeliveryContext;
   friend class Messenger;
+  friend class detail::CallGroup;
   friend class detail::PendingFlush;
 
   std::shared_ptr<detail::SessionHandle> handle_;
@@ -234,6 +243,8 @@ class DeliveryContext {
   [[nodiscard]] bool is_fenced() const;
 
  protected:
+  friend class detail::CallGroup;
+
   DeliveryContext() = default;
   explicit DeliveryContext(std::shared_ptr<detail::PendingDelivery> state) : state_(std::move(state)) {}
   DeliveryContext(const DeliveryContext&) = default;
@@ -381,6 +392,11 @@ class Messenger {
   // so that its silent failure shows in SessionStatus::unanswered_probe_age at once. The setting outlasts
   // resets. It has no effect before the first session with `peer_name` is opened.
   void set_closely_observed(std::string_view peer_name, bool is_observed);
+
+  // Call groups give the calls to a peer that is not available a spare at once. Its session is not affected.
+  // A ClusterMember or ClusterClient sets this to the map's is_available. The setting outlasts resets. It has
+  // no effect before the first session with `peer_name` is opened.
+  void set_peer_available(std::string_view peer_name, bool is_available);
 
   // Listens on `port` (0: a free one) and replaces every connection. Keeps the incarnation and the sessions.
   // Each old connection carries traffic until its replacement is ready, and the old port accepts for 2 s

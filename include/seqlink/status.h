@@ -163,6 +163,12 @@ struct MessengerMetrics {
   std::uint64_t slow_call_count = 0;  // Incoming and outgoing calls that ended after slow_call_threshold.
   std::uint64_t tenant_refusal_count = 0;  // Sessions and calls that a limit of TenantLimits has refused.
   std::uint64_t calls_withdrawn = 0;       // Calls that ended while they were deferred.
+  std::uint64_t call_groups_started = 0;
+  std::uint64_t group_calls_started = 0;  // To the targets of those groups, without spares.
+  std::uint64_t late_calls = 0;           // Calls of groups that became late, with or without a spare.
+  std::uint64_t hedges_started = 0;       // Spares for late calls.
+  std::uint64_t failovers_started = 0;    // Spares for failed calls and failed peers.
+  std::uint64_t spares_denied = 0;        // The times that the budget had no spare.
   std::uint64_t session_resets = 0;
   std::uint64_t handshakes = 0;  // Connections that became active. Both ends count each one.
   std::uint64_t handshakes_during_handler_stall = 0;  // Those that did so while a handler was blocked.

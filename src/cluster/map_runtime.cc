@@ -226,13 +226,15 @@ Result<void> MapRuntime::start_application_messenger(MessengerConfig config, Han
   auto messenger = Messenger::create(std::move(config), std::move(handlers));
   SEQLINK_RETURN_IF_ERROR(messenger);
   messenger_ = std::move(*messenger);
-  detail::PeerDirectory::set_lookup(*messenger_, [this](std::string_view name) -> std::optional<PeerInfo> {
+  using Entry = detail::PeerDirectory::Entry;
+  detail::PeerDirectory::set_lookup(*messenger_, [this](std::string_view name) -> std::optional<Entry> {
     const bool is_client = process_config_.messenger.is_client;
     const std::lock_guard lock(mutex_);
     const map::DaemonRow* row = map_.get_table().find_row(name);
     if (row == nullptr || (!is_client && name == process_config_.messenger.name)) return std::nullopt;
-    return PeerInfo{is_client ? row->get_address_for_clients() : row->get_address(), row->incarnation,
-                    row->get_state() == DaemonState::retired};
+    return Entry{{is_client ? row->get_address_for_clients() : row->get_address(), row->incarnation,
+                  row->get_state() == DaemonState::retired},
+                 row->is_available()};
   });
   return {};
 }
@@ -486,6 +488,8 @@ Result<MapChanges> MapRuntime::apply_map_update(const map::proto::MapUpdate& upd
 }
 
 void MapRuntime::queue_map_changes(const MapChanges& changes) {
+  for (const map::DaemonRow* row : changes.rows)
+    messenger_->set_peer_available(row->name, row->is_available());
   detail::MapAccess::set_received_map_epoch(*messenger_, map_.get_epoch());
   if (!on_map_change_) detail::MapAccess::set_map_epoch(*messenger_, map_.get_epoch());
   auto entries = on_map_change_ ? map::decode_rows(changes.rows) : std::vector<map::MapEntry>();

@@ -83,6 +83,12 @@ DaemonState DaemonRow::get_state() const {
   return static_cast<DaemonState>(state_bits % (1U << kDaemonStateBitCount));
 }
 
+bool DaemonRow::is_available() const {
+  MapEntry entry;
+  unpack_state(state_bits, entry);
+  return seqlink::is_available(entry);
+}
+
 void copy_row_state(const DaemonRow& row, MapEntry& entry) {
   unpack_state(row.state_bits, entry);
   entry.state_epoch = row.state_epoch;

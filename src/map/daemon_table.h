@@ -52,6 +52,8 @@ struct DaemonRow {
 
   [[nodiscard]] Key get_key() const { return {name_hash, name}; }
   [[nodiscard]] DaemonState get_state() const;
+  // seqlink::is_available of the decoded row.
+  [[nodiscard]] bool is_available() const;
   [[nodiscard]] Address get_address() const { return {shared->ip, port}; }
   [[nodiscard]] Address get_address_for_clients() const {
     return shared->client_ip.empty() ? get_address() : Address{shared->client_ip, client_port};

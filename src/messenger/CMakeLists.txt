@@ -1,6 +1,9 @@
 seqlink_add_library(messenger
   SOURCES
     application_loop.cc
+    call_group.cc
+    call_group_scheduler.cc
+    call_group_start.cc
     deferral_holds.cc
     delivery.cc
     event_dispatch.cc

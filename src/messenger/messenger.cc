@@ -137,6 +137,11 @@ void Messenger::update_peer(std::string_view peer_name, const PeerInfo& info) {
   if (!is_in_child(*runtime_)) runtime_->update_peer(peer_name, info);
 }
 
+void Messenger::set_peer_available(std::string_view peer_name, bool is_available) {
+  const FallbackScope fallback_scope;
+  if (!is_in_child(*runtime_)) runtime_->set_peer_available(peer_name, is_available);
+}
+
 Result<Address> Messenger::rebind(std::uint16_t port) {
   SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("rebind"));
   return runtime_->rebind(port);

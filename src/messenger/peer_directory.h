@@ -8,10 +8,16 @@ namespace seqlink::detail {
 
 class PeerDirectory {
  public:
-  // Runs on any thread until the shutdown, with the messenger's locks held.
-  using Lookup = std::function<std::optional<PeerInfo>(std::string_view peer_name)>;
+  struct Entry {
+    PeerInfo info;
+    bool is_available = true;
+  };
 
-  // The caller still passes each change to Messenger::update_peer, after `lookup` has begun to return it.
+  // Runs on any thread until the shutdown, with the messenger's locks held.
+  using Lookup = std::function<std::optional<Entry>(std::string_view peer_name)>;
+
+  // The caller still passes each change to Messenger::update_peer or set_peer_available, after `lookup` has
+  // begun to return it.
   static void set_lookup(Messenger& messenger, Lookup lookup);
 };
 

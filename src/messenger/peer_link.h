@@ -128,6 +128,15 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   // See Session::is_fenced.
   [[nodiscard]] bool is_fenced(SessionHandle& session);
 
+  // See Messenger::set_peer_available. The caller serializes the changes.
+  [[nodiscard]] bool is_available() const { return is_available_; }
+  void set_available(bool is_available) {
+    const PeerLock lock(mutex_);
+    is_available_ = is_available;
+    if (auto* session = peer_.get_current_session())
+      static_cast<SessionHandle*>(session)->late_channels.record_verdict_change();
+  }
+
   // For SendBatch.
   void transmit_batch();
 
@@ -260,6 +269,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   std::atomic<const flow::Tenant*> tenant_ = nullptr;
   std::atomic<std::uint32_t> tenant_weight_ = 1;
   std::atomic<bool> is_status_sampled_ = false;
+  std::atomic<bool> is_available_ = true;
   std::atomic<bool> is_blocklisted_ = false;  // Permanent: a client has one link for each session.
 
   // A submission changes only these two, so they have cache lines of their own.

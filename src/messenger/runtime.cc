@@ -225,7 +225,10 @@ Result<std::shared_ptr<PeerLink>> Runtime::create_link(std::string_view peer_nam
   const DrivenShard& owner = shards_[group.first_shard_index + index % config_.dispatch_threads];
   if (group.first_shard_index != 0) SEQLINK_RETURN_IF_ERROR(owner.threads->start_threads());
   auto link = std::make_shared<PeerLink>(shared_from_this(), *owner.shard, std::string(peer_name), identity_);
-  if (const auto info = look_up_peer(peer_name)) apply_peer_info(*link, *info, Clock::now());
+  if (const auto listed = look_up_peer(peer_name)) {
+    apply_peer_info(*link, listed->info, Clock::now());
+    link->set_available(listed->is_available);
+  }
   const auto entry = address_book_.find(peer_name);
   if (entry != address_book_.end())
     apply_peer_info(*link, entry->second, entry->second.incarnation_learned_at);
@@ -296,10 +299,16 @@ void Runtime::set_peer_lookup(PeerDirectory::Lookup lookup) {
   peer_lookup_ = std::move(lookup);
 }
 
-std::optional<PeerInfo> Runtime::look_up_peer(std::string_view peer_name) const {
-  std::optional<PeerInfo> info = peer_lookup_ && !is_shutting_down_ ? peer_lookup_(peer_name) : std::nullopt;
-  if (info && info->incarnation > get_max_incarnation()) info.reset();
-  return info;
+std::optional<PeerDirectory::Entry> Runtime::look_up_peer(std::string_view peer_name) const {
+  auto entry = peer_lookup_ && !is_shutting_down_ ? peer_lookup_(peer_name) : std::nullopt;
+  if (entry && entry->info.incarnation > get_max_incarnation()) entry.reset();
+  return entry;
+}
+
+bool Runtime::is_in_directory(std::string_view peer_name, const PeerInfo& info) const {
+  if (address_book_.contains(peer_name)) return false;
+  const std::optional<PeerDirectory::Entry> entry = look_up_peer(peer_name);
+  return entry && entry->info == info;
 }
 
 Incarnation Runtime::get_known_incarnation(std::string_view peer_name) const {
@@ -307,8 +316,9 @@ Incarnation Runtime::get_known_incarnation(std::string_view peer_name) const {
   if (const auto link = find_link(peer_name))
     return link->inspect_peer(std::mem_fn(&session::Peer::get_known_incarnation));
   const auto entry = address_book_.find(peer_name);
-  return entry != address_book_.end() ? entry->second.incarnation
-                                      : look_up_peer(peer_name).value_or(PeerInfo()).incarnation;
+  return entry != address_book_.end()
+             ? entry->second.incarnation
+             : look_up_peer(peer_name).value_or(PeerDirectory::Entry()).info.incarnation;
 }
 
 void Runtime::update_peer(std::string_view peer_name, const PeerInfo& info) {
@@ -321,8 +331,7 @@ void Runtime::update_peer(std::string_view peer_name, const PeerInfo& info) {
   {
     // Most changes of the map are about other daemons' peers.
     const MutexLock table_lock(table_mutex_);
-    if (!links_.contains(peer_name) && !address_book_.contains(peer_name) && look_up_peer(peer_name) == info)
-      return;
+    if (!links_.contains(peer_name) && is_in_directory(peer_name, info)) return;
   }
   if (info.incarnation.value != 0 && info.incarnation < get_known_incarnation(peer_name)) return;
   PeerInfo resolved = info;
@@ -338,7 +347,7 @@ void Runtime::update_resolved_peer(std::string_view peer_name, const PeerInfo& i
     apply_peer_info(*link, info, Clock::now());
     return;
   }
-  if (!address_book_.contains(peer_name) && look_up_peer(peer_name) == info) return;
+  if (is_in_directory(peer_name, info)) return;
   AddressBookEntry& entry = address_book_[std::string(peer_name)];
   if (info.address) entry.address = info.address;
   if (std::tie(info.incarnation, info.is_retired) > std::tie(entry.incarnation, entry.is_retired)) {
@@ -352,6 +361,15 @@ void Runtime::set_closely_observed(std::string_view peer_name, bool is_observed)
   const MutexLock lock(table_mutex_);
   if (const auto link = find_link(peer_name))
     link->update_peer([&](session::Peer& peer) { peer.set_closely_observed(is_observed); });
+}
+
+void Runtime::set_peer_available(std::string_view peer_name, bool is_available) {
+  const MutexLock lock(table_mutex_);
+  const auto link = find_link(peer_name);
+  if (!link || link->is_available() == is_available) return;
+  link->set_available(is_available);
+  if (is_available) return;
+  for (const DrivenShard& entry : shards_) entry.shard->get_call_groups().handle_verdict();
 }
 
 void Runtime::probe_peer(std::string_view peer_name) {
@@ -468,6 +486,7 @@ MessengerMetrics Runtime::get_metrics() const {
     metrics.inbox_bytes += group->inbox_budget.get_used_bytes();
     metrics.peak_inbox_bytes += group->inbox_budget.get_peak_bytes();
   }
+  for (const DrivenShard& entry : shards_) entry.shard->get_call_groups().add_metrics(metrics);
   add_thread_metrics(metrics);
   return metrics;
 }

@@ -43,6 +43,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void set_peer_lookup(PeerDirectory::Lookup lookup);
   void update_peer(std::string_view peer_name, const PeerInfo& info);
   void set_closely_observed(std::string_view peer_name, bool is_observed);
+  void set_peer_available(std::string_view peer_name, bool is_available);
   void probe_peer(std::string_view peer_name);
   [[nodiscard]] Result<Address> rebind(std::uint16_t port);
   [[nodiscard]] Address get_listen_address() const { return {config_.listen_address.ip, listen_port_}; }
@@ -119,7 +120,10 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] std::shared_ptr<PeerLink> find_link(std::string_view peer_name) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
-  [[nodiscard]] std::optional<PeerInfo> look_up_peer(std::string_view peer_name) const
+  [[nodiscard]] std::optional<PeerDirectory::Entry> look_up_peer(std::string_view peer_name) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
+  // Whether peer_lookup_ returns `info`, and no entry of address_book_ overrides it.
+  [[nodiscard]] bool is_in_directory(std::string_view peer_name, const PeerInfo& info) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);
   [[nodiscard]] Result<std::shared_ptr<PeerLink>> create_link(std::string_view peer_name)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(table_mutex_);

@@ -134,6 +134,13 @@ bool Session::is_overloaded(Channel channel) const {
   });
 }
 
+bool Session::is_late(Channel channel) const {
+  SEQLINK_ASSERT(channel < kChannelCount, "channel {}", channel);
+  return handle_->late_channels.is_late(channel);
+}
+
+bool Session::is_available() const { return handle_->link->is_available(); }
+
 SequenceNumber Session::get_confirmed_sequence(Channel channel) const {
   SEQLINK_ASSERT(channel < kChannelCount, "channel {}", channel);
   if (is_in_child(handle_)) return {};

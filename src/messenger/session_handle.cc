@@ -1,6 +1,7 @@
 #include "messenger/session_handle.h"
 
 #include "common/deadline.h"
+#include "common/result.h"
 #include "messenger/event_dispatch.h"
 #include "messenger/overdraft_scope.h"
 #include "messenger/pending_delivery.h"
@@ -31,14 +32,25 @@ void extend_gate_closure(const SessionHandle& target) {
     get_deferral_gate(target).extend_closure(get_deferral_gate(*delivery->handle), delivery->channel);
 }
 
-void exempt_source(const PendingDelivery& source, Duration target_stall_time) {
-  if (target_stall_time == Duration::zero()) return;
+void exempt_source(const CallAttempt& attempt) {
+  if (attempt.stall_time == Duration::zero()) return;
+  const PendingDelivery& source = *attempt.source;
   source.handle->link->update_peer([&](session::Peer& peer) {
-    peer.exempt_request(*source.handle, source.channel, source.sequence, target_stall_time);
+    peer.exempt_request(*source.handle, source.channel, source.sequence, attempt.stall_time);
   });
 }
 
 }  // namespace
+
+CallAttempt::CallAttempt(Message call_request, TimePoint start_time, TimePoint call_deadline,
+                         CallCallback call_callback, PendingDelivery* call_source)
+    : request(std::move(call_request)),
+      deadline(call_deadline),
+      callback(std::move(call_callback)),
+      source(call_source) {
+  request.call_tag.start_time = start_time;
+  if (source != nullptr) message_source = source->get_source();
+}
 
 SessionHandle::~SessionHandle() {
   if (fork_detector.is_in_child()) leak_object(std::move(link));
@@ -82,42 +94,88 @@ Expected<void, ErrorCode> SessionHandle::send_or_defer(const Message& message, P
 CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCallback callback,
                                      PendingDelivery* source, Duration max_wait) {
   if (!callback) return tl::unexpected(ErrorCode::invalid_argument);
-  link->get_runtime().get_release_owner().mark_message(request);
-  const TimePoint now = request.call_tag.start_time = Clock::now();
+  const TimePoint now = Clock::now();
   const TimePoint deadline = timeout < kMaxTimeout ? now + clamp_timeout(timeout) : TimePoint::max();
-  Expected<session::CallId, ErrorCode> call_id;
-  Duration stall_time{};
-  std::weak_ptr<const flow::MessageSource> message_source;
-  if (source != nullptr) message_source = source->get_source();
-  const auto submit_call = [&](SubmissionQueue& queue) {
-    call_id = queue.submit_call(request, deadline, callback, std::move(message_source));
-  };
-  if (request.channel < kChannelCount - 1 && link->try_submit(*this, &request, submit_call))
-    return {weak_from_this(), call_id->value};
-  const auto try_start = [&](session::Peer& peer, const session::DeferralHolds* holds, Overdraft overdraft) {
-    advance_call_timer(deadline);
-    call_id = peer.start_call(*this, request, deadline, callback, holds, overdraft,
-                              source != nullptr ? Retry::by_deferral : Retry::when_writable);
-    if (!call_id || source == nullptr) return;
-    calls.set_source(*call_id, request.channel, std::move(message_source));
-    stall_time = peer.get_stall_time(*this, request.channel);
-  };
-  link->update_peer([&](session::Peer& peer) { try_start(peer, nullptr, Overdraft::none); });
-  if (!call_id && is_refusal(call_id.error()) && source != nullptr) {
-    const auto confirmation_hold = ConfirmationHold::create(*source, shared_from_this());
-    const session::DeferralHolds holds{std::make_shared<PauseHold>(*source), confirmation_hold};
-    const auto result = link->retry_until_writable(
-        *this, std::min(deadline, make_deadline(max_wait)), [&](session::Peer& peer) {
-          try_start(peer, &holds, get_overdraft_of_thread(request.channel));
-          return call_id.map(
-              [&](session::CallId started_id) { confirmation_hold->set_call(peer, started_id); });
-        });
-    if (!result) return tl::unexpected(result.error());
-    extend_gate_closure(*this);
-  }
+  CallAttempt attempt{std::move(request), now, deadline, std::move(callback), source};
+  CallIdResult call_id = try_start_call(attempt);
+  if (!call_id && is_refusal(call_id.error()) && source != nullptr) call_id = defer_call(attempt, max_wait);
   if (!call_id) return tl::unexpected(call_id.error());
-  if (source != nullptr) exempt_source(*source, stall_time);
   return {weak_from_this(), call_id->value};
+}
+
+CallIdResult SessionHandle::start_call(session::Peer& peer, CallAttempt& attempt,
+                                       const session::DeferralHolds* holds, Overdraft overdraft) {
+  advance_call_timer(attempt.deadline);
+  attempt.is_session_connected = connection.state == ConnectionState::connected;
+  const CallIdResult call_id =
+      peer.start_call(*this, attempt.request, attempt.deadline, attempt.callback, holds, overdraft,
+                      attempt.source != nullptr ? Retry::by_deferral : Retry::when_writable);
+  if (!call_id || attempt.source == nullptr) return call_id;
+  calls.set_source(*call_id, attempt.request.channel, std::move(attempt.message_source));
+  if (attempt.is_source_waiting) attempt.stall_time = peer.get_stall_time(*this, attempt.request.channel);
+  return call_id;
+}
+
+CallIdResult SessionHandle::try_start_call(CallAttempt& attempt) {
+  link->get_runtime().get_release_owner().mark_message(attempt.request);
+  CallIdResult call_id;
+  const auto submit_call = [&](SubmissionQueue& queue) {
+    call_id = queue.submit_call(attempt.request, attempt.deadline, attempt.callback,
+                                std::move(attempt.message_source));
+  };
+  if (attempt.request.channel < kChannelCount - 1 && link->try_submit(*this, &attempt.request, submit_call))
+    return call_id;
+  link->update_peer(
+      [&](session::Peer& peer) { call_id = start_call(peer, attempt, nullptr, Overdraft::none); });
+  exempt_source(attempt);
+  return call_id;
+}
+
+CallIdResult SessionHandle::defer_call(CallAttempt& attempt, Duration max_wait,
+                                       std::shared_ptr<void> acceptance_hold) {
+  std::shared_ptr<ConfirmationHold> confirmation_hold;
+  session::DeferralHolds holds;
+  if (attempt.source != nullptr) {
+    holds.confirmation = confirmation_hold = ConfirmationHold::create(*attempt.source, shared_from_this());
+    holds.pause = std::make_shared<PauseHold>(*attempt.source);
+  }
+  if (acceptance_hold)
+    holds.confirmation = std::make_shared<session::Holds>(session::Holds{confirmation_hold, acceptance_hold});
+  const Overdraft overdraft =
+      attempt.source != nullptr ? get_overdraft_of_thread(attempt.request.channel) : Overdraft::one_message;
+  CallIdResult call_id;
+  SEQLINK_RETURN_IF_ERROR(link->retry_until_writable(
+      *this, std::min(attempt.deadline, make_deadline(max_wait)), [&](session::Peer& peer) {
+        call_id = start_call(peer, attempt, &holds, overdraft);
+        return call_id.map([&](session::CallId started_id) {
+          if (confirmation_hold) confirmation_hold->set_call(peer, started_id);
+        });
+      }));
+  if (attempt.source != nullptr) extend_gate_closure(*this);
+  exempt_source(attempt);
+  return call_id;
+}
+
+CallIdResult SessionHandle::defer_optional_call(CallAttempt& attempt) {
+  CallIdResult call_id;
+  link->update_peer([&](session::Peer& peer) {
+    const session::DeferralHolds holds;
+    call_id = start_call(peer, attempt, &holds, Overdraft::unlimited);
+    if (call_id) peer.release_call_holds(*this, *call_id);
+  });
+  return call_id;
+}
+
+bool SessionHandle::try_admit_call(const Message& request) {
+  const auto bit = static_cast<std::uint8_t>(1U << request.channel);
+  if ((refusing_channels_.load(std::memory_order_relaxed) & bit) == 0) return true;
+  bool is_admitted = false;
+  link->update_peer([&](session::Peer& peer) {
+    is_admitted = peer.try_admit_call(*this, request);
+    if (peer.is_admitting_freely(*this, request.channel))
+      refusing_channels_ &= static_cast<std::uint8_t>(~bit);
+  });
+  return is_admitted;
 }
 
 void SessionHandle::record_reply(Channel channel) {

@@ -12,11 +12,32 @@
 #include "messenger/deferral_holds.h"
 #include "messenger/task_queue.h"
 #include "seqlink/messenger.h"
+#include "session/late_channels.h"
 #include "session/peer.h"
 
 namespace seqlink::detail {
 
 class PeerLink;
+
+// A call that has not started. A start that fails leaves it usable for another one.
+struct CallAttempt {
+  // Takes the mutex of the source's link.
+  CallAttempt(Message call_request, TimePoint start_time, TimePoint call_deadline, CallCallback call_callback,
+              PendingDelivery* call_source);
+
+  Message request;
+  const TimePoint deadline;
+  CallCallback callback;
+  PendingDelivery* const source;
+  std::weak_ptr<const flow::MessageSource> message_source;
+  bool is_source_waiting = true;  // False if other calls can complete the source's work.
+
+  // As of the start.
+  bool is_session_connected = true;
+  Duration stall_time{};  // Zero unless a source waits.
+};
+
+using CallIdResult = Expected<session::CallId, ErrorCode>;
 
 // The cycle between a link and its sessions ends when their reset notices are dispatched.
 class SessionHandle : public session::SessionState, public std::enable_shared_from_this<SessionHandle> {
@@ -38,6 +59,16 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
   // Without `source`, the request is not deferred.
   [[nodiscard]] CallHandle start_call(Message request, Duration timeout, CallCallback callback,
                                       PendingDelivery* source, Duration max_wait);
+  // The two steps of start_call. defer_call follows a refusal, and keeps `acceptance_hold` until the call is
+  // accepted, its holds are released, or its callback has run.
+  [[nodiscard]] CallIdResult try_start_call(CallAttempt& attempt);
+  [[nodiscard]] CallIdResult defer_call(CallAttempt& attempt, Duration max_wait,
+                                        std::shared_ptr<void> acceptance_hold = nullptr);
+  // In place of defer_call, for a call that nothing waits for. See Peer::release_call_holds.
+  [[nodiscard]] CallIdResult defer_optional_call(CallAttempt& attempt);
+  // Peer::try_admit_call. It takes the mutex only from a record_refusal until the channel has recovered.
+  [[nodiscard]] bool try_admit_call(const Message& request);
+  void record_refusal(Channel channel) { refusing_channels_ |= 1U << channel; }
   // Plain messages of `channel` count as requests from now on.
   void record_reply(Channel channel);
   // Runs on the dispatch thread, at this session's reset.
@@ -48,6 +79,7 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
   const ForkDetector fork_detector;
   std::atomic<bool> has_revoked_key = false;  // Among key_fingerprints.
   std::vector<std::string> key_fingerprints;  // Of the chain of its latest connection.
+  session::LateChannels late_channels;
   ConfirmationHold::List confirmation_holds;  // Of the messages that this session has received.
 
  private:
@@ -60,9 +92,12 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
   // These need the link's mutex.
   void update_pause(session::Peer& peer, Channel channel);
   void cancel_call_timer();
+  [[nodiscard]] CallIdResult start_call(session::Peer& peer, CallAttempt& attempt,
+                                        const session::DeferralHolds* holds, session::Overdraft overdraft);
 
   std::array<PauseState, kChannelCount> pause_states_;
-  std::atomic<std::uint8_t> replied_channels_ = 0;  // Bit c: record_reply has run for channel c.
+  std::atomic<std::uint8_t> replied_channels_ = 0;   // Bit c: record_reply has run for channel c.
+  std::atomic<std::uint8_t> refusing_channels_ = 0;  // A bitmask. See try_admit_call.
   // Due no later than the first deadline of a call. A reply does not reschedule it, so a call costs no task.
   TaskKey call_timer_{.time = TimePoint::max()};
 };

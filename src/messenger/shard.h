@@ -25,6 +25,7 @@
 #include "common/release_queue.h"
 #include "common/ring_queue.h"
 #include "flow/tenant_turn_queue.h"
+#include "messenger/call_group_scheduler.h"
 #include "messenger/flush_limiter.h"
 #include "messenger/link_table.h"
 #include "messenger/stall_timer.h"
@@ -154,6 +155,7 @@ class Shard {
   [[nodiscard]] transport::Poller& get_poller() { return poller_; }
   [[nodiscard]] const session::PeerSettings& get_peer_settings() const { return peer_settings_; }
   [[nodiscard]] transport::ClosingConnections& get_closing_connections() { return closing_connections_; }
+  [[nodiscard]] CallGroupScheduler& get_call_groups() { return call_groups_; }
   [[nodiscard]] LinkTable& get_link_table() { return link_table_; }
   [[nodiscard]] session::ProbeTimers& get_probe_timers() { return probe_timers_; }
   // The links have been told of any pause of this process before that time.
@@ -281,6 +283,7 @@ class Shard {
   std::condition_variable_any dispatch_condition_;  // Only with separate_handler_thread.
 
   TransmitQueue transmit_queue_;
+  CallGroupScheduler call_groups_{*this};
   LinkTable link_table_;
   session::ProbeTimers probe_timers_;
   transport::ClosingConnections closing_connections_;

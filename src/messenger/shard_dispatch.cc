@@ -186,6 +186,7 @@ void Shard::finish_sessions() {
     while (auto event = link->take_event(Turn::backlog, false, needs_backlog_turn))
       run_handler([&] { dispatch_event(handlers_, *event); });
   }
+  run_handler([&] { call_groups_.finish_groups(); });
 }
 
 void Shard::mark_finished() {

@@ -1,6 +1,7 @@
 seqlink_add_library(session
   SOURCES
     admission_controller.cc
+    call_group_state.cc
     call_tracker.cc
     connection_manager.cc
     connection_manager_dial.cc

@@ -7,6 +7,10 @@
 namespace seqlink::session {
 namespace {
 
+// The deferred calls that hold no source, or whose peer is stuck, may use this fraction of the send limit on
+// one channel.
+constexpr std::size_t kMaxBacklogDivisor = 32;
+
 Completions& use_completions(SessionState& session) {
   if (!session.completions) session.completions = std::make_unique<Completions>();
   return *session.completions;
@@ -181,16 +185,22 @@ Expected<void, ErrorCode> CallTracker::send_or_defer(SessionState& session, cons
   // The wait for a client that is already stuck ends by its eviction, like one that has started earlier.
   if (!flow_.try_charge_deferred(session, message, is_exempt || overdraft != Overdraft::none))
     return tl::unexpected(ErrorCode::would_block);
-  if (!session.deferrals) session.deferrals = std::make_unique<Deferrals>();
-  DeferredQueue& queue = session.deferrals->queues[message.channel];
-  queue.messages.push_back({message, holds, ++session.last_deferral_ticket});
+  append_deferred_message(session, message, holds);
   if (is_call) {
-    session.deferrals->calls.emplace(get_call_id(message.call_tag), std::prev(queue.messages.end()));
-    ++queue.call_count;
     if (is_excessive) withdraw_call(session, get_call_id(message.call_tag), ErrorCode::unavailable);
     update_stuck_calls(session, message.channel);
   }
   return {};
+}
+
+void CallTracker::append_deferred_message(SessionState& session, const Message& message,
+                                          const DeferralHolds& holds) {
+  if (!session.deferrals) session.deferrals = std::make_unique<Deferrals>();
+  DeferredQueue& queue = session.deferrals->queues[message.channel];
+  queue.messages.push_back({message, holds, ++session.last_deferral_ticket});
+  if (!is_request_tag(message.call_tag)) return;
+  session.deferrals->calls.emplace(get_call_id(message.call_tag), std::prev(queue.messages.end()));
+  ++queue.call_count;
 }
 
 Expected<CallId, ErrorCode> CallTracker::start_call(SessionState& session, Message& request,
@@ -211,6 +221,51 @@ Expected<CallId, ErrorCode> CallTracker::start_call(SessionState& session, Messa
   if (result) return id;
   callback = session.calls.take_callback(id);
   return tl::unexpected(result.error());
+}
+
+bool CallTracker::try_admit_call(SessionState& session, const Message& request) {
+  if (session.reset_reason) return true;
+  if (session.deferrals && !session.deferrals->queues[request.channel].messages.empty()) {
+    DeferredQueue& queue = session.deferrals->queues[request.channel];
+    if (!queue.is_senders_turn && queue.refusal_ticket == 0)
+      queue.refusal_ticket = session.last_deferral_ticket;
+    return queue.is_senders_turn;
+  }
+  AdmissionController& admission = flow_.get_admission();
+  if (!admission.is_overloaded(request.channel) || context_.settings.is_in_message_handler() ||
+      admission.try_admit_message(request, /*is_waiter=*/false))
+    return true;
+  flow_.record_refused_call();
+  return false;
+}
+
+bool CallTracker::add_withdrawn_call(SessionState& session, Channel channel, CallCallback callback,
+                                     ErrorCode error) {
+  if (session.reset_reason) return false;
+  const CallId id = session.calls.allocate_id();
+  const TimePoint now = context_.host.get_time();
+  session.calls.add_call(id, {.start_time = now, .channel = channel}, callback);
+  const Message request{.channel = channel, .call_tag = make_request_tag(id, TimePoint::max(), now)};
+  std::ignore = flow_.try_charge_deferred(session, request, /*may_exceed_limit=*/true);
+  append_deferred_message(session, request, {});
+  return withdraw_call(session, id, error);
+}
+
+// Without its holds, nothing slows the call's source. So only the channel's share bounds such calls.
+void CallTracker::release_call_holds(SessionState& session, CallId id) {
+  DeferredMessage* entry = find_deferred_call(session, id);
+  if (entry == nullptr || entry->is_withdrawn || session.reset_reason) return;
+  const flow::MemoryAccount& account =
+      context_.use_channel(session, entry->message.channel).sender.get_account();
+  const flow::MemoryBudget& budget = *context_.settings.send_budget;
+  const std::size_t cost = flow::get_message_cost(entry->message);
+  if (account.get_deferred_bytes() - cost >= budget.get_limit_bytes() / kMaxBacklogDivisor ||
+      budget.is_short(account.get_capacity() + cost)) {
+    withdraw_call(session, id, ErrorCode::unavailable);
+  } else {
+    end_hold(session, entry->holds.pause);
+    end_hold(session, entry->holds.confirmation);
+  }
 }
 
 bool CallTracker::withdraw_call(SessionState& session, CallId id, ErrorCode error) {
@@ -349,7 +404,6 @@ void CallTracker::update_stuck_calls(SessionState& session, Channel channel) {
   }
   queue.unpaused_ticket = session.last_deferral_ticket;
   // Each call also holds its source, so a long queue is a shortage in the inboxes of the sources' sessions.
-  constexpr std::size_t kMaxBacklogDivisor = 32;
   const std::size_t deferred_bytes =
       context_.use_channel(session, channel).sender.get_account().get_deferred_bytes();
   const bool is_unavailable =

@@ -25,6 +25,14 @@ class CallTracker {
                                                        TimePoint deadline, CallCallback& callback,
                                                        const DeferralHolds* holds, Overdraft overdraft,
                                                        Retry retry);
+  [[nodiscard]] bool try_admit_call(SessionState& session, const Message& request);
+  [[nodiscard]] bool is_admitting_freely(const SessionState& session, Channel channel) const {
+    return (!session.deferrals || session.deferrals->queues[channel].messages.empty()) &&
+           flow_.get_admission().is_open(channel);
+  }
+  [[nodiscard]] bool add_withdrawn_call(SessionState& session, Channel channel, CallCallback callback,
+                                        ErrorCode error);
+  void release_call_holds(SessionState& session, CallId id);
   bool end_call(SessionState& session, CallId id, ErrorCode error);
   bool withdraw_call(SessionState& session, CallId id, ErrorCode error);
   void finish_withdrawal(SessionState& session, CallId id, TimePoint now);
@@ -55,6 +63,8 @@ class CallTracker {
   [[nodiscard]] bool has_deferrals() const { return context_.session && context_.session->deferrals; }
   // Precondition: the session is open, and the message is valid.
   [[nodiscard]] SendResult accept_message(SessionState& session, const Message& message);
+  // Precondition: `message` is charged as deferred.
+  void append_deferred_message(SessionState& session, const Message& message, const DeferralHolds& holds);
   void update_deferred_queues(TimePoint now);
   // Returns false if the next message exceeds the peer's maximum, and cannot be withdrawn.
   [[nodiscard]] bool try_accept_deferred_messages(SessionState& session, Channel channel);

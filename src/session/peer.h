@@ -121,6 +121,21 @@ class Peer {
   [[nodiscard]] std::optional<SlowCall> find_waiting_slow_call(TimePoint now) const {
     return calls_.find_waiting_slow_call(now);
   }
+  // Whether a new call should start, although it may have to be deferred. If not, a writable event follows.
+  [[nodiscard]] bool try_admit_call(SessionState& session, const Message& request) {
+    return calls_.try_admit_call(session, request);
+  }
+  // Whether try_admit_call is true until the next refusal.
+  [[nodiscard]] bool is_admitting_freely(const SessionState& session, Channel channel) const {
+    return calls_.is_admitting_freely(session, channel);
+  }
+  // Adds a call that is withdrawn at once. Returns false, and has no effect, if the session has ended.
+  [[nodiscard]] bool add_withdrawn_call(SessionState& session, Channel channel, CallCallback callback,
+                                        ErrorCode error) {
+    return calls_.add_withdrawn_call(session, channel, std::move(callback), error);
+  }
+  // Ends the holds of a deferred call. Withdraws it instead if its channel has deferred its share of memory.
+  void release_call_holds(SessionState& session, CallId id) { calls_.release_call_holds(session, id); }
   // Fails the call, by a withdrawal if it is deferred. Returns false if it has ended.
   bool end_call(SessionState& session, CallId id, ErrorCode error) {
     return calls_.end_call(session, id, error);

@@ -1,0 +1,118 @@
+// Finds the late calls among one sender's calls of one channel and size class. Sans-I/O, and not thread-safe.
+// journal/call-groups.md has the measurements.
+//
+// A call is late only by comparison. Its age must exceed the delay, which is a multiple of the recent 90th
+// percentile, and it needs a witness: a call that is no older, and was answered in half that age. Without a
+// witness the delay may be the sender's own, and hedging would double the load of a slow host. A sender that
+// has started no call for a whole delay cannot get a witness, so its oldest call is late without one. That
+// wait doubles until a reply arrives.
+//
+// Both conditions hold for an older call whenever they hold for a newer one. So the calls are one queue, and
+// only its first needs a timer.
+#pragma once
+
+#include <optional>
+
+#include "common/ring_queue.h"
+#include "flow/peer_condition.h"
+#include "session/latency_quantile.h"
+
+namespace seqlink::session {
+
+// A shorter wait is usually the peer's scheduler.
+inline constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(1);
+
+template <typename Call>
+class LateCallDetector {
+ public:
+  struct Ticket {
+    std::uint64_t position = 0;
+    TimePoint start_time;
+    Duration max_sample{};  // So that the replies after an outage can at most double the estimate.
+  };
+
+  [[nodiscard]] Ticket add_call(Call call, TimePoint now) {
+    // Another thread may have read its clock earlier.
+    newest_start_time_ = std::max(newest_start_time_, now);
+    entries_.push_back({call, newest_start_time_});
+    return {first_position_ + entries_.size() - 1, now, get_direct_delay()};
+  }
+
+  // Has no effect on a call that has been removed or taken.
+  void remove_call(const Ticket& ticket) {
+    if (ticket.position < first_position_) return;
+    entries_[ticket.position - first_position_].call.reset();
+    while (!entries_.empty() && !entries_[0].call) {
+      std::ignore = entries_.pop_front();
+      ++first_position_;
+      next_check_time_ = {};
+    }
+  }
+
+  // Returns whether the reply is on time. `is_forwarded`: the peer may have made calls of its own for it.
+  bool record_reply(const Ticket& ticket, TimePoint now, bool is_forwarded) {
+    is_forwarded_ = is_forwarded;
+    const Duration latency = now - ticket.start_time;
+    if (ticket.start_time > witness_start_time_) {
+      witness_start_time_ = ticket.start_time;
+      witness_latency_ = latency;
+      backoff_factor_ = 1;
+    }
+    next_check_time_ = std::min(next_check_time_, now + get_delay() / 2);
+    return latency <= get_delay();
+  }
+
+  // For a reply that shows the peer's usual latency.
+  void add_sample(const Ticket& ticket, TimePoint now) {
+    quantile_.add_sample(std::min(now - ticket.start_time, ticket.max_sample));
+  }
+
+  // Removes and returns the oldest call, if that is late.
+  [[nodiscard]] std::optional<Call> take_late_call(TimePoint now) {
+    if (now < get_next_deadline()) return std::nullopt;
+    const auto [call, start_time] = entries_[0];
+    const Duration age = now - start_time;
+    const bool has_newer_reply = witness_start_time_ >= start_time;
+    if (has_newer_reply ? 2 * witness_latency_ > age
+                        : now - newest_start_time_ < backoff_factor_ * get_delay()) {
+      next_check_time_ = now + std::max(get_delay() / 2, age / 8);
+      return std::nullopt;
+    }
+    if (!has_newer_reply && backoff_factor_ * get_delay() < flow::kStuckTimeout) backoff_factor_ *= 2;
+    remove_call({.position = first_position_});
+    return call;
+  }
+
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    if (entries_.empty()) return TimePoint::max();
+    return std::max(entries_[0].start_time + get_delay(), next_check_time_);
+  }
+
+  // A peer that forwards needs time for its own hedge: its delay, and then the spare's latency.
+  [[nodiscard]] Duration get_delay() const { return (is_forwarded_ ? 3 : 1) * get_direct_delay(); }
+  [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
+
+ private:
+  struct Entry {
+    std::optional<Call> call;  // Empty once it has been removed. The first entry has one.
+    TimePoint start_time;
+  };
+
+  [[nodiscard]] Duration get_direct_delay() const {
+    const std::optional<Duration> quantile = quantile_.get_quantile();
+    return quantile ? std::max(kMinHedgeDelay, 2 * *quantile) : flow::kProbeTimeout;
+  }
+
+  RingQueue<Entry> entries_;
+  std::uint64_t first_position_ = 0;
+  TimePoint newest_start_time_{};
+  TimePoint next_check_time_{};  // While the first call waits for a witness.
+  // Of the answered call that has started last.
+  TimePoint witness_start_time_{};
+  Duration witness_latency_{};
+  int backoff_factor_ = 1;
+  bool is_forwarded_ = false;
+  LatencyQuantile quantile_;
+};
+
+}  // namespace seqlink::session
