@@ -1,8 +1,11 @@
 // A daemon that echoes calls, and a client that calls it and stores the reply in a key. See docs/guides/c.md.
+#define _POSIX_C_SOURCE 200809L  // NOLINT(bugprone-reserved-identifier)
 #include <poll.h>
 #include <seqlink/seqlink.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/signalfd.h>
 
 typedef struct {
   seqlink_context* context;
@@ -43,6 +46,10 @@ int main(int argc, char** argv) {
     fprintf(stderr, "usage: %s CONFIG [DAEMON_TO_CALL]\n", argv[0]);
     return 2;
   }
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigprocmask(SIG_BLOCK, &stop_signals, NULL);
   Program program = {0};
   const seqlink_options options = {
       .struct_size = sizeof options, .config_path = argv[1], .on_message = handle_message};
@@ -58,11 +65,13 @@ int main(int argc, char** argv) {
     seqlink_free_session(session);
   }
 
-  struct pollfd descriptor = {.fd = seqlink_get_descriptor(loop), .events = POLLIN};
-  while (!program.is_finished) {
-    if (poll(&descriptor, 1, -1) == 1) check_status(seqlink_process_events(loop));
+  struct pollfd descriptors[] = {{.fd = seqlink_get_descriptor(loop), .events = POLLIN},
+                                 {.fd = signalfd(-1, &stop_signals, 0), .events = POLLIN}};
+  while (!program.is_finished && descriptors[1].revents == 0) {
+    check_status(seqlink_process_events(loop));
+    if (!program.is_finished) poll(descriptors, 2, -1);
   }
   check_status(seqlink_detach_loop(loop));
-  check_status(seqlink_close_context(program.context));
+  check_status(seqlink_close_context(program.context));  // A daemon drains first.
   return 0;
 }

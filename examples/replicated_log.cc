@@ -20,6 +20,7 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <csignal>
 #include <cstdlib>
 #include <iostream>
 #include <map>
@@ -197,7 +198,7 @@ int run_primary(const seqlink::ClusterConfig& config, const std::vector<std::str
   return 0;
 }
 
-// Runs until it is killed. Its log is its standard output, so a restart loses every entry.
+// Runs until SIGTERM. Its log is its standard output, so a restart loses every entry.
 int run_replica(const seqlink::ClusterConfig& config) {
   std::size_t entry_count = 0;
   std::uint64_t log_id = 0;
@@ -219,9 +220,15 @@ int run_replica(const seqlink::ClusterConfig& config) {
       delivery.session.close();
     }
   };
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);  // Before the first thread starts.
   const auto member = seqlink::ClusterMember::create(config, {.on_message = handle_message});
   if (!member) return report_error(member.error());
-  for (;;) pause();
+  while (sigwaitinfo(&stop_signals, nullptr) != SIGTERM) {
+  }
+  return 0;  // The member's destructor drains.
 }
 
 }  // namespace

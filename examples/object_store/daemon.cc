@@ -2,6 +2,8 @@
 #include <seqlink/cluster.h>
 
 #include <algorithm>
+#include <csignal>
+#include <cstdlib>
 #include <set>
 
 #include "object_files.h"
@@ -38,6 +40,12 @@ class Daemon {
     start_full_repair();
     write_thread_.start_thread();
     read_thread_.start_thread();
+  }
+
+  // The workers finish the requests in progress during the shutdown. Only repairs remain after it.
+  [[noreturn]] void drain_and_exit() {
+    member_->shutdown();
+    std::quick_exit(0);
   }
 
  private:
@@ -226,8 +234,14 @@ class Daemon {
 }  // namespace
 
 void run_daemon(const std::filesystem::path& config_path, const std::vector<std::string>& daemon_names) {
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);  // Before the first thread starts.
   Daemon daemon(get_value_or_exit(seqlink::load_cluster_config(config_path)), daemon_names);
-  while (true) ::pause();
+  while (sigwaitinfo(&stop_signals, nullptr) != SIGTERM) {
+  }
+  daemon.drain_and_exit();
 }
 
 }  // namespace object_store

@@ -58,6 +58,7 @@ struct ClusterConfig {
   std::optional<Address> metrics_address;               // Serves Prometheus metrics at /metrics.
   // Set by load_cluster_config. The member watches its files for new credentials and monitor addresses.
   ProcessConfig source;
+  Duration drain_timeout = std::chrono::seconds(2);  // See ClusterMember::shutdown.
 };
 
 // Reads a daemon's TOML file, as `seqlink cluster init` writes it, and the credentials that it names.
@@ -145,7 +146,11 @@ class ClusterMember {
   // Uses `credentials` for later handshakes, with peers and with monitors. No session is reset.
   [[nodiscard]] Result<void> replace_credentials(const Credentials& credentials);
 
-  // Asks the monitors to mark this daemon down, waiting at most 500 ms, and shuts the messenger down.
+  // Drains for at most drain_timeout, and then shuts the messenger down. The drain has the monitors mark this
+  // daemon down, serves until the connected peers have that epoch, and waits until the calls in both
+  // directions have ended. Toward its end, it rejects new calls with unavailable. So stop the workers only
+  // afterward. Handlers run meanwhile, on the calling thread for each ApplicationLoop that no other thread
+  // has attached. In a handler, this waits only for the mark-down.
   void shutdown();
 
  private:

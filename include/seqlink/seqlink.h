@@ -241,6 +241,8 @@ seqlink_status seqlink_open_context(const seqlink_options* options, seqlink_cont
 // Any thread, but not in a callback (CALLED_IN_HANDLER). Detach every loop first (INVALID_ARGUMENT). Resets
 // the sessions, runs all outstanding callbacks on this thread, and frees `context`. It waits for the requests
 // that have a thread of their own, for a few times request_timeout_ms if the monitors are unreachable.
+// A daemon drains first, for at most its drain_timeout_s: this thread runs the callbacks of every shard,
+// on_message too, until the peers know of the shutdown and the calls in progress have ended.
 seqlink_status seqlink_close_context(seqlink_context* context);
 // Blocks, also on a loop thread, until a daemon has joined or a client has the map. Calling it is optional,
 // because messages and requests queue meanwhile.

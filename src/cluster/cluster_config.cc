@@ -81,6 +81,7 @@ Result<void> validate_config(const ClusterConfig& config, const std::filesystem:
   }
   if (config.stall_threshold <= Duration::zero())
     return make_config_error("stall_threshold must be positive");
+  if (config.drain_timeout <= Duration::zero()) return make_config_error("drain_timeout must be positive");
   if (config.messenger.connection_timeout > kMaxConnectionTimeout) {
     return make_key_error(
         "messenger.connection_timeout_s",
@@ -129,6 +130,8 @@ Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
     if (const auto seconds = table.get_number("stall_threshold_s", 0.1, 86400)) {
       config.stall_threshold = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(*seconds));
     }
+    if (const auto seconds = table.get_number("drain_timeout_s", 0.1, 86400))
+      config.drain_timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(*seconds));
   });
   SEQLINK_RETURN_IF_ERROR(source);
   config.messenger = source->messenger;

@@ -15,7 +15,6 @@
 namespace seqlink::cluster {
 namespace {
 
-constexpr Duration kShutdownAnnouncementTimeout = std::chrono::milliseconds(500);
 constexpr Duration kIncarnationWriteTimeout = std::chrono::milliseconds(500);
 // 200 peers, each with its old and its new connection during a rebind.
 constexpr std::uint64_t kExpectedConnectionCount = 400;
@@ -78,18 +77,57 @@ Result<void> MemberRuntime::start(Handlers handlers) {
   return {};
 }
 
+// The drain precedes stop_messengers, which makes is_fenced true for every client.
 void MemberRuntime::shutdown() {
   std::unique_lock lock(mutex_);
-  const bool should_announce = !std::exchange(is_shutting_down_, true) && state_ == MemberState::up;
+  const bool is_first_call = !std::exchange(is_shutting_down_, true);
   lock.unlock();
   state_changed_.notify_all();
-  if (should_announce) {
-    post_protocol_task([this] { agent_->announce_shutdown(Clock::now()); });
-    lock.lock();
-    state_changed_.wait_for(lock, kShutdownAnnouncementTimeout, [&] { return state_ != MemberState::up; });
-    lock.unlock();
+  if (is_started_) {
+    const TimePoint deadline = make_deadline(config_.drain_timeout);
+    detail::Runtime& runtime = detail::ProbeAccess::get_runtime(*messenger_);
+    detail::ServingWait wait(runtime);
+    const MapEpoch epoch =
+        is_first_call ? announce_shutdown(wait, make_deadline(config_.drain_timeout / 2)) : MapEpoch();
+    // A drain would wait for the calling handler.
+    if (!detail::ServingWait::is_in_handler() && !is_first_call) {
+      wait.wait_until([this] { return is_drain_finished_.load(); }, deadline);
+    } else if (!detail::ServingWait::is_in_handler()) {
+      const std::size_t session_count = drain_.drain_sessions(
+          runtime, wait, epoch, std::bind_front(&MemberRuntime::is_peer_responsive, this), deadline);
+      if (session_count > 0) {
+        SEQLINK_LOG(warning, "{} closes {} sessions with unfinished work after its drain_timeout of {} ms",
+                    config_.messenger.name, session_count,
+                    config_.drain_timeout / std::chrono::milliseconds(1));
+      }
+    }
   }
+  is_drain_finished_ = true;
   stop_messengers();
+}
+
+MapEpoch MemberRuntime::announce_shutdown(detail::ServingWait& wait, TimePoint deadline) {
+  const auto is_member = [this] {
+    const MemberState state = get_state();
+    return state == MemberState::up || state == MemberState::down;
+  };
+  if (!is_member()) return {};
+  post_protocol_task([this] { agent_->announce_shutdown(Clock::now()); });
+  const auto is_announced = [&] {
+    const std::optional<DaemonInfo> entry = find_daemon(config_.messenger.name);
+    return !is_member() || (entry && entry->cause == StateCause::shutdown);
+  };
+  return wait.wait_until(is_announced, deadline) ? get_map_epoch() : MapEpoch();
+}
+
+// The daemons of a host shut down together, and each finishes the calls of the others.
+bool MemberRuntime::is_peer_responsive(const std::string& peer_name) const {
+  if (get_peer_role(peer_name) == PeerRole::admin) return false;
+  const std::optional<DaemonInfo> peer = find_daemon(peer_name);
+  if (!peer) return true;
+  if (peer->state == DaemonState::up) return !peer->is_unresponsive || map::is_connecting(*peer);
+  return peer->cause == StateCause::shutdown || peer->cause == StateCause::hold ||
+         peer->cause == StateCause::administrator;
 }
 
 Result<void> MemberRuntime::wait_until_joined(Duration timeout) const {
@@ -136,7 +174,7 @@ Handlers MemberRuntime::wrap_application_handlers(Handlers handlers) {
     if (is_admin_session(delivery.session)) [[unlikely]] {
       answer_session_query(delivery);
     } else if (on_message) {
-      on_message(delivery);
+      if (drain_.admit_delivery(delivery)) on_message(delivery);
     } else {
       std::ignore =
           delivery.defer_confirmation();  // Resets the session, as a messenger without on_message does.
@@ -267,17 +305,19 @@ void MemberRuntime::start_protocol(const std::vector<std::string>& monitor_names
                                    const std::string& cluster_id) {
   delay_reader_.emplace();
   std::random_device random_device;
-  agent_.emplace(AgentConfig{.name = config_.messenger.name,
-                             .host = config_.host,
-                             .incarnation = messenger_->get_incarnation(),
-                             .boot_nonce = std::uniform_int_distribution<std::uint64_t>()(random_device),
-                             .monitor_names = monitor_names,
-                             .boot_after_down_timeout = config_.boot_after_down_timeout,
-                             .stall_threshold = config_.stall_threshold,
-                             .cluster_id = cluster_id,
-                             .labels = config_.labels,
-                             .client_address = client_address_},
-                 static_cast<AgentHost&>(*this), Clock::now());
+  agent_.emplace(
+      AgentConfig{.name = config_.messenger.name,
+                  .host = config_.host,
+                  .incarnation = messenger_->get_incarnation(),
+                  .boot_nonce = std::uniform_int_distribution<std::uint64_t>()(random_device),
+                  .monitor_names = monitor_names,
+                  .boot_after_down_timeout = config_.boot_after_down_timeout,
+                  .stall_threshold = config_.stall_threshold,
+                  .cluster_id = cluster_id,
+                  .labels = config_.labels,
+                  .client_address = client_address_,
+                  .stored_incarnation = detail::ProbeAccess::get_previous_incarnation(*messenger_)},
+      static_cast<AgentHost&>(*this), Clock::now());
 }
 
 TimePoint MemberRuntime::run_timers(TimePoint now) {

@@ -12,6 +12,7 @@
 #include "cluster/agent.h"
 #include "cluster/map_runtime.h"
 #include "common/run_queue_delay.h"
+#include "messenger/drain.h"
 #include "messenger/session_sampler.h"
 #include "seqlink/metrics.h"
 
@@ -46,6 +47,9 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
     bool is_result_ended = false;  // end_incarnation may have followed the write, and ended its incarnation.
   };
 
+  // Returns the epoch that shows the shutdown, or 0 if the map has none at `deadline`.
+  [[nodiscard]] MapEpoch announce_shutdown(detail::ServingWait& wait, TimePoint deadline);
+  [[nodiscard]] bool is_peer_responsive(const std::string& peer_name) const;
   [[nodiscard]] Handlers wrap_application_handlers(Handlers handlers);
   void handle_peer_connection(const Session& session, const ConnectionChange& change);
   void record_closed_session(const Session& session, const ResetNotice& notice);
@@ -108,6 +112,8 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   std::atomic<std::uint64_t> mark_down_count_ = 0;
   std::atomic<std::uint64_t> retirement_count_ = 0;
   std::atomic<AwaitedPeers> awaited_peers_;
+  detail::Drain drain_;
+  std::atomic<bool> is_drain_finished_ = false;
 
   // Guarded by mutex_.
   MemberState state_ = MemberState::booting;

@@ -6,6 +6,7 @@ seqlink_add_library(messenger
     call_group_start.cc
     deferral_holds.cc
     delivery.cc
+    drain.cc
     event_dispatch.cc
     incarnation_file.cc
     map_epoch_source.cc
@@ -22,6 +23,7 @@ seqlink_add_library(messenger
     runtime_fencing.cc
     runtime_identity.cc runtime_tenants.cc
     send_batch.cc
+    serving_wait.cc
     session.cc
     session_handle.cc
     session_sampler.cc

@@ -30,6 +30,10 @@ class ApplicationDriver {
 
   // Returns false if a thread is attached already.
   [[nodiscard]] bool try_attach_thread();
+  [[nodiscard]] bool is_attached_to_calling_thread() {
+    const MutexLock lock(mutex_);
+    return attached_thread_ == std::this_thread::get_id();
+  }
   // These two are for the attached thread. run_round returns false once the shard has finished.
   void detach_thread();
   [[nodiscard]] bool run_round() noexcept;

@@ -67,7 +67,7 @@ Result<IncarnationFile> IncarnationFile::open(const std::filesystem::path& direc
   if (error) return make_system_error("resolve data_directory " + directory.string(), error.value());
   const auto stored = read_incarnation(file.path_);
   SEQLINK_RETURN_IF_ERROR(stored);
-  file.stored_ = *stored;
+  file.initial_ = file.stored_ = *stored;
   return file;
 }
 

@@ -24,6 +24,8 @@ class IncarnationFile {
   // outlive the file.
   void set_write_deadline(const std::atomic<TimePoint>& deadline) { write_deadline_ = &deadline; }
   [[nodiscard]] bool has_stored_incarnation() const { return stored_.value != 0; }
+  // What the file held at open, or 0.
+  [[nodiscard]] Incarnation get_initial_incarnation() const { return initial_; }
   // Absolute, so that it stays valid if the process changes its working directory.
   [[nodiscard]] std::filesystem::path get_directory() const { return path_.parent_path(); }
   void unlock_directory() { lock_.reset(); }
@@ -34,6 +36,7 @@ class IncarnationFile {
   std::shared_ptr<FileDescriptor> lock_;
   const std::atomic<TimePoint>* write_deadline_ = nullptr;
   std::filesystem::path path_;
+  Incarnation initial_;
   Incarnation stored_;
 };
 

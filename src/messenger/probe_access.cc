@@ -14,6 +14,10 @@ void ProbeAccess::schedule_deferrable_task(Messenger& messenger, TimePoint time,
   messenger.runtime_->get_first_shard().schedule_task(time, std::move(task), TaskTiming::deferrable);
 }
 
+Incarnation ProbeAccess::get_previous_incarnation(const Messenger& messenger) {
+  return messenger.runtime_->get_previous_incarnation();
+}
+
 std::optional<SessionStatus> ProbeAccess::find_session(const Messenger& messenger,
                                                        const std::string& peer_name) {
   const auto links = messenger.runtime_->get_links();  // By name.

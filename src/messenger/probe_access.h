@@ -16,8 +16,10 @@ class ProbeAccess {
   static void enable_tick_skipping(Messenger& messenger);
   // For periodic work that can be late by a tick, or by Shard::kMaxTickGap. It shares the loop's next wakeup.
   static void schedule_deferrable_task(Messenger& messenger, TimePoint time, std::function<void()> task);
-  // For a SessionSampler.
-  [[nodiscard]] static const Runtime& get_runtime(const Messenger& messenger) { return *messenger.runtime_; }
+  // See Runtime::get_previous_incarnation.
+  [[nodiscard]] static Incarnation get_previous_incarnation(const Messenger& messenger);
+  // For a SessionSampler or a Drain.
+  [[nodiscard]] static Runtime& get_runtime(const Messenger& messenger) { return *messenger.runtime_; }
   // With the values that the kernel measures.
   [[nodiscard]] static std::optional<SessionStatus> find_session(const Messenger& messenger,
                                                                  const std::string& peer_name);

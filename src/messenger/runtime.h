@@ -80,6 +80,11 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void handle_superseded(std::string_view reporter_name, Incarnation own, Incarnation reported,
                          std::optional<TimePoint> reported_start_time);
 
+  // That of the previous process with this data directory, or 0.
+  [[nodiscard]] Incarnation get_previous_incarnation() {
+    const MutexLock lock(identity_mutex_);
+    return incarnation_file_.get_initial_incarnation();
+  }
   [[nodiscard]] Messenger& get_messenger() const { return *messenger_; }
   [[nodiscard]] const ForkDetector& get_fork_detector() const { return fork_detector_; }
   [[nodiscard]] std::size_t get_max_message_bytes(Channel channel) const {

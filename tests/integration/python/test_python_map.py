@@ -1,6 +1,8 @@
 """Map values, the map's history and ClusterClient, from Python and from the seqlink command."""
 
 import json
+import os
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -177,3 +179,30 @@ def test_python_client_is_fenced_by_the_command_and_the_entry_survives_a_restore
     assert run_json(restored, "map", "history")["changes"][-1]["blocklist"] == [
         {"client_id": client_id, "epoch": epoch, "duration_s": 0}
     ]
+
+
+def test_c_daemon_answers_the_calls_that_precede_its_sigterm(
+    process_group: ProcessGroup, tmp_path: Path
+) -> None:
+    directory = tmp_path / "cluster"
+    process_group.start_monitors(directory, daemon_count=1)
+    run_program(SEQLINK, "cluster", "issue", "-d", directory, "client.0")
+    with (directory / "daemon.0/seqlink.toml").open("a") as config_file:
+        config_file.write(f"\n[daemon]\ndrain_timeout_s = {TIMEOUT_SECONDS}\n")
+    daemon = process_group.start_program(BINARY_DIRECTORY / "c_echo", directory / "daemon.0/seqlink.toml")
+    with seqlink.ClusterClient(directory / "client.0/seqlink.toml") as client:
+        session = client.open_session("daemon.0")
+        session.call(b"first", timeout=TIMEOUT_SECONDS)
+        # The daemon finds the signal before these calls.
+        daemon.child.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, daemon.child.pid, os.WSTOPPED)
+        daemon.child.send_signal(signal.SIGTERM)
+        for index in range(20):
+            session.start_call(bytes([index]), timeout=TIMEOUT_SECONDS)
+        daemon.child.send_signal(signal.SIGCONT)
+        for index in range(20):
+            result = client.receive(TIMEOUT_SECONDS)
+            assert isinstance(result, seqlink.CallResult)
+            assert result.reply is not None
+            assert bytes(result.reply.payload) == bytes([index])
+        daemon.assert_exit_status(0)

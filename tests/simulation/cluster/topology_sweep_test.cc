@@ -399,7 +399,12 @@ TEST(ConstantCutTest, DaemonThatFindsAMonitorAsTheLimitOnFlagsEndsIsNotFlagged) 
   EXPECT_EQ(replay_seed(4008109, 100, draw_cut_with_monitors), std::nullopt);
 }
 
-// See journal/bug-820-cut-daemon-without-monitor-is-flagged.md for these two.
+// See journal/bug-820-cut-daemon-without-monitor-is-flagged.md for these three.
+TEST(ConstantCutKnownIssueTest, FlagDoesNotEndDuringACutWithMonitors) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(4021989, 100, draw_cut_with_monitors), std::nullopt),
+                          "the flag of daemon.16 ended");
+}
+
 TEST(ConstantCutKnownIssueTest, DaemonWithoutAMonitorIsNotFlaggedWithTheCutOffRestOfItsRack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(4009419, 100, draw_cut_with_monitors), std::nullopt),
                           "the flag of daemon.6 ended");
