@@ -155,6 +155,7 @@ void ProbeReporter::send_current_report(const Witness& witness, bool is_urgent, 
   const Duration timeout = host_.get_probe_timeout();
   map::proto::ProbeMessage message;
   map::proto::ProbeReport& report = *message.mutable_report();
+  report.set_timeout_ms(static_cast<std::uint32_t>(timeout / std::chrono::milliseconds(1)));
   if (witness.entry != nullptr) {
     report.set_name(witness.entry->name);
     report.set_incarnation(witness.entry->incarnation.value);
@@ -162,7 +163,6 @@ void ProbeReporter::send_current_report(const Witness& witness, bool is_urgent, 
     report.set_sequence(++sequence_);
     report.set_is_urgent(is_urgent);
     report.set_map_epoch(host_.get_map().get_epoch().value);
-    report.set_timeout_ms(static_cast<std::uint32_t>(timeout / std::chrono::milliseconds(1)));
     const std::size_t unanswered_count = reported_peers_.size() - reported_neighbors_.size();
     report.set_is_isolated(unanswered_count > 1 && 3 * unanswered_count > 2 * witness.peer_count);
     report.set_is_connecting(witness.is_connecting);

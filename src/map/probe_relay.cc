@@ -34,7 +34,7 @@ Result<void> ProbeRelay::handle_client_message(const std::string& peer_name, con
     host_.send_map_message(peer_name, make_map_message(ack.SerializeAsString()));
   }
   if (name.empty()) {
-    add_client_suspects(message->report().unanswered_peers());
+    add_client_suspects(message->report().unanswered_peers(), message->report().timeout_ms());
   } else {
     store_report(std::move(*message->mutable_report()), now);
   }
@@ -45,7 +45,7 @@ Result<void> ProbeRelay::handle_monitor_message(const std::string& encoded, Time
   auto message = decode_message(encoded);
   SEQLINK_RETURN_IF_ERROR(message);
   send_queries_to_daemons(message->query_batch());
-  add_client_suspects(message->report_batch().client_suspects());
+  add_client_suspects(message->report_batch().client_suspects(), message->report_batch().client_timeout_ms());
   for (proto::ProbeReport& report : *message->mutable_report_batch()->mutable_reports())
     store_report(std::move(report), now);
   return {};
@@ -63,7 +63,10 @@ void ProbeRelay::store_report(proto::ProbeReport report, TimePoint now) {
   unforwarded_names_.insert(entry->name);
 }
 
-void ProbeRelay::add_client_suspects(const google::protobuf::RepeatedField<std::uint64_t>& peer_keys) {
+void ProbeRelay::add_client_suspects(const google::protobuf::RepeatedField<std::uint64_t>& peer_keys,
+                                     std::uint32_t timeout_ms) {
+  if (!peer_keys.empty() && timeout_ms > 0 && (client_timeout_ms_ == 0 || timeout_ms < client_timeout_ms_))
+    client_timeout_ms_ = timeout_ms;
   for (const std::uint64_t key : peer_keys) {
     if (client_suspects_.size() == kMaxClientSuspectCount) return;
     client_suspects_.insert(key);
@@ -87,6 +90,7 @@ proto::ProbeReportBatch ProbeRelay::take_reports(TimePoint now) {
     }
   }
   for (const std::uint64_t key : std::exchange(client_suspects_, {})) batch.add_client_suspects(key);
+  batch.set_client_timeout_ms(std::exchange(client_timeout_ms_, 0));
   return batch;
 }
 
@@ -107,7 +111,8 @@ void ProbeRelay::forward_urgent_reports(const std::string& leader_name, TimePoin
 void ProbeRelay::exchange_with_detector(UnresponsiveDetector& detector, TimePoint now) {
   const proto::ProbeReportBatch batch = take_reports(now);
   for (const proto::ProbeReport& report : batch.reports()) detector.record_report(report, now);
-  for (const std::uint64_t key : batch.client_suspects()) detector.record_client_suspect(key);
+  for (const std::uint64_t key : batch.client_suspects())
+    detector.record_client_suspect(key, std::chrono::milliseconds(batch.client_timeout_ms()));
   detector.evaluate_daemons(now);
   proto::ProbeQueryBatch queries = detector.take_queries();
   if (queries.entries().empty()) return;

@@ -46,7 +46,8 @@ class ProbeRelay {
   };
 
   void store_report(proto::ProbeReport report, TimePoint now);
-  void add_client_suspects(const google::protobuf::RepeatedField<std::uint64_t>& peer_keys);
+  void add_client_suspects(const google::protobuf::RepeatedField<std::uint64_t>& peer_keys,
+                           std::uint32_t timeout_ms);
   [[nodiscard]] proto::ProbeReportBatch take_reports(TimePoint now);
   void send_queries_to_daemons(const proto::ProbeQueryBatch& batch);
   [[nodiscard]] Message make_map_message(std::string probe_message) const;
@@ -59,6 +60,7 @@ class ProbeRelay {
   std::map<std::string, StoredReport> reports_;  // At most one for each daemon of the map.
   std::set<std::string> unforwarded_names_;
   std::set<std::uint64_t> client_suspects_;
+  std::uint32_t client_timeout_ms_ = 0;  // As in ProbeReportBatch.
   bool has_urgent_report_ = false;
 };
 

@@ -167,8 +167,13 @@ void UnresponsiveDetector::record_report(const proto::ProbeReport& message, Time
   set_unanswered_peers(*index, std::move(peers), std::move(session_peers));
 }
 
-void UnresponsiveDetector::record_client_suspect(std::uint64_t peer_key) {
+void UnresponsiveDetector::record_client_suspect(std::uint64_t peer_key, Duration probe_timeout) {
   follow_map();
+  // A client cannot move the median outside the range of a new daemon's timeout.
+  if (probe_timeout > Duration::zero()) {
+    client_timeout_ =
+        std::clamp(probe_timeout, session::ProbeTimeout::kMinTimeout, session::ProbeTimeout::kInitialTimeout);
+  }
   // Clients cause at most one inquiry of a daemon in each kMaxRepeatInterval.
   const std::optional<DaemonIndex> index = peer_keys_.find_index(peer_key);
   if (index && !inquiries_.contains(*index)) suspects_.insert(*index);
@@ -216,7 +221,9 @@ void UnresponsiveDetector::update_median_timeout() {
   median_timeout_time_ = clock_;
   std::vector<Duration> timeouts;
   for (const Daemon& daemon : daemons_) {
-    if (is_measured(daemon.probe_timeout) && daemon.host != nullptr) timeouts.push_back(daemon.probe_timeout);
+    // A daemon that only serves clients has measured nothing, but they have.
+    const Duration timeout = is_measured(daemon.probe_timeout) ? daemon.probe_timeout : client_timeout_;
+    if (is_measured(timeout) && daemon.host != nullptr) timeouts.push_back(timeout);
   }
   if (timeouts.empty()) timeouts.push_back(session::ProbeTimeout::kInitialTimeout);
   const auto median = timeouts.begin() + (std::ssize(timeouts) - 1) / 2;
@@ -502,7 +509,11 @@ void UnresponsiveDetector::evaluate_daemons(TimePoint now) {
     check_zone_links();
   }
   open_inquiries();
-  if (!inquiries_.empty()) update_median_timeout();
+  if (inquiries_.empty()) {
+    client_timeout_ = {};
+  } else {
+    update_median_timeout();
+  }
 
   Findings findings;
   for (auto inquiry = inquiries_.begin(); inquiry != inquiries_.end();) {

@@ -48,7 +48,8 @@ class UnresponsiveDetector {
   // Both ignore any process but the one in the map.
   void record_status(std::shared_ptr<const proto::DaemonStatus> status);
   void record_report(const proto::ProbeReport& message, TimePoint now);
-  void record_client_suspect(std::uint64_t peer_key);
+  // `probe_timeout` is the client's, or 0.
+  void record_client_suspect(std::uint64_t peer_key, Duration probe_timeout);
   // Takes FailureDetector::list_heard_flagged_daemons.
   void set_heard_flagged_daemons(std::set<std::string> names) { heard_flagged_names_ = std::move(names); }
   // Takes FailureDetector::get_suspected_links. Unlike probes, its evidence includes the idle sessions and
@@ -214,6 +215,7 @@ class UnresponsiveDetector {
 
   std::set<DaemonIndex> reporters_;  // Those with unanswered peers, also if they are isolated.
   std::set<DaemonIndex> suspects_;   // Reported since the last evaluation.
+  Duration client_timeout_{};        // Of the latest client with a suspect, until all inquiries have ended.
   Duration median_timeout_{};
   Duration median_timeout_time_ = kNever;
   std::map<DaemonIndex, Inquiry> inquiries_;

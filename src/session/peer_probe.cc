@@ -59,7 +59,8 @@ void PeerProbe::handle_answer(TimePoint now) {
   is_one_way_ = now - wait_start_time_ >= ProbeTimers::kPingDelay && state_ != State::unanswered;
   if (state_ != State::waiting) {
     timers_->get_results().record_delay(context_.peer_name, now - wait_start_time_,
-                                        static_cast<std::size_t>(context_.settings.dial_spread->peer_count));
+                                        static_cast<std::size_t>(context_.settings.dial_spread->peer_count),
+                                        now);
   }
   reset_state();
 }

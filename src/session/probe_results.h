@@ -46,8 +46,10 @@ class ProbeResults {
     const MutexLock lock(mutex_);
     timeout_.record_traffic(now);
   }
-  void record_delay(const std::string& peer_name, Duration delay, std::size_t peer_count) {
+  // For the answer to a probe. Call it before set_unanswered.
+  void record_delay(const std::string& peer_name, Duration delay, std::size_t peer_count, TimePoint now) {
     const MutexLock lock(mutex_);
+    if (unanswered_peers_.contains(peer_name) && !timeout_.record_outage(delay, now)) return;
     timeout_.record_delay(peer_name, delay, peer_count);
   }
 

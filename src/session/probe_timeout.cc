@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kMultiple = 2;
 constexpr Duration kMaxTimeout = std::chrono::seconds(10);  // The connection times out earlier.
-// The end of an outage must not slow the detection of the next one.
+// A longer delay is an outage however frequent it is, unless the timeout has grown towards it.
 constexpr Duration kMinOutage = std::chrono::seconds(1);
 constexpr Duration kMaxTrafficGap = std::chrono::milliseconds(250);
 constexpr Duration kPeriod = std::chrono::seconds(10);
@@ -37,6 +37,15 @@ void ProbeTimeout::record_traffic(TimePoint now) {
   max_delays_[index] = {};
   for (auto& [name, delays] : long_delays_) delays[index] = {};
   std::erase_if(long_delays_, [](const auto& item) { return item.second == DelaysByPeriod{}; });
+}
+
+// One outage delays the answers of several peers, so waits that overlap count as one.
+bool ProbeTimeout::record_outage(Duration delay, TimePoint now) {
+  if (now - delay >= outage_ends_.back()) {
+    std::shift_left(outage_ends_.begin(), outage_ends_.end(), 1);
+    outage_ends_.back() = now;
+  }
+  return outage_ends_.front() != TimePoint() && now - outage_ends_.front() < kMinMeasurementTime;
 }
 
 void ProbeTimeout::record_delay(const std::string& peer_name, Duration delay, std::size_t peer_count) {

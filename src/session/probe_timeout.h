@@ -4,6 +4,9 @@
 // A few peers can raise it only to about a second. Longer delays of so few are their own fault, such as a
 // saturated link. They must not hide it, nor slow the detection of other failures.
 //
+// A delay beyond the timeout is an outage, which must not slow the detection of the next one. It counts only
+// if such delays are frequent. See journal/bug-923-outage-raises-the-probe-timeout.md.
+//
 // The history ages only while there is traffic, because a quiet period says nothing about the network.
 // Sans-I/O, and not thread-safe.
 #pragma once
@@ -26,6 +29,8 @@ class ProbeTimeout {
 
   // Messages have expected an answer since the last call.
   void record_traffic(TimePoint now);
+  // For an answer after the timeout, which has taken `delay`. Returns true if it counts as a delay.
+  [[nodiscard]] bool record_outage(Duration delay, TimePoint now);
   // The process has `peer_count` peers.
   void record_delay(const std::string& peer_name, Duration delay, std::size_t peer_count);
 
@@ -39,6 +44,7 @@ class ProbeTimeout {
 
   TimePoint last_traffic_time_;
   Duration traffic_time_{};
+  std::array<TimePoint, 3> outage_ends_{};  // Of the latest outages, the oldest first.
   DelaysByPeriod max_delays_{};
   std::map<std::string, DelaysByPeriod> long_delays_;  // By peer. Those above kMaxOutlierDelay.
 };

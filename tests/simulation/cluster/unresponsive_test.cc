@@ -148,6 +148,22 @@ TEST_P(UnresponsiveTest, ReportOfAClientFlagsOnlyADaemonThatFailsTheProbesOfOthe
   EXPECT_THAT(list_flagged_daemons(), ElementsAre(0));
 }
 
+// Bug 917.
+TEST_P(UnresponsiveTest, InitialTimeoutsOfIdleDaemonsDoNotDelayTheFlagForAClient) {
+  create_world({.daemons_per_host = 1, .traffic_percent = 0});
+  for (const std::size_t index : make_indexes(5))
+    world->get_slot(index).probe_timeout = session::ProbeTimeout::kInitialTimeout;
+  world->get_slot(4).probe_timeout = 900ms;  // One probe has met the end of an earlier pause.
+  world->start_all_daemons();
+  world->run_for(10s);
+  world->pause_daemon(1, 3s);
+  map::proto::ProbeReport report;
+  report.add_unanswered_peers(map::get_peer_key("daemon.1"));
+  report.set_timeout_ms(100);
+  send_report_as("client.0#1", report);
+  EXPECT_TRUE(wait_until_flag(1, true, session::ProbeTimeout::kInitialTimeout));
+}
+
 TEST_P(UnresponsiveTest, ReportUnderAnotherNameIsRefused) {
   start_cluster();
   world->pause_daemon(0, 1s);

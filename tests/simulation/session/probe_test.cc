@@ -81,8 +81,8 @@ TEST_F(ProbeTest, OwnPauseDoesNotCount) {
   EXPECT_THAT(measure_detection_time(), AllOf(Ge(30ms), Le(100ms)));
 }
 
-TEST_F(ProbeTest, TimeoutFollowsRecentDelays) {
-  EXPECT_TRUE(pause_peer_after_request(300ms));
+TEST_F(ProbeTest, TimeoutFollowsFrequentDelays) {
+  for (int count = 0; count < 3; ++count) EXPECT_TRUE(pause_peer_after_request(300ms));
   exchange_messages(15s);
   EXPECT_FALSE(pause_peer_after_request(500ms));
   simulation.run_for(10min);  // Without traffic, the delays stay the latest knowledge.
@@ -94,6 +94,29 @@ TEST_F(ProbeTest, TimeoutFollowsRecentDelays) {
 TEST_F(ProbeTest, OutageDoesNotRaiseTheTimeout) {
   EXPECT_TRUE(pause_peer_after_request(3s));
   EXPECT_TRUE(pause_peer_after_request(200ms));
+}
+
+// Bug 923.
+TEST_F(ProbeTest, TenthShortOutageIsDetectedAsSoonAsTheFirst) {
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_TRUE(pause_peer_after_request(500ms));
+    exchange_messages(2s);
+    EXPECT_EQ(link.owner.probe_results.get_timeout(), ProbeTimeout::kMinTimeout);
+  }
+}
+
+TEST_F(ProbeTest, DelayWithinTheTimeoutRaisesItAtOnce) {
+  EXPECT_FALSE(pause_peer_after_request(90ms));
+  EXPECT_FALSE(pause_peer_after_request(200ms));
+}
+
+TEST(ProbeTimeoutTest, OverlappingWaitsAreOneOutage) {
+  ProbeTimeout timeout;
+  TimePoint now = TimePoint() + 1h;
+  for (int count = 0; count < 20; ++count) EXPECT_FALSE(timeout.record_outage(500ms, now += 10ms));
+  EXPECT_FALSE(timeout.record_outage(500ms, now += 1s));
+  EXPECT_TRUE(timeout.record_outage(500ms, now += 1s));
+  EXPECT_FALSE(timeout.record_outage(500ms, now += 10s));
 }
 
 // Returns the timeout of a process with 200 peers, of which `slow_peer_count` have had delays that grew to 3
