@@ -143,4 +143,4 @@ Each session has exactly one handshake, and no function has over 1.5% of the tim
 
 ## In 0.5.1
 
-[A handshake of our own](own-tls-handshake.md) replaced libssl, and halved the cost.
+[A handshake of our own](own-tls-handshake.md) replaced libssl, and halved the cost. Release 0.6.0 [returned to libssl](return-to-libssl.md).

@@ -1,5 +1,7 @@
 # A TLS 1.3 handshake on libcrypto's primitives
 
+Only release 0.5.1 has this design. Its code is in commit 3c081f79, and [return-to-libssl.md](return-to-libssl.md) says why it was deleted.
+
 ## Problem
 
 A first connection cost 3.0 ms of CPU time in a cold start and 4.5 ms in a restart, both ends summed. That was 55% of the cold start of `storm-full`.

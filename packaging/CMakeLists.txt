@@ -51,7 +51,7 @@ endif()
 
 set(installed_libraries "")
 seqlink_install_component(messenger LIBRARIES seqlink::messenger
-                          REQUIRES "libcrypto libisal spdlog fmt" LINK_FLAGS "${messenger_link_flags}")
+                          REQUIRES "libssl libcrypto libisal spdlog fmt" LINK_FLAGS "${messenger_link_flags}")
 if(SEQLINK_BUILD_MONITOR)
   seqlink_install_component(cluster LIBRARIES seqlink::client seqlink::cluster seqlink::metrics
                             REQUIRES "seqlink-messenger protobuf-lite prometheus-cpp-core tomlplusplus")

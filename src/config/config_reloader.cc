@@ -39,8 +39,8 @@ struct ValidityPeriod {
 ValidityPeriod get_validity_period(const Credentials& credentials) {
   const transport::OpenSslScope scope;
   if (!scope) return {};
-  auto issuers = transport::parse_certificates(
-      credentials.certificate_pem + "\n" + credentials.ca_certificate_pem, nullptr);
+  auto issuers =
+      transport::parse_certificates(credentials.certificate_pem + "\n" + credentials.ca_certificate_pem);
   if (issuers.empty()) return {};
   auto subject = std::move(issuers.front());
   issuers.erase(issuers.begin());

@@ -2,15 +2,12 @@ find_package(OpenSSL 3.0 REQUIRED)
 pkg_check_modules(ISAL REQUIRED libisal)
 
 seqlink_add_library(transport
-  SOURCES aes_gcm_ipsec_mb.cc aes_gcm_openssl.cc authenticator.cc certificate_template.cc certificate_verifier.cc
-          closing_connections.cc connection.cc
-          connection_setup.cc connector.cc credentials.cc exit_order.cc handshake_workers.cc listeners.cc name_query.cc
-          openssl.cc poller.cc record_codec.cc resumption.cc
+  SOURCES aes_gcm_ipsec_mb.cc aes_gcm_openssl.cc authenticator.cc closing_connections.cc connection.cc
+          connection_setup.cc connector.cc credentials.cc exit_order.cc handshake_workers.cc listeners.cc memory_ssl.cc
+          name_query.cc openssl.cc openssl_algorithms.cc poller.cc record_codec.cc resumption.cc
           secret.cc secure_memory.cc send_rate.cc socket.cc socket_limits.cc source_selector.cc tls.cc tls_context.cc
-          p256_key.cc sha256.cc tls_key_schedule.cc tls_messages.cc tls_provider.cc tls_records.cc tls_signatures.cc
-          tls_state_machine.cc x25519.cc
   PUBLIC seqlink::wire
-  PRIVATE OpenSSL::Crypto ${ISAL_LIBRARIES})
+  PRIVATE OpenSSL::SSL ${ISAL_LIBRARIES})
 
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   target_link_libraries(seqlink_transport PRIVATE IPSec_MB)

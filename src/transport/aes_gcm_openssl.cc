@@ -1,9 +1,9 @@
-// These use only the library's own OpenSSL context, which is never freed, so they need no OpenSslScope.
+// These use only a cipher that is never freed, so they need no OpenSslScope.
 #include <algorithm>
 
 #include "common/allocation.h"
 #include "transport/aes_gcm.h"
-#include "transport/tls_provider.h"
+#include "transport/openssl_algorithms.h"
 
 namespace seqlink::transport {
 namespace {

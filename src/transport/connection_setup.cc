@@ -1,11 +1,11 @@
 #include "transport/connection_setup.h"
 
+#include <openssl/ssl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 
 #include "transport/name_query.h"
-#include "transport/tls_records.h"
 
 namespace seqlink::transport {
 namespace {
@@ -24,10 +24,10 @@ static_assert(kQueueNotice.front() == RetryAnswer::kMagic.front());
 
 // Whether `input` is a proper prefix of a TLS record header, or of a handshake record.
 bool is_partial_tls_record(wire::Bytes input) {
-  if (input.size() < kTlsRecordHeaderBytes) return true;
+  if (input.size() < SSL3_RT_HEADER_LENGTH) return true;
   const auto size = std::to_integer<std::size_t>(input[3]) << 8U | std::to_integer<std::size_t>(input[4]);
-  return input[0] == static_cast<std::byte>(TlsContentType::handshake) && size <= kMaxTlsContentBytes &&
-         input.size() < kTlsRecordHeaderBytes + size;
+  return input[0] == std::byte{SSL3_RT_HANDSHAKE} && size <= SSL3_RT_MAX_PLAIN_LENGTH &&
+         input.size() < SSL3_RT_HEADER_LENGTH + size;
 }
 
 }  // namespace
@@ -94,17 +94,12 @@ bool ConnectionSetup::send_retry_delay(Duration delay) {
   const RetryAnswer answer{
       .delay_ms = static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::milliseconds>(delay).count())};
   // The answer shares a packet with the close.
-  return can_dialer_read_admission_answers() && send_flight(get_object_bytes(answer), MSG_MORE);
+  return send_flight(get_object_bytes(answer), MSG_MORE).has_value();
 }
 
 bool ConnectionSetup::send_queue_notice() {
-  return can_dialer_read_admission_answers() &&
-         ::send(socket_.get(), kQueueNotice.data(), kQueueNotice.size(), MSG_NOSIGNAL) ==
-             std::ssize(kQueueNotice);
-}
-
-bool ConnectionSetup::can_dialer_read_admission_answers() const {
-  return has_marker(kDaemonMarker) || has_marker(kOtherRoleMarker);
+  return ::send(socket_.get(), kQueueNotice.data(), kQueueNotice.size(), MSG_NOSIGNAL) ==
+         std::ssize(kQueueNotice);
 }
 
 Result<ConnectionSetup::State> ConnectionSetup::read_admission_answer() {

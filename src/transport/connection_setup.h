@@ -68,7 +68,6 @@ class ConnectionSetup {
   [[nodiscard]] bool has_marker(std::string_view marker) const {
     return get_input_text().find(marker) != std::string_view::npos;
   }
-  [[nodiscard]] bool can_dialer_read_admission_answers() const;
   [[nodiscard]] Result<State> read_admission_answer();
   [[nodiscard]] Result<State> answer_name_query(bool is_joined, std::string_view key_lines);
   [[nodiscard]] Result<State> accept_request();

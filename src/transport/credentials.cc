@@ -139,7 +139,7 @@ Result<std::vector<CertificateInfo>> describe_certificates(std::string_view pem)
     const transport::OpenSslScope scope;
     SEQLINK_RETURN_IF_ERROR(scope);
     std::vector<CertificateInfo> descriptions;
-    for (const auto& certificate : transport::parse_certificates(pem, nullptr))
+    for (const auto& certificate : transport::parse_certificates(pem))
       descriptions.push_back(transport::describe_certificate(certificate.get()));
     if (descriptions.empty())
       return make_error(ErrorCode::invalid_argument, "the text holds no PEM certificate");

@@ -1,14 +1,14 @@
 #include "transport/openssl.h"
 
+#include <fmt/format.h>
+#include <openssl/ssl.h>
 #include <pthread.h>
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <thread>
 
 #include "common/fork_handlers.h"
-#include "transport/sha256.h"
 
 namespace seqlink::transport {
 namespace {
@@ -71,10 +71,7 @@ bool initialize_openssl() {
   // OPENSSL_INIT_NO_ATEXIT has an effect only in the first initialization of the process.
   // The call fails after OPENSSL_cleanup.
   if (OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) != 1) return false;
-  has_initialization_failed = OPENSSL_init_crypto(OPENSSL_INIT_ADD_ALL_CIPHERS |
-                                                      OPENSSL_INIT_ADD_ALL_DIGESTS | OPENSSL_INIT_LOAD_CONFIG,
-                                                  nullptr) != 1 ||
-                              OPENSSL_atexit(&wait_for_open_scopes) != 1;
+  has_initialization_failed = OPENSSL_init_ssl(0, nullptr) != 1 || OPENSSL_atexit(&wait_for_open_scopes) != 1;
   return !has_initialization_failed;
 }
 
@@ -98,15 +95,30 @@ bool enter_scope() {
   return true;
 }
 
-// Returns no bytes after a failure.
-template <typename T>
-std::vector<std::byte> encode_object(int (*encode)(const T*, unsigned char**), const T* object) {
-  unsigned char* data = nullptr;
-  const int size = encode(object, &data);
-  const auto bytes = std::as_bytes(std::span(data, static_cast<std::size_t>(std::max(size, 0))));
-  std::vector<std::byte> result(bytes.begin(), bytes.end());
-  OPENSSL_free(data);
-  return result;
+// Returns an empty string after a failure.
+std::string compute_key_fingerprint(const X509* certificate) {
+  unsigned char* encoded_key = nullptr;
+  const int size = i2d_X509_PUBKEY(X509_get_X509_PUBKEY(certificate), &encoded_key);
+  if (size <= 0) return {};
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  const int status =
+      EVP_Digest(encoded_key, static_cast<std::size_t>(size), digest.data(), nullptr, EVP_sha256(), nullptr);
+  OPENSSL_free(encoded_key);
+  return status == 1 ? fmt::format("{:02x}", fmt::join(digest, "")) : "";
+}
+
+// Returns UTF-8 for every ASN.1 string type, or an empty string if the name is missing or invalid.
+std::string get_common_name(const X509* certificate) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const X509_NAME_ENTRY* entry =
+      X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, NID_commonName, -1));
+  if (entry == nullptr) return {};
+  unsigned char* text = nullptr;
+  const int size = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(entry));
+  if (size < 0) return {};
+  std::string name(reinterpret_cast<const char*>(text), static_cast<std::size_t>(size));
+  OPENSSL_free(text);
+  return name;
 }
 
 }  // namespace
@@ -127,6 +139,10 @@ OpenSslScope::~OpenSslScope() {
   if (is_usable_ && --scope_depth == 0) --open_scope_count;
 }
 
+void OpenSslDeleter::free_object(SSL* object) { SSL_free(object); }
+
+void OpenSslDeleter::free_object(SSL_CTX* object) { SSL_CTX_free(object); }
+
 void release_openssl_thread_state() {
   if (const OpenSslScope scope; scope) OPENSSL_thread_stop();
 }
@@ -138,57 +154,20 @@ void wait_for_openssl_memory() {
   for (void* block : blocks) ::operator delete(block);
 }
 
-std::vector<OpenSslPointer<X509>> parse_certificates(std::string_view pem, OSSL_LIB_CTX* library_context) {
+std::vector<OpenSslPointer<X509>> parse_certificates(std::string_view pem) {
   const auto bio = make_memory_bio(pem);
   std::vector<OpenSslPointer<X509>> certificates;
-  while (auto certificate = read_certificate(bio.get(), library_context))
-    certificates.push_back(std::move(certificate));
+  while (auto certificate = read_certificate(bio.get())) certificates.push_back(std::move(certificate));
   ERR_clear_error();
   return certificates;
 }
 
-std::vector<std::vector<std::byte>> encode_certificates(std::span<const OpenSslPointer<X509>> certificates) {
-  std::vector<std::vector<std::byte>> encodings;
-  for (const auto& certificate : certificates)
-    encodings.push_back(encode_object(&i2d_X509, certificate.get()));
-  return encodings;
-}
-
 CertificateInfo describe_certificate(const X509* certificate) {
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const auto key_info = encode_object(&i2d_X509_PUBKEY, X509_get_X509_PUBKEY(certificate));
-  return {
-      .name =
-          get_attribute_text(subject, X509_NAME_get_index_by_NID(subject, NID_commonName, -1)).value_or(""),
-      .key_fingerprint = key_info.empty() ? "" : compute_key_fingerprint(key_info),
-      .expires_at = convert_asn1_time(X509_get0_notAfter(certificate)).value_or(std::chrono::sys_seconds())};
-}
-
-std::string compute_key_fingerprint(std::span<const std::byte> key_info) {
-  constexpr std::string_view kDigits = "0123456789abcdef";
-  std::string text(2 * sizeof(Sha256Digest), '0');
-  for (std::size_t index = 0; const unsigned byte : compute_sha256(key_info)) {
-    text[index++] = kDigits[byte >> 4U];
-    text[index++] = kDigits[byte & 0xfU];
-  }
-  return text;
-}
-
-std::optional<std::string> get_attribute_text(const X509_NAME* name, int index) {
-  const X509_NAME_ENTRY* entry = X509_NAME_get_entry(name, index);
-  if (entry == nullptr) return std::nullopt;
-  unsigned char* data = nullptr;
-  const int size = ASN1_STRING_to_UTF8(&data, X509_NAME_ENTRY_get_data(entry));
-  if (size < 0) return std::nullopt;
-  std::string text(reinterpret_cast<const char*>(data), static_cast<std::size_t>(size));
-  OPENSSL_free(data);
-  return text;
-}
-
-std::optional<std::chrono::sys_seconds> convert_asn1_time(const ASN1_TIME* time) {
-  std::tm fields{};
-  if (ASN1_TIME_to_tm(time, &fields) != 1) return std::nullopt;
-  return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&fields)));
+  std::tm expiry{};
+  const bool has_expiry = ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) == 1;
+  return {.name = get_common_name(certificate),
+          .key_fingerprint = compute_key_fingerprint(certificate),
+          .expires_at = std::chrono::sys_seconds(std::chrono::seconds(has_expiry ? ::timegm(&expiry) : 0))};
 }
 
 }  // namespace seqlink::transport

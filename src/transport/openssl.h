@@ -6,7 +6,6 @@
 
 #include <cerrno>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -49,12 +48,11 @@ struct OpenSslDeleter {
 
   static void free_object(BIO* object) { BIO_free(object); }
   static void free_object(EVP_CIPHER_CTX* object) { EVP_CIPHER_CTX_free(object); }
-  static void free_object(EVP_MD_CTX* object) { EVP_MD_CTX_free(object); }
   static void free_object(EVP_PKEY* object) { EVP_PKEY_free(object); }
+  static void free_object(SSL* object);
+  static void free_object(SSL_CTX* object);
   static void free_object(X509* object) { X509_free(object); }
   static void free_object(X509_EXTENSION* object) { X509_EXTENSION_free(object); }
-  static void free_object(X509_STORE* object) { X509_STORE_free(object); }
-  static void free_object(X509_STORE_CTX* object) { X509_STORE_CTX_free(object); }
 };
 
 template <typename T>
@@ -92,10 +90,6 @@ inline std::string take_openssl_error() {
   return reason != nullptr ? reason : "OpenSSL gave no cause";
 }
 
-inline const unsigned char* get_unsigned_data(std::span<const std::byte> bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
-
 inline OpenSslPointer<BIO> make_memory_bio(std::string_view text) {
   return OpenSslPointer<BIO>(BIO_new_mem_buf(text.empty() ? "" : text.data(), static_cast<int>(text.size())));
 }
@@ -107,11 +101,8 @@ inline std::string get_bio_text(BIO* bio) {
 }
 
 // These two return null for invalid PEM text.
-inline OpenSslPointer<X509> read_certificate(BIO* bio, OSSL_LIB_CTX* library_context = nullptr) {
-  X509* certificate = X509_new_ex(library_context, nullptr);
-  const bool has_succeeded = PEM_read_bio_X509(bio, &certificate, nullptr, nullptr) != nullptr;
-  OpenSslPointer<X509> owner(certificate);  // Some failures free it and set it to null.
-  return has_succeeded ? std::move(owner) : nullptr;
+inline OpenSslPointer<X509> read_certificate(BIO* bio) {
+  return OpenSslPointer<X509>(PEM_read_bio_X509(bio, nullptr, nullptr, nullptr));
 }
 inline OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem) {
   // An empty passphrase keeps OpenSSL from prompting on the terminal for an encrypted key.
@@ -121,17 +112,7 @@ inline OpenSslPointer<EVP_PKEY> parse_private_key(std::string_view pem) {
 }
 
 // The certificates in `pem`, up to the first invalid one.
-[[nodiscard]] std::vector<OpenSslPointer<X509>> parse_certificates(std::string_view pem,
-                                                                   OSSL_LIB_CTX* library_context);
-// In DER. An entry is empty if an allocation has failed.
-[[nodiscard]] std::vector<std::vector<std::byte>> encode_certificates(
-    std::span<const OpenSslPointer<X509>> certificates);
+[[nodiscard]] std::vector<OpenSslPointer<X509>> parse_certificates(std::string_view pem);
 [[nodiscard]] CertificateInfo describe_certificate(const X509* certificate);
-
-// `key_info` is a SubjectPublicKeyInfo in DER.
-[[nodiscard]] std::string compute_key_fingerprint(std::span<const std::byte> key_info);
-// UTF-8 for every ASN.1 string type. Returns nothing if the attribute is missing or invalid.
-[[nodiscard]] std::optional<std::string> get_attribute_text(const X509_NAME* name, int index);
-[[nodiscard]] std::optional<std::chrono::sys_seconds> convert_asn1_time(const ASN1_TIME* time);
 
 }  // namespace seqlink::transport

@@ -60,8 +60,8 @@ struct ConnectionSecrets {
 // The dials in one direction between two processes. Both hold a copy.
 class SecretChain {
  public:
-  // Bounds the work of one request to less than a certificate handshake. A dialer consumes an index only when
-  // its TCP connect has succeeded.
+  // Bounds the work of one request to that of about three certificate handshakes. A dialer consumes an index
+  // only when its TCP connect has succeeded.
   static constexpr std::uint64_t kMaxSkippedCount = 2048;
 
   struct Seed {

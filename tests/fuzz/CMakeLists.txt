@@ -1,6 +1,5 @@
 seqlink_add_fuzzer(fuzz_frames SOURCES frames.cc LIBRARIES seqlink::wire)
 seqlink_add_fuzzer(fuzz_records SOURCES records.cc LIBRARIES seqlink::transport)
-seqlink_add_fuzzer(fuzz_tls_handshake SOURCES tls_handshake.cc LIBRARIES seqlink::transport)
 seqlink_add_fuzzer(fuzz_session SOURCES session.cc LIBRARIES seqlink::session)
 seqlink_add_fuzzer(fuzz_control_messages SOURCES control_messages.cc LIBRARIES seqlink::memory_disk)
 seqlink_add_fuzzer(fuzz_disk SOURCES disk.cc LIBRARIES seqlink::memory_disk seqlink::messenger)

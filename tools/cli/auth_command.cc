@@ -59,7 +59,7 @@ Result<Report> run_revoke(MonitorClient& client, const AuthArguments& arguments)
 Result<void> check_single_chain(std::string_view pem) {
   const transport::OpenSslScope scope;
   SEQLINK_RETURN_IF_ERROR(scope);
-  const auto certificates = transport::parse_certificates(pem, nullptr);
+  const auto certificates = transport::parse_certificates(pem);
   if (std::ranges::any_of(pem, [](unsigned char byte) { return byte < '\t'; })) {
     return make_error(ErrorCode::invalid_argument,
                       "a part of the file is binary, such as a DER certificate; expected only PEM");

@@ -4,7 +4,7 @@
 #include "common/result.h"
 #include "integration/allocation/failure_injection.h"
 #include "seqlink/credentials.h"
-#include "transport/tls.h"
+#include "transport/authenticator.h"
 #include "unit/transport/test_certificates.h"
 
 namespace seqlink::test {
@@ -21,28 +21,18 @@ TEST(OpenSslAllocationTest, KeyIsCreatedAfterOneFailure) {
   fail_at_each_index(Allocator::openssl, {}, 700, create_authority);
 }
 
-TEST(OpenSslAllocationTest, SignatureIsValidOrMissingAfterOneFailure) {
-  using namespace transport;
-  const CertificateAuthority authority = create_certificate_authority("test").value();
-  for (const char* key_type : {"P-256", "P-384", "ED25519"}) {
-    SCOPED_TRACE(key_type);
-    const CertificateAuthority owner = create_certificate("owner", &authority, key_type);
-    const auto private_key = SignatureKey::import_private_key(parse_private_key(owner.private_key_pem));
-    const auto public_key = SignatureKey::import_public_key(parse_private_key(owner.private_key_pem));
-    const SignatureScheme& scheme =
-        *std::ranges::find(kSignatureSchemes, get_key_type(parse_private_key(owner.private_key_pem).get()),
-                           &SignatureScheme::key_type);
-    const wire::Bytes message = get_text_bytes("message");
-    fail_at_each_index(Allocator::openssl, {}, 1000, [&] {
-      // The thread's first calls allocate its state in OpenSSL.
-      ASSERT_TRUE(private_key->sign_message(scheme, message));
-      const auto signature = call_library([&] { return private_key->sign_message(scheme, message); });
-      EXPECT_TRUE(!signature || public_key.verify_signature(scheme.code, message, *signature));
-    });
-  }
+using ContextPair = std::array<std::shared_ptr<const transport::TlsContext>, 2>;
+
+// The second context has the name "acceptor".
+Result<void> run_handshake(const ContextPair& contexts) {
+  std::array<transport::TlsHandshake, 2> ends{transport::TlsHandshake(contexts[0], "acceptor"),
+                                              transport::TlsHandshake(contexts[1], "")};
+  std::array<std::vector<std::byte>, 2> inputs;
+  for (const std::size_t index : {0, 1, 0, 1})
+    SEQLINK_RETURN_IF_ERROR(ends[index].process_input(inputs[index], inputs[1 - index]));
+  return {};
 }
 
-// The first peer matches the certificate template, and OpenSSL decodes the second.
 TEST(OpenSslAllocationTest, HandshakeReportsOneFailureAndTheNextSucceeds) {
   using namespace transport;
   const CertificateAuthority authority = create_certificate_authority("test").value();
@@ -51,40 +41,49 @@ TEST(OpenSslAllocationTest, HandshakeReportsOneFailureAndTheNextSucceeds) {
     return TlsContext::create(name, {authority.certificate_pem, certificate, key}, Security::encrypted)
         .value();
   };
-  for (const char* key_type : {"P-256", "ED25519"}) {
+  for (const char* key_type : {"P-256", "P-384", "ED25519"}) {
     SCOPED_TRACE(key_type);
-    const std::array contexts{create_context("dialer", "P-256"), create_context("acceptor", key_type)};
-    const auto run_handshake = [&]() -> Result<void> {
-      std::array<TlsHandshake, 2> ends{TlsHandshake(contexts[0], "acceptor"), TlsHandshake(contexts[1], "")};
-      std::array<std::vector<std::byte>, 2> inputs;
-      for (const std::size_t index : {0, 1, 0, 1})
-        SEQLINK_RETURN_IF_ERROR(ends[index].process_input(inputs[index], inputs[1 - index]));
-      return {};
-    };
+    const ContextPair contexts{create_context("dialer", "P-256"), create_context("acceptor", key_type)};
     fail_at_each_index(Allocator::openssl, {}, 200, [&] {
-      const Result<void> result = call_library(run_handshake);
-      EXPECT_TRUE(result || is_allocation_error(result.error())) << result.error().message;
-      EXPECT_TRUE(run_handshake());
+      const Result<void> result = call_library([&] { return run_handshake(contexts); });
+      EXPECT_TRUE(result || is_allocation_error(result.error()) ||
+                  result.error().message.ends_with("or an allocation failed"))
+          << result.error().message;
+      EXPECT_TRUE(run_handshake(contexts));
     });
   }
 }
 
+TEST(OpenSslAllocationTest, CredentialsAreLoadedAfterOneFailure) {
+  const Credentials credentials =
+      issue_credentials(create_certificate_authority("test").value(), "own").value();
+  fail_at_each_index(Allocator::openssl, {}, 200, [&] {
+    const auto authenticator = call_library(
+        [&] { return transport::Authenticator::create("own", credentials, Security::encrypted); });
+    EXPECT_TRUE(authenticator) << authenticator.error().message;
+  });
+}
+
 TEST(OpenSslAllocationTest, SecondAuthorityIsUsableAfterOneFailureAtItsFirstUse) {
   using namespace transport;
-  Credentials credentials = issue_credentials(create_certificate_authority("first").value(), "own").value();
-  const Credentials peer = issue_credentials(create_certificate_authority("second").value(), "peer").value();
-  credentials.ca_certificate_pem += peer.ca_certificate_pem;
-  const auto chain = encode_certificates(parse_certificates(peer.certificate_pem, nullptr));
+  Credentials dialer = issue_credentials(create_certificate_authority("first").value(), "dialer").value();
+  Credentials acceptor =
+      issue_credentials(create_certificate_authority("second").value(), "acceptor").value();
+  dialer.ca_certificate_pem += acceptor.ca_certificate_pem;
+  acceptor.ca_certificate_pem = dialer.ca_certificate_pem;
   fail_at_each_index(Allocator::openssl, {}, 200, [&] {
-    const auto context = TlsContext::create("own", credentials, Security::encrypted).value();
-    const auto verify_peer = [&] {
-      return context->get_verifier().verify_peer_chain(
-          std::array{wire::Bytes(chain[0])}, TlsRole::dialer,
-          std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
-    };
-    std::ignore = call_library(verify_peer);
-    EXPECT_TRUE(verify_peer());
+    const ContextPair contexts{TlsContext::create("dialer", dialer, Security::encrypted).value(),
+                               TlsContext::create("acceptor", acceptor, Security::encrypted).value()};
+    std::ignore = call_library([&] { return run_handshake(contexts); });
+    EXPECT_TRUE(run_handshake(contexts));
   });
+}
+
+TEST(OpenSslAllocationTest, KeyDerivationGivesTheSameKeyAfterOneFailure) {
+  using transport::Secret;
+  const auto derive_key = [] { return transport::derive_keys<Secret>(Secret{{1}}, "label"); };
+  const Secret expected = derive_key();
+  fail_at_each_index(Allocator::openssl, {}, 200, [&] { EXPECT_EQ(call_library(derive_key), expected); });
 }
 
 [[noreturn]] void create_authority_after_failed_initialization() {

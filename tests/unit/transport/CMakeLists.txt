@@ -6,7 +6,7 @@ seqlink_add_test(handshake_test LABEL unit
                          send_rate_test.cc socket_limits_test.cc tls_test.cc
                  LIBRARIES seqlink::transport OpenSSL::SSL)
 seqlink_add_test(tls_test LABEL unit
-                 SOURCES certificate_verifier_test.cc tls_libssl_test.cc tls_state_machine_test.cc tls_vectors_test.cc
+                 SOURCES tls_conformance_test.cc tls_libssl_test.cc
                  LIBRARIES seqlink::transport OpenSSL::SSL)
 seqlink_add_test(fork_initialization_test LABEL unit SOURCES fork_initialization_test.cc
                  LIBRARIES seqlink::messenger seqlink::transport OpenSSL::SSL)

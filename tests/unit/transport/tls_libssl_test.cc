@@ -1,12 +1,13 @@
-// TlsHandshake in both roles against OpenSSL's libssl, which release 0.5.0 uses.
+// TlsHandshake in both roles against a libssl peer with other settings or certificates.
 #include <openssl/ssl.h>
 
-#include "transport/tls_codec.h"
 #include "unit/transport/setup_fixture.h"
 #include "unit/transport/test_certificates.h"
 
 namespace seqlink::transport {
 namespace {
+
+enum class TlsRole { dialer, acceptor };
 
 using ConfigureContext = std::function<void(SSL_CTX*)>;
 
@@ -14,9 +15,10 @@ class LibsslPeer {
  public:
   // Without `configure_context`, it has OpenSSL's defaults, which include the middlebox compatibility mode.
   LibsslPeer(const Credentials& credentials, TlsRole role, const ConfigureContext& configure_context) {
-    const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> owner(SSL_CTX_new(TLS_method()), &SSL_CTX_free);
+    const OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
     SSL_CTX* context = owner.get();
-    const auto chain = parse_certificates(credentials.certificate_pem, nullptr);
+    SSL_CTX_set_security_level(context, 0);  // It may present a weak certificate.
+    const auto chain = parse_certificates(credentials.certificate_pem);
     if (!chain.empty()) {
       EXPECT_EQ(SSL_CTX_use_cert_and_key(context, chain[0].get(),
                                          parse_private_key(credentials.private_key_pem).get(), nullptr, 1),
@@ -24,7 +26,7 @@ class LibsslPeer {
     }
     for (std::size_t index = 1; index < chain.size(); ++index)
       SSL_CTX_add1_chain_cert(context, chain[index].get());
-    for (const auto& authority : parse_certificates(credentials.ca_certificate_pem, nullptr))
+    for (const auto& authority : parse_certificates(credentials.ca_certificate_pem))
       X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get());
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     SSL_CTX_set_num_tickets(context, 0);
@@ -72,7 +74,7 @@ class LibsslPeer {
     return SSL_TLSEXT_ERR_OK;
   }
 
-  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{nullptr, &SSL_free};
+  OpenSslPointer<SSL> ssl_;
 };
 
 // The parameter is the role of libssl.
@@ -100,7 +102,8 @@ class TlsLibsslTest : public testing::TestWithParam<TlsRole> {
       if (!result) return tl::unexpected(result.error());
       if (*result) return std::move(**result);
       if (unsent.empty()) return make_error(ErrorCode::timed_out, "both sides wait; libssl: " + peer->error);
-      TlsWriter(input).write_bytes(get_text_bytes(std::string_view(unsent).substr(0, piece_bytes)));
+      const auto piece = std::as_bytes(std::span(unsent)).first(std::min(piece_bytes, unsent.size()));
+      input.insert(input.end(), piece.begin(), piece.end());
       unsent.erase(0, piece_bytes);
     }
   }
@@ -172,11 +175,37 @@ TEST_P(TlsLibsslTest, TellsThePeerWhyItsCertificateIsRefused) {
   EXPECT_THAT(peer->error, HasSubstr("alert certificate expired"));
 }
 
+TEST_P(TlsLibsslTest, RefusesInvalidChains) {
+  const auto get_refusal = [this](const CertificateAuthority& leaf, const std::string& intermediates = "") {
+    peer_credentials = {authority.certificate_pem, leaf.certificate_pem + intermediates,
+                        leaf.private_key_pem};
+    const Error error = get_error(run_handshake());
+    EXPECT_EQ(error.code, ErrorCode::permission_denied) << error.message;
+    return error.message;
+  };
+  const auto issue_leaf = [this](const Extensions& extensions, const CertificateOptions& options = {}) {
+    return create_certificate("daemon.2", &authority, "P-256", extensions, options);
+  };
+  const char* other_purpose = GetParam() == TlsRole::dialer ? "serverAuth" : "clientAuth";
+  EXPECT_THAT(get_refusal(issue_leaf({{NID_ext_key_usage, other_purpose}})), HasSubstr("purpose"));
+  EXPECT_THAT(get_refusal(issue_leaf({{NID_netscape_comment, "critical,text"}})),
+              HasSubstr("critical extension"));
+  EXPECT_THAT(get_refusal(issue_leaf({}, {.digest = EVP_sha1()})), HasSubstr("too weak"));
+  EXPECT_THAT(get_refusal(create_certificate("daemon.2", &authority, "RSA-1024")), HasSubstr("too weak"));
+  EXPECT_THAT(get_refusal(create_certificate("daemon.2", nullptr, "P-256")), HasSubstr("self-signed"));
+  const CertificateAuthority impostor = unwrap_result(create_certificate_authority("test"));
+  EXPECT_THAT(get_refusal(create_certificate("daemon.2", &impostor, "P-256")),
+              HasSubstr("signature failure"));
+  const CertificateAuthority other_leaf = create_certificate("daemon.3", &authority, "P-256");
+  EXPECT_THAT(get_refusal(create_certificate("daemon.2", &other_leaf, "P-256"), other_leaf.certificate_pem),
+              HasSubstr("invalid CA"));
+}
+
 TEST_P(TlsLibsslTest, RefusesOtherVersionsCiphersGroupsAndSchemes) {
   const std::vector<ConfigureContext> settings{
       [](SSL_CTX* context) { SSL_CTX_set_max_proto_version(context, TLS1_2_VERSION); },
       [](SSL_CTX* context) { SSL_CTX_set_ciphersuites(context, "TLS_AES_256_GCM_SHA384"); },
-      [](SSL_CTX* context) { SSL_CTX_set1_groups_list(context, "P-256"); },
+      [](SSL_CTX* context) { SSL_CTX_set1_groups_list(context, "P-384"); },
       [](SSL_CTX* context) { SSL_CTX_set1_sigalgs_list(context, "ed25519"); }};
   for (const ConfigureContext& setting : settings) {
     EXPECT_EQ(get_error(run_handshake(setting)).code, ErrorCode::protocol_error);
@@ -190,7 +219,7 @@ TEST_P(TlsLibsslTest, RefusesAPeerThatDoesNotAuthenticateBothSides) {
   EXPECT_THAT(get_error(run_handshake([](SSL_CTX* context) {
                 SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);
               })).message,
-              HasSubstr(is_dialer ? "did not return a certificate" : "expected CertificateRequest"));
+              HasSubstr(is_dialer ? "did not return a certificate" : "did not request a certificate"));
 }
 
 TEST_P(TlsLibsslTest, RefusesAPeerWithoutAlpn) {

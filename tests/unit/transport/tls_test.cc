@@ -10,8 +10,6 @@
 namespace seqlink::transport {
 namespace {
 
-using SslPointer = std::unique_ptr<SSL, decltype(&SSL_free)>;
-
 class TlsTest : public SetupTest {
  protected:
   [[nodiscard]] Credentials create_credentials(const std::string& key_type,
@@ -21,10 +19,10 @@ class TlsTest : public SetupTest {
     return {authority.certificate_pem, certificate, key};
   }
 
-  // A peer with OpenSSL's own providers and one ALPN name.
-  static SslPointer create_openssl_peer(const Credentials& credentials, int socket,
-                                        const std::string& protocol) {
-    const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_method()), &SSL_CTX_free);
+  // A peer with OpenSSL's default settings and one ALPN name.
+  static OpenSslPointer<SSL> create_openssl_peer(const Credentials& credentials, int socket,
+                                                 const std::string& protocol) {
+    const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
     SSL_CTX_use_cert_and_key(context.get(),
                              read_certificate(make_memory_bio(credentials.certificate_pem).get()).get(),
                              parse_private_key(credentials.private_key_pem).get(), nullptr, 1);
@@ -33,7 +31,7 @@ class TlsTest : public SetupTest {
     SSL_CTX_set_alpn_protos(context.get(), reinterpret_cast<const unsigned char*>(protocols.data()),
                             protocols.size());
     SSL_CTX_set_alpn_select_cb(context.get(), [](auto...) { return SSL_TLSEXT_ERR_ALERT_FATAL; }, nullptr);
-    SslPointer ssl(SSL_new(context.get()), &SSL_free);
+    OpenSslPointer<SSL> ssl(SSL_new(context.get()));
     SSL_set_fd(ssl.get(), socket);
     return ssl;
   }
