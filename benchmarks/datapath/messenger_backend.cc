@@ -6,7 +6,7 @@
 
 #include "backends.h"
 #include "common/assert.h"
-#include "seqlink/messenger.h"
+#include "seqlink/call_group.h"
 #include "seqlink/send_batch.h"
 #include "support/cluster/unwrap_result.h"
 
@@ -70,6 +70,7 @@ class MessengerNode {
   struct PendingWrite {
     Header client_header;
     DeferredConfirmation confirmation;
+    Message request{};  // For a spare.
     std::atomic<int> missing_reply_count = 2;
   };
 
@@ -136,6 +137,7 @@ class MessengerNode {
       case MessageKind::start:
         return send_writes(delivery.session, header.tag);
       case MessageKind::client_write:
+        if (options_.uses_call_groups) return replicate_write_by_group(delivery, header);
         if (options_.pattern == Pattern::replicate) return replicate_write(delivery, header);
         return send_reply(delivery, header, MessageKind::client_reply);
       case MessageKind::replica_write:
@@ -172,6 +174,31 @@ class MessengerNode {
     const auto [first_index, second_index] = draw_replica_indexes(sessions_.size());
     assert_success(delivery.call_or_defer(sessions_[first_index], message, kTimeout, handle_result));
     assert_success(delivery.call_or_defer(sessions_[second_index], message, kTimeout, handle_result));
+  }
+
+  void replicate_write_by_group(Delivery& delivery, const Header& header) {
+    const auto write = std::make_shared<PendingWrite>(
+        header, delivery.defer_confirmation(),
+        make_message(delivery.message.payload, {.kind = MessageKind::replica_write, .checksum = header.checksum}));
+    const auto choose_spare = [this, write](const SpareRequest& request) -> std::optional<CallTarget> {
+      const Session& spare = draw_session();
+      if (std::ranges::count(request.used_sessions, spare) > 0) return std::nullopt;
+      return CallTarget{spare, write->request};
+    };
+    const auto handle_result = [this, write](CallGroupResult& result) {
+      assert_success(result);
+      for (const CallGroupReply& reply : result.replies) check_message(reply.message);
+      send_reply(write->confirmation, write->client_header, MessageKind::client_reply);
+      write->confirmation.confirm();
+    };
+    const auto [first_index, second_index] = draw_replica_indexes(sessions_.size());
+    const std::array<CallTarget, 2> targets{
+        {{sessions_[first_index], write->request}, {sessions_[second_index], write->request}}};
+    unwrap_result(call_group(delivery, targets,
+                             {.timeout = kTimeout,
+                              .choose_spare = choose_spare,
+                              .on_other_result = [](std::size_t, const Session&, CallResult&) {}},
+                             handle_result));
   }
 
   // The latency counts from `time`, so it includes the wait for the daemon's loop.

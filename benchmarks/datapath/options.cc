@@ -17,6 +17,8 @@ void validate_options(const Options& options) {
   if (options.backend != Backend::seqlink &&
       (options.sender_count > 0 || options.alignment_bytes > 1 || options.echo_interval_us > 0))
     throw CLI::ValidationError("--senders, --alignment and --echo-interval-us need --backend seqlink");
+  if (options.uses_call_groups && (options.backend != Backend::seqlink || options.pattern != Pattern::replicate))
+    throw CLI::ValidationError("--call-groups needs --backend seqlink and --pattern replicate");
   if (options.backend != Backend::tcp &&
       (!options.congestion_control.empty() || options.max_flush_count != kMaxPeerCount))
     throw CLI::ValidationError("--congestion-control and --flush-count need --backend tcp");
@@ -66,6 +68,8 @@ void add_trial_options(CLI::App& command, Options& options) {
                   "seqlink: application threads that send. Each adds a core")
       ->check(CLI::Range(0U, kMaxThreadCount));
   command.add_option("--batch", options.batches_sends, "seqlink: those threads use a SendBatch");
+  command.add_option("--call-groups", options.uses_call_groups,
+                     "seqlink: the daemon replicates by a call group that hedges, instead of two calls");
   command.add_option("--busy-poll-us", options.busy_poll_us,
                      "seqlink: busy_poll_time of the daemon and its peers");
   command.add_option("--alignment", options.alignment_bytes, "seqlink: the daemon's payload_alignment_bytes");

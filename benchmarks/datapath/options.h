@@ -44,6 +44,7 @@ struct Options {
 
   std::uint32_t sender_count = 0;
   bool batches_sends = true;
+  bool uses_call_groups = false;
   std::uint32_t busy_poll_us = 0;
   std::uint32_t alignment_bytes = 1;
   std::uint32_t echo_interval_us = 0;

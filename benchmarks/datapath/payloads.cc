@@ -76,7 +76,9 @@ std::size_t draw_peer_index(std::size_t peer_count) {
 
 std::array<std::size_t, 2> draw_replica_indexes(std::size_t peer_count) {
   if (peer_count == 3) return {1, 2};
-  return {draw_peer_index(peer_count), draw_peer_index(peer_count)};
+  if (peer_count == 1) return {0, 0};
+  const std::size_t first_index = draw_peer_index(peer_count);
+  return {first_index, (first_index + 1 + draw_peer_index(peer_count - 1)) % peer_count};
 }
 
 }  // namespace seqlink::datapath
