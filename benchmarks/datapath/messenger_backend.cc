@@ -179,7 +179,8 @@ class MessengerNode {
   void replicate_write_by_group(Delivery& delivery, const Header& header) {
     const auto write = std::make_shared<PendingWrite>(
         header, delivery.defer_confirmation(),
-        make_message(delivery.message.payload, {.kind = MessageKind::replica_write, .checksum = header.checksum}));
+        make_message(delivery.message.payload,
+                     {.kind = MessageKind::replica_write, .checksum = header.checksum}));
     const auto choose_spare = [this, write](const SpareRequest& request) -> std::optional<CallTarget> {
       const Session& spare = draw_session();
       if (std::ranges::count(request.used_sessions, spare) > 0) return std::nullopt;

@@ -17,7 +17,8 @@ void validate_options(const Options& options) {
   if (options.backend != Backend::seqlink &&
       (options.sender_count > 0 || options.alignment_bytes > 1 || options.echo_interval_us > 0))
     throw CLI::ValidationError("--senders, --alignment and --echo-interval-us need --backend seqlink");
-  if (options.uses_call_groups && (options.backend != Backend::seqlink || options.pattern != Pattern::replicate))
+  if (options.uses_call_groups &&
+      (options.backend != Backend::seqlink || options.pattern != Pattern::replicate))
     throw CLI::ValidationError("--call-groups needs --backend seqlink and --pattern replicate");
   if (options.backend != Backend::tcp &&
       (!options.congestion_control.empty() || options.max_flush_count != kMaxPeerCount))

@@ -26,7 +26,6 @@ CallGroup::CallGroup(CallGroupScheduler& scheduler, std::size_t target_count, Ca
       state_(options_.required_count, target_count, options_.choose_spare != nullptr),
       callback_(std::move(callback)) {
   calls_.reserve(target_count);
-  replies_.reserve(options_.required_count);
 }
 
 // The call stays outstanding during the report of its failure, so no other thread can end the group first.
@@ -50,6 +49,7 @@ void CallGroup::handle_result(std::size_t index, CallResult& result) {
     report_result();
     state_.record_failure(index, error, cause);
   } else if (state_.record_reply(index)) {
+    replies_.reserve(options_.required_count);  // Only now, because a recycled block is still in the cache.
     replies_.push_back({index, std::move(result->session), std::move(result->message)});
   } else {
     report_result();

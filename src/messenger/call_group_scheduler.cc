@@ -30,9 +30,6 @@ std::shared_ptr<CallGroup> CallGroupScheduler::remove_group(CallGroup& group) {
   groups_.back().swap(groups_[group.scheduler_index]);
   std::shared_ptr<CallGroup> removed_group = std::move(groups_.back());
   groups_.pop_back();
-  // An idle dispatch thread would wake for the timer after each group. But another thread would have to wake
-  // it for each new timer.
-  if (groups_.empty() && !is_timer_of_other_thread_) cancel_timer();
   return removed_group;
 }
 
@@ -44,6 +41,11 @@ CallGroupScheduler::Detector& CallGroupScheduler::use_detector(const Message& re
 
 void CallGroupScheduler::update_timer(const Detector& detector) {
   const TimePoint deadline = detector.get_next_deadline();
+  // An idle dispatch thread would wake for the timer after each group. But another thread would have to wake
+  // it for each new timer.
+  const auto is_empty = [](const auto& entry) { return entry.second.get_entry_count() == 0; };
+  if (deadline == TimePoint::max() && !is_timer_of_other_thread_ && std::ranges::all_of(detectors_, is_empty))
+    return cancel_timer();
   if (deadline >= timer_.time) return;
   cancel_timer();
   timer_ = shard_.schedule_task(deadline, [this] { handle_timer(); });

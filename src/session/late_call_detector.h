@@ -93,6 +93,10 @@ class LateCallDetector {
   [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
 
  private:
+  // Before the first sample. A delay that is too short costs few hedges, because it doubles with each round
+  // trip.
+  static constexpr Duration kInitialDelay = 10 * kMinHedgeDelay;
+
   struct Entry {
     std::optional<Call> call;  // Empty once it has been removed. The first entry has one.
     TimePoint start_time;
@@ -100,7 +104,7 @@ class LateCallDetector {
 
   [[nodiscard]] Duration get_direct_delay() const {
     const std::optional<Duration> quantile = quantile_.get_quantile();
-    return quantile ? std::max(kMinHedgeDelay, 2 * *quantile) : flow::kProbeTimeout;
+    return quantile ? std::max(kMinHedgeDelay, 2 * *quantile) : kInitialDelay;
   }
 
   RingQueue<Entry> entries_;

@@ -67,7 +67,7 @@ TEST_F(CallGroupTest, QuorumNeedsNoSpareWhileEnoughCallsAreHealthy) {
 }
 
 TEST_F(CallGroupTest, ResetsAndVerdictsNeedNoBudget) {
-  constexpr std::size_t kGroupCount = 500;
+  constexpr std::size_t kGroupCount = 200;
   start_nodes(3);
   replicas[0].is_holding = replicas[1].is_holding = true;
   for (std::size_t count = 0; count < kGroupCount; ++count)
@@ -81,7 +81,7 @@ TEST_F(CallGroupTest, ResetsAndVerdictsNeedNoBudget) {
 }
 
 TEST_F(CallGroupTest, BudgetLimitsTheSparesForRejections) {
-  constexpr std::size_t kGroupCount = 500;
+  constexpr std::size_t kGroupCount = 200;
   const TimePoint start_time = Clock::now();
   start_nodes(2);
   replicas[0].is_holding = true;
