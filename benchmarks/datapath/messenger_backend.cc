@@ -1,6 +1,7 @@
 // The seqlink back end, with the default configuration. Unlike in the other back ends, each of the daemon's
 // threads sends to every peer. A replicated write uses calls and a deferred confirmation, as a storage daemon
 // does.
+#include <algorithm>
 #include <thread>
 #include <utility>
 

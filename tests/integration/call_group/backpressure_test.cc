@@ -17,7 +17,7 @@ constexpr std::size_t kWriteCount = 4 * kLimitBytes / kPayloadBytes;
 class PrimaryTest : public CallGroupTest {
  protected:
   void start_primary(std::size_t target_count,
-                     std::function<CallGroupOptions(std::uint64_t)> make_write_options) {
+                     const std::function<CallGroupOptions(std::uint64_t)>& make_write_options) {
     start_nodes(3, make_limited_config(1, kLimitBytes), {.on_message = [=, this](Delivery& delivery) {
                   const std::uint64_t index = get_message_index(delivery.message);
                   EXPECT_TRUE(call_group(make_targets(target_count, index, kPayloadBytes),

@@ -60,6 +60,7 @@ class CallGroupTest : public MessengerTest {
   [[nodiscard]] std::vector<CallTarget> make_targets(std::size_t count, std::uint64_t message_index = 0,
                                                      std::size_t payload_bytes = 16) const {
     std::vector<CallTarget> targets;
+    targets.reserve(count);
     for (std::size_t index = 0; index < count; ++index)
       targets.push_back(make_target(index, message_index, payload_bytes));
     return targets;

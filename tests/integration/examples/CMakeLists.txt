@@ -21,3 +21,8 @@ if(SEQLINK_BUILD_PYTHON)
   target_include_directories(guide_service SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
   seqlink_add_pytest(test_guides.py integration)
 endif()
+
+seqlink_extract_guide_snippet(call-groups replicate_write)
+seqlink_add_test(call_group_guide_test LABEL integration SOURCES call_group_guide_test.cc
+                 LIBRARIES seqlink::messenger_test_support)
+target_include_directories(call_group_guide_test SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -2,6 +2,7 @@
 // after each one against a model that has seen only the events.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <random>
 #include <set>

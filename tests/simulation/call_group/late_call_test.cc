@@ -1,6 +1,7 @@
 // Which calls are late, for senders and faults in virtual time.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <random>
@@ -60,8 +61,10 @@ class LateCallTest : public testing::Test {
 TEST_F(LateCallTest, FindsEachCallToADeadPeerAtTwiceTheQuantile) {
   warm_up();
   std::size_t call_count = 0;
-  const auto ages = run_calls(10'000, 100us,
-                              [&] { return ++call_count % 3 == 0 && call_count < 9000 ? kNever : kLatency; });
+  const auto ages = run_calls(10'000, 100us, [&] {
+    ++call_count;
+    return call_count % 3 == 0 && call_count < 9000 ? kNever : kLatency;
+  });
   ASSERT_EQ(ages.size(), 2999U);
   EXPECT_GE(std::ranges::min(ages), 2 * kLatency);
   EXPECT_LE(std::ranges::max(ages), 2 * kLatency * 5 / 4);
