@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <compare>
 #include <cstddef>
 #include <cstring>
 #include <functional>
@@ -142,7 +143,25 @@ struct CallTag {
   TimePoint deadline = TimePoint::max();    // Of a request, on this process's clock.
   TimePoint start_time = TimePoint::max();  // When this process made the call, or received the message.
 };
+
+// A ClientId in a fixed size. A client chooses only the number, so it cannot imitate another name's key.
+struct ClientKey {
+  std::uint64_t name_hash = 0;
+  std::uint64_t number = 0;
+
+  friend auto operator<=>(const ClientKey&, const ClientKey&) = default;
+};
 }  // namespace detail
+
+// The client's request on whose behalf a daemon sends a message, for the receiver's is_fenced. Only copy it.
+struct MessageOrigin {
+  detail::ClientKey client;
+  MapEpoch map_epoch;      // Of the daemon that has dispatched the request, at that time.
+  MapEpoch min_map_epoch;  // Of the request. A daemon that gets a forward waits for it too.
+
+  explicit operator bool() const { return map_epoch != MapEpoch{}; }
+  friend bool operator==(const MessageOrigin&, const MessageOrigin&) = default;
+};
 
 // How long a received message waits for its min_map_epoch. The wait for on_map_change has no timeout.
 inline constexpr std::chrono::seconds kMapEpochTimeout{4};
@@ -160,6 +179,9 @@ struct Message {
   // is reset then.
   MapEpoch min_map_epoch{};
   detail::CallTag call_tag{};
+  // A daemon's library sets it in a client's message, and in what the daemon sends in that message's handler
+  // or through its DeliveryContext. Only another daemon gets it. See docs/guides/fencing.md.
+  MessageOrigin origin{};
 };
 
 // What a message counts against a queue limit, in addition to its payload and metadata.

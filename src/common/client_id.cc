@@ -13,6 +13,7 @@
 
 #include "common/assert.h"
 #include "common/file.h"
+#include "common/fnv.h"
 #include "common/fork.h"
 #include "common/siphash.h"
 
@@ -94,6 +95,14 @@ std::string get_peer_name_prefix(std::string_view client_id) {
   std::string prefix = std::string(client_id) + '.';
   std::ranges::replace(prefix, '@', '#');
   return prefix;
+}
+
+detail::ClientKey make_client_key(std::string_view client_id) {
+  const std::string_view name = client_id.substr(0, client_id.find('@'));
+  const std::string_view number = client_id.substr(std::min(name.size() + 1, client_id.size()));
+  detail::ClientKey key{.name_hash = hash_fnv1a(name)};
+  std::from_chars(number.data(), number.data() + number.size(), key.number, 16);
+  return key;
 }
 
 std::uint64_t get_client_number(std::uint64_t client_index) {

@@ -3,6 +3,7 @@
 // Nothing links the sessions of one such process, so all those of a certificate name share the number 0.
 #pragma once
 
+#include "seqlink/message.h"
 #include "seqlink/types.h"
 
 namespace seqlink {
@@ -15,6 +16,8 @@ namespace seqlink {
 // How the peer name of each session of that client starts. The prefix of a shared ID also matches other
 // clients. Precondition: `client_id` is valid.
 [[nodiscard]] std::string get_peer_name_prefix(std::string_view client_id);
+
+[[nodiscard]] detail::ClientKey make_client_key(std::string_view client_id);
 
 // The number of this process for MessengerConfig::client_index. It is random, the same in each copy of the
 // library, different in a forked child, and never 0. Thread-safe.

@@ -48,6 +48,19 @@ Result<std::vector<BlocklistEntry>> decode_blocklist_records(
   return entries;
 }
 
+Result<void> record_fences(const proto::MapUpdate& update, MapEpoch known_epoch, FenceHistory& history) {
+  const Result<std::vector<BlocklistEntry>> records = decode_blocklist_records(update.blocklist_records());
+  SEQLINK_RETURN_IF_ERROR(records);
+  if (update.removed_entry_epoch() > known_epoch.value)
+    history.add_unknown_fences({update.removed_entry_epoch()});
+  for (const BlocklistEntry& record : *records) {
+    if (record.epoch <= known_epoch) continue;
+    // A removal can be all that the update shows of its entry.
+    history.add_fence(record.client_id, {record.epoch.value - (is_removal(record) ? 1 : 0)});
+  }
+  return {};
+}
+
 Result<std::vector<BlocklistEntry>> Blocklist::list_changes(const proto::MapUpdate& update,
                                                             MapEpoch known_epoch) const {
   Result<std::vector<BlocklistEntry>> records = decode_blocklist_records(update.blocklist_records());

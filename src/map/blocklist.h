@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/fence_history.h"
 #include "map/map.pb.h"
 #include "seqlink/cluster_map.h"
 
@@ -27,6 +28,10 @@ using BlocklistEntries = std::map<ClientId, BlocklistEntry, std::less<>>;
 // Errors: corrupt_data.
 [[nodiscard]] Result<std::vector<BlocklistEntry>> decode_blocklist_records(
     const google::protobuf::RepeatedPtrField<std::string>& records);
+
+// Adds each fence that `update` shows to a daemon at `known_epoch`. Errors: corrupt_data.
+[[nodiscard]] Result<void> record_fences(const proto::MapUpdate& update, MapEpoch known_epoch,
+                                         FenceHistory& history);
 
 // The entries that were both added and removed after a subscriber's epoch. A daemon must still end the
 // sessions that those clients have, because they can hold requests from before the fence.

@@ -5,13 +5,9 @@
 #include <string>
 #include <string_view>
 
-namespace seqlink::map {
+#include "common/fnv.h"
 
-[[nodiscard]] constexpr std::uint64_t hash_fnv1a(std::string_view bytes) {
-  std::uint64_t hash = 0xcbf29ce484222325;
-  for (const char character : bytes) hash = (hash ^ static_cast<unsigned char>(character)) * 0x100000001b3;
-  return hash;
-}
+namespace seqlink::map {
 
 // The finalizer of SplitMix64.
 [[nodiscard]] constexpr std::uint64_t mix_bits(std::uint64_t value) {

@@ -1,5 +1,6 @@
 // The public Delivery and DeferredConfirmation, and their shared state.
 #include "common/allocation.h"
+#include "common/client_id.h"
 #include "common/fallback_memory.h"
 #include "common/payload_memory.h"
 #include "common/result.h"
@@ -33,6 +34,7 @@ PendingDelivery::PendingDelivery(std::shared_ptr<SessionHandle> session_handle,
       call_id(session::is_request_tag(message.call_tag) ? session::get_call_id(message.call_tag)
                                                         : session::CallId{}),
       deadline(message.call_tag.deadline),
+      origin(message.origin),
       channel(message.channel),
       cost_(static_cast<std::uint32_t>(flow::get_message_cost(message))),
       arrival_time_(message.call_tag.start_time),
@@ -88,6 +90,19 @@ void PendingDelivery::confirm_message() {
       peer.record_confirmation(*handle, channel, sequence);
     }
   });
+}
+
+bool PendingDelivery::is_fenced() const {
+  PeerLink& link = *handle->link;
+  if (link.is_fenced(*handle)) return true;
+  if (!origin) return false;
+  MapEpochSource& map = link.get_runtime().get_map_epoch_source();
+  if (map.has_stopped_following()) {
+    Session(handle).close();  // Its client may be innocent, so its sender must not get a confirmation.
+    return true;
+  }
+  // A client's own link decides on its messages, and ends its session first.
+  return map.get_fence_history().is_fenced(origin) && get_client_id(link.get_name()).empty();
 }
 
 void PendingDelivery::end_deferral(session::Peer& peer) {
@@ -155,7 +170,9 @@ Expected<void, ErrorCode> DeliveryContext::send_or_defer(const Session& target, 
                                                          Duration max_wait) const {
   SEQLINK_RETURN_IF_ERROR(check_send(*state_, target.handle_.get(), message.channel));
   const FallbackScope fallback_scope;
-  return target.handle_->send_or_defer(message, *state_, max_wait);
+  return state_->forward_message(message, [&](const Message& forward) {
+    return target.handle_->send_or_defer(forward, *state_, max_wait);
+  });
 }
 
 CallHandle DeliveryContext::call_or_defer(const Session& target, const Message& request, Duration timeout,
@@ -190,7 +207,7 @@ Expected<void, ErrorCode> DeliveryContext::reject(ErrorCode error, std::string_v
 
 bool DeliveryContext::is_call() const { return state_->call_id.value != 0; }
 
-bool DeliveryContext::is_fenced() const { return state_->handle->link->is_fenced(*state_->handle); }
+bool DeliveryContext::is_fenced() const { return state_->is_fenced(); }
 
 TimePoint DeliveryContext::get_deadline() const { return state_->deadline; }
 

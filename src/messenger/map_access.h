@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "common/fence_history.h"
 #include "seqlink/cluster_map.h"
 #include "seqlink/messenger.h"
 
@@ -25,6 +26,8 @@ class MapAccess {
   // When this returns, the added clients' sessions are fenced, and new ones are refused.
   // An addition that its removal follows fences only the existing sessions.
   static void update_blocklist(Messenger& messenger, std::span<const BlocklistEntry> changes);
+  // It decides on the forwards that other daemons send.
+  [[nodiscard]] static FenceHistory& get_fence_history(Messenger& messenger);
   // Fences the existing sessions of every client, with fence_missed.
   static void fence_all_clients(Messenger& messenger);
   // For a messenger with only the monitors' sessions. It holds no buffer of the application, so its shutdown

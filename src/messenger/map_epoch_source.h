@@ -1,10 +1,12 @@
-// The map epoch up to which a messenger dispatches, and the links that wait for a later one. Thread-safe.
+// The map epoch up to which a messenger dispatches, the links that wait for a later one, and the fences so
+// far. Thread-safe.
 #pragma once
 
 #include <atomic>
 #include <memory>
 #include <vector>
 
+#include "common/fence_history.h"
 #include "common/mutex.h"
 #include "flow/wakeup_handler.h"
 #include "messenger/map_access.h"
@@ -25,6 +27,7 @@ class MapEpochSource {
   // Whether the process has followed the map, and no longer learns of its changes.
   [[nodiscard]] bool has_stopped_following() const { return has_stopped_following_; }
   void stop_following() { has_stopped_following_ = fetch_epoch_ != nullptr; }
+  [[nodiscard]] FenceHistory& get_fence_history() { return fence_history_; }
   void fetch_epoch(MapEpoch epoch) const {
     if (fetch_epoch_) fetch_epoch_(epoch);
   }
@@ -34,6 +37,7 @@ class MapEpochSource {
 
  private:
   MapAccess::EpochFetcher fetch_epoch_;
+  FenceHistory fence_history_;
   std::atomic<bool> has_stopped_following_ = false;
   std::atomic<MapEpoch> received_epoch_;
   std::atomic<MapEpoch> epoch_;  // Changes only under mutex_.

@@ -21,6 +21,15 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
   ~PendingDelivery();
 
   void confirm_message();
+  // See DeliveryContext::is_fenced.
+  [[nodiscard]] bool is_fenced() const;
+  // Calls `send` with `message`, or with a copy that has this delivery's origin.
+  [[nodiscard]] auto forward_message(const Message& message, const auto& send) const {
+    if (!origin || message.origin) return send(message);
+    Message forward = message;
+    forward.origin = origin;
+    return send(forward);
+  }
   // Call once for a call's request. `result` is as in a SlowCall.
   void record_call_if_slow(std::string_view result) const;
   // Each deferred message of this delivery delays the release, if that is pending. These need the link's
@@ -34,6 +43,7 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
   const SequenceNumber sequence;
   const session::CallId call_id;  // 0 unless the message is a call's request.
   const TimePoint deadline;
+  const MessageOrigin origin;
   const Channel channel;
   bool is_confirmation_deferred = false;  // Used only during the handler.
   std::atomic<bool> has_answer = false;

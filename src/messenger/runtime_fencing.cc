@@ -26,6 +26,10 @@ void MapAccess::update_blocklist(Messenger& messenger, std::span<const Blocklist
   messenger.runtime_->update_blocklist(changes);
 }
 
+FenceHistory& MapAccess::get_fence_history(Messenger& messenger) {
+  return messenger.runtime_->get_map_epoch_source().get_fence_history();
+}
+
 void MapAccess::fence_all_clients(Messenger& messenger) { messenger.runtime_->fence_all_clients(); }
 
 void MapAccess::skip_release_wait(Messenger& messenger) { messenger.runtime_->skip_release_wait(); }

@@ -4,6 +4,7 @@
 #include <random>
 #include <string>
 
+#include "common/client_id.h"
 #include "flow/request_scheduler.h"
 #include "seqlink/messenger.h"
 #include "session/dial_scheduler.h"
@@ -97,6 +98,7 @@ struct PeerContext {
   PeerCounters counters;
   std::minstd_rand random;
   const std::string peer_name;
+  const detail::ClientKey client_key = make_client_key(get_client_id(peer_name));
 };
 
 }  // namespace seqlink::session

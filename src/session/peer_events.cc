@@ -82,6 +82,11 @@ Event Peer::take_event() {
   } else if (ChannelState* channel = select_channel()) {
     event.lacks_map_epoch = channel->receiver.is_next_ahead_of_map();
     event.sequence = flow_.take_message(session, *channel, event.message, event.tenant_verdict);
+    // fence_client precedes the fence's epoch, and no message follows it. So no entry exists in this epoch.
+    if (context_.is_peer_client) {
+      event.message.origin = {context_.client_key, context_.host.get_received_map_epoch(),
+                              event.message.min_map_epoch};
+    }
     if (event.tenant_verdict.reached_limit != flow::TenantQuota::Limit::none) [[unlikely]]
       context_.settings.tenants->record_refusal(*session.channels.get_tenant());
     if (is_reply_tag(event.message.call_tag))

@@ -92,7 +92,7 @@ bool ReceiveChannel::try_grant_early_credit(const wire::Data& data) {
 }
 
 Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadline, const BufferPool& pool,
-                                         MapEpoch min_map_epoch) {
+                                         MapEpoch min_map_epoch, const MessageOrigin& origin) {
   const SequenceNumber expected = get_received().get_next();
   if (partial_ || data.sequence != expected) {
     return wire::make_protocol_error("sequence {} on channel {}, expected {}{}", data.sequence.value,
@@ -120,6 +120,7 @@ Result<void> ReceiveChannel::handle_data(const wire::Data& data, TimePoint deadl
   entry.message.header = MessageHeader(data.header);
   entry.message.channel = data.channel;
   entry.message.call_tag = {data.call_tag, deadline};
+  entry.message.origin = origin;
   PayloadBuffer metadata;
   PayloadBuffer payload;
   if (!try_allocate_buffers(data, pool, alignment_bytes, metadata, payload))

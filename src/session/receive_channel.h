@@ -58,7 +58,8 @@ class ReceiveChannel {
   // standing credit.
   [[nodiscard]] bool try_grant_early_credit(const wire::Data& data);
   [[nodiscard]] Result<void> handle_data(const wire::Data& data, TimePoint deadline = TimePoint::max(),
-                                         const BufferPool& pool = {}, MapEpoch min_map_epoch = {});
+                                         const BufferPool& pool = {}, MapEpoch min_map_epoch = {},
+                                         const MessageOrigin& origin = {});
   [[nodiscard]] Result<void> handle_continuation(wire::Bytes fragment);
   // Call after either of these has succeeded.
   void record_arrival(TimePoint now) {
@@ -205,6 +206,7 @@ class ReceiveChannel {
     MapEpochWait::Milliseconds arrival_time = 0;
     TenantVerdict verdict{};
   };
+  static_assert(sizeof(Entry) <= kMessageOverheadBytes);
 
   struct PartialMessage {
     PayloadBuffer metadata;

@@ -179,7 +179,8 @@ void SendChannel::write_requests(wire::FrameWriter& writer, bool may_announce_pl
 }
 
 SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writer, TimePoint now,
-                                                         std::size_t max_fragment_bytes, CallTable* calls) {
+                                                         std::size_t max_fragment_bytes, CallTable* calls,
+                                                         bool may_send_origin) {
   const SequenceNumber sequence = cursor_.written.get_next();
   const Message& message = get_next_message();
   const Payload& metadata = message.metadata;
@@ -187,8 +188,9 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
   const bool is_metadata = cursor_.offset < metadata.size();
   const Payload& part = is_metadata ? metadata : payload;
   const std::size_t part_offset = is_metadata ? cursor_.offset : cursor_.offset - metadata.size();
-  const bool has_epoch = cursor_.offset == 0 && message.min_map_epoch.value != 0;
-  const std::size_t overhead_bytes = wire::kMaxDataOverheadBytes + (has_epoch ? sizeof(MapEpoch) : 0);
+  const bool has_origin = message.origin && may_send_origin && !is_reply_tag(message.call_tag);
+  const bool has_epoch = cursor_.offset == 0 && (has_origin || message.min_map_epoch.value != 0);
+  const std::size_t overhead_bytes = wire::kMaxDataOverheadBytes + (has_epoch ? wire::kMaxMapFieldBytes : 0);
   const std::size_t fragment_size =
       std::min({part.size() - part_offset, max_fragment_bytes, writer.get_free_size() - overhead_bytes});
   const auto write_frame = [&](const auto& frame) {
@@ -221,7 +223,13 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
     const std::uint64_t timeout_ns =
         deadline == TimePoint::max() ? wire::EpochData::kNoTimeout
                                      : static_cast<std::uint64_t>((std::max(deadline, now) - now).count());
-    if (has_epoch) {
+    if (has_origin) {
+      const auto& [client, map_epoch, min_map_epoch] = message.origin;
+      write_frame(wire::ForwardData{{{data, timeout_ns}, std::max(message.min_map_epoch, min_map_epoch)},
+                                    client.name_hash,
+                                    client.number,
+                                    map_epoch});
+    } else if (has_epoch) {
       write_frame(wire::EpochData{{data, timeout_ns}, message.min_map_epoch});
     } else if (deadline != TimePoint::max()) {
       write_frame(wire::CallData{data, timeout_ns});
@@ -240,13 +248,14 @@ SendChannel::WrittenFragment SendChannel::write_fragment(wire::FrameWriter& writ
 }
 
 std::size_t SendChannel::write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes,
-                                              TimePoint now, CallTable* calls) {
+                                              TimePoint now, CallTable* calls, bool may_send_origin) {
   // A message's cost covers the frames of its metadata and of its payload.
-  static_assert(kMessageOverheadBytes >= 2 * wire::kMaxDataOverheadBytes + sizeof(MapEpoch));
+  static_assert(kMessageOverheadBytes >= 2 * wire::kMaxDataOverheadBytes + wire::kMaxMapFieldBytes);
   cursor_ = {.written = last_overtaken_, .credit_bytes = std::min(credit_bytes, writer.get_free_size())};
   std::size_t replay_count = 0;
   while (has_credited_message())
-    replay_count += write_fragment(writer, now, wire::kMaxRecordFrameBytes, calls).is_replay ? 1 : 0;
+    replay_count +=
+        write_fragment(writer, now, wire::kMaxRecordFrameBytes, calls, may_send_origin).is_replay ? 1 : 0;
   return replay_count;
 }
 

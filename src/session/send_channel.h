@@ -67,11 +67,11 @@ class SendChannel {
   // Precondition: has_credited_message(), and kMinWriteBytes of space. `calls` gets the time of a request.
   WrittenFragment write_fragment(wire::FrameWriter& writer, TimePoint now,
                                  std::size_t max_fragment_bytes = wire::kMaxRecordFrameBytes,
-                                 CallTable* calls = nullptr);
+                                 CallTable* calls = nullptr, bool may_send_origin = false);
   // Writes as many whole unconfirmed messages as fit, before the peer's Resume says which of them it needs.
   // Returns how many of them another connection has carried.
   std::size_t write_early_messages(wire::FrameWriter& writer, std::size_t credit_bytes, TimePoint now,
-                                   CallTable* calls = nullptr);
+                                   CallTable* calls = nullptr, bool may_send_origin = false);
   // Returns the credit above `standing_bytes` that has stayed unused since the last call.
   void return_unused_credit(std::size_t standing_bytes);
   void handle_tick(const flow::PeerCondition& peer, Duration elapsed, TimePoint now);

@@ -138,12 +138,24 @@ inline constexpr std::size_t kMaxDataOverheadBytes = 42 + MessageHeader::kMaxByt
 struct EpochData : CallData {
   static constexpr std::uint64_t kNoTimeout = ~std::uint64_t{0};
 
-  MapEpoch min_map_epoch;  // In addition to kMaxDataOverheadBytes.
+  MapEpoch min_map_epoch;
   void visit_fields(auto&& visit) {
     visit(channel, sequence, call_tag, timeout_ns, min_map_epoch, metadata_size, payload_size, header,
           fragment);
   }
 };
+
+// Starts a message that has a MessageOrigin. Only for a daemon that lists this frame's type and EpochData's.
+struct ForwardData : EpochData {
+  std::uint64_t client_name_hash = 0;
+  std::uint64_t client_number = 0;
+  MapEpoch origin_epoch;
+  void visit_fields(auto&& visit) {
+    visit(channel, sequence, call_tag, timeout_ns, min_map_epoch, client_name_hash, client_number,
+          origin_epoch, metadata_size, payload_size, header, fragment);
+  }
+};
+inline constexpr std::size_t kMaxMapFieldBytes = 32;  // What these two add to kMaxDataOverheadBytes.
 
 struct Continuation {
   Channel channel = 0;
@@ -304,7 +316,7 @@ struct ShortAck {
 using Frame = std::variant<Identify, HelloRequest, Hello, Accept, Reject, RecordGone, Restart, Resume, Data,
                            Continuation, Ack, AckRequest, CreditRequest, CreditReturn, Keepalive, Idle, Ping,
                            Pong, Close, CallData, SelectiveAck, Observe, DispatchRequest, DispatchReport,
-                           EpochData, QueueReport, ShortAck, PlainCreditRequest>;
+                           EpochData, QueueReport, ShortAck, PlainCreditRequest, ForwardData>;
 
 template <typename FrameType>
 inline constexpr auto kFrameType = static_cast<std::uint8_t>(Frame(std::in_place_type<FrameType>).index());
@@ -319,11 +331,23 @@ template <typename FrameType>
   return frame.index() < kFrameType<Resume>;
 }
 
+[[nodiscard]] inline const EpochData* get_epoch_data(const Frame& frame) {
+  if (const auto* data = std::get_if<EpochData>(&frame)) return data;
+  return std::get_if<ForwardData>(&frame);
+}
+
+// Empty unless `frame` starts a forward.
+[[nodiscard]] inline MessageOrigin get_origin(const Frame& frame) {
+  const auto* data = std::get_if<ForwardData>(&frame);
+  if (data == nullptr) return {};
+  return {{data->client_name_hash, data->client_number}, data->origin_epoch, data->min_map_epoch};
+}
+
 // Returns null unless `frame` starts a message.
 [[nodiscard]] inline const Data* get_data(const Frame& frame) {
   if (const auto* data = std::get_if<Data>(&frame)) return data;
   if (const auto* data = std::get_if<CallData>(&frame)) return data;
-  return std::get_if<EpochData>(&frame);
+  return get_epoch_data(frame);
 }
 
 template <typename... Arguments>

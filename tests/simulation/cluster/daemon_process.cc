@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/client_id.h"
+
 namespace seqlink::cluster::simulation {
 namespace {
 
@@ -210,6 +212,7 @@ Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& 
   const MapEpoch known_epoch = map_.get_epoch();
   const map::MissedFences missed = map_.get_blocklist().list_missed_fences(update, known_epoch).value();
   const map::BlocklistEntries known_entries = map_.get_blocklist().get_entries();
+  map::record_fences(update, known_epoch, fence_history_).value();
   auto changes = map_.apply_update(update);
   ++update_count_;
   const auto& history = monitors_.get_history();
@@ -249,7 +252,31 @@ Result<MapChanges> DaemonProcess::apply_map_update(const map::proto::MapUpdate& 
   environment_.require_invariant(
       has_ended_entry || (!missed.has_unknown_clients && missed.client_ids.empty()),
       "{} fences a client without a cause at epoch {}", slot_.name, epoch);
+  if (epoch < history.size()) check_forwards();
   return changes;
+}
+
+// A primary can have dispatched a client's request in any epoch without an entry for it. The forward must be
+// fenced if a later epoch has one. Otherwise it may be only if some later entry has ended, and so can be
+// unknown.
+void DaemonProcess::check_forwards() {
+  const auto& history = monitors_.get_history();
+  const map::Blocklist& committed = history[map_.get_epoch().value].get_blocklist();
+  if (committed.get_changed_epoch() == MapEpoch{} && committed.get_removed_entry_epoch() == MapEpoch{})
+    return;
+  std::map<ClientId, bool> has_later_entry{{"client.innocent@0000000000000001", false}};
+  for (MapEpoch epoch = map_.get_epoch(); epoch != MapEpoch{}; --epoch.value) {
+    const map::Blocklist& blocklist = history[epoch.value].get_blocklist();
+    for (const auto& [id, entry] : blocklist.get_entries()) has_later_entry[id] = true;
+    for (const auto& [id, must_be_fenced] : has_later_entry) {
+      if (blocklist.find_entry(id) != nullptr) continue;
+      const bool is_fenced = fence_history_.is_fenced({make_client_key(id), epoch});
+      environment_.require_invariant(
+          is_fenced ? must_be_fenced || committed.get_removed_entry_epoch() > epoch : !must_be_fenced,
+          "at epoch {}, {} has is_fenced {} for a forward of {} from epoch {}", map_.get_epoch().value,
+          slot_.name, is_fenced, id, epoch.value);
+    }
+  }
 }
 
 MessengerMetrics DaemonProcess::get_thread_metrics() const {

@@ -129,6 +129,7 @@ class DaemonProcess final : public AgentHost {
     return has_monitor_contact() || environment_.get_time() - one_way_status_time_ < 1500ms;
   }
   [[nodiscard]] bool has_reported_overload() const { return has_reported_overload_; }
+  void check_forwards();
   [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
   [[nodiscard]] std::set<std::string> list_unanswered_peers() const override;
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
@@ -263,6 +264,7 @@ class DaemonProcess final : public AgentHost {
   std::size_t update_count_ = 0;
   std::vector<RetirementNotice> retirements_;
   map::DaemonMap map_;
+  FenceHistory fence_history_;
   Agent agent_;
 };
 
