@@ -42,6 +42,25 @@ Lock acquire_lock(Self self, std::string key, std::string value, double ttl, std
   });
 }
 
+py::tuple take_over_locks(const py::object& client_object, const std::vector<std::string>& keys, double ttl,
+                          std::optional<double> timeout, double fence_duration) {
+  Self self = client_object.cast<Self>();
+  TakeOverOptions options{.lock = {.ttl = convert_seconds("ttl", ttl), .timeout = convert_timeout(timeout)},
+                          .fence_duration = convert_seconds("fence_duration", fence_duration)};
+  TakeOver take_over =
+      self.call_interruptibly([&](MonitorClient& client, const ClosableClient::GilRunner& run_with_gil) {
+        options.lock.should_continue = [&] { return run_with_gil([&] { self.check_open(); }); };
+        return client.take_over_locks(keys, options);
+      });
+  py::list locks;
+  for (Lock& lock : take_over.locks) {
+    const py::object lock_object = py::cast(std::move(lock));
+    py::detail::keep_alive_impl(lock_object, client_object);  // The client renews the lease.
+    locks.append(lock_object);
+  }
+  return py::make_tuple(locks, take_over.fence_epoch.value);
+}
+
 ElectedLeader wait_for_leader(Self self, const std::string& key, std::uint64_t after_token,
                               std::optional<double> timeout_seconds) {
   const Duration timeout = convert_timeout(timeout_seconds);
@@ -76,6 +95,8 @@ void bind_lease_types(py::module_& module) {
   lock_class.def_property_readonly("key", [](const Lock& self) { return py::bytes(self.get_key()); })
       .def_property_readonly("fencing_token", &Lock::get_fencing_token)
       .def_property_readonly("is_held", &Lock::is_held)
+      .def("hand_over",
+           [](const Lock& self) { get_value_or_raise(call_without_gil([&] { return self.hand_over(); })); })
       .def("wait_until_lost", make_interruptible(&Lock::wait_until_lost), "timeout"_a = py::none());
   bind_release(lock_class, "release", &Lock::release);
 }
@@ -113,6 +134,8 @@ void bind_lease_calls(py::module_& module, py::class_<ClosableClient>& client_cl
            "timeout"_a = py::none(), py::keep_alive<0, 1>())
       .def("acquire_leadership", &acquire_lock, "key"_a, "candidate_name"_a, py::kw_only(),
            "ttl"_a = default_ttl, "timeout"_a = py::none(), py::keep_alive<0, 1>())
+      .def("take_over_locks", &take_over_locks, "keys"_a, py::kw_only(), "ttl"_a = default_ttl,
+           "timeout"_a = py::none(), "fence_duration"_a = to_seconds(kDefaultBlocklistDuration))
       .def("wait_for_leader", &wait_for_leader, "key"_a, py::kw_only(), "after_token"_a = 0,
            "timeout"_a = py::none());
 }

@@ -275,7 +275,7 @@ void bind_administration_calls(py::class_<ClosableClient>& python_class) {
       .def("write_backup", &write_backup, "path"_a, py::kw_only(), "on_progress"_a = py::none())
       .def("get_map_epoch",
            [](Self self) {
-             return self.call_client([](MonitorClient& client) { return client.list_daemons(); }).epoch.value;
+             return self.call_client([](MonitorClient& client) { return client.get_map_epoch(); }).value;
            })
       .def("list_daemons",
            [](Self self) {

@@ -1,6 +1,6 @@
 // Measures five real monitors under light daemons and clients: a cold start, an idle interval, changes of the
-// map, a restart of all monitors, and the loss of two. The monitors get half of the CPUs, and the load the
-// other half. Exits with 1 if a live daemon is marked down.
+// map, take-overs, a restart of all monitors, and the loss of two. The monitors get half of the CPUs, and the
+// load the other half. Exits with 1 if a live daemon is marked down.
 #include <fmt/core.h>
 #include <malloc.h>
 #include <sched.h>
@@ -8,10 +8,12 @@
 
 #include <CLI/CLI.hpp>
 #include <fstream>
+#include <future>
 #include <thread>
 #include <valarray>
 
 #include "cli/deploy/local_processes.h"
+#include "common/client_id.h"
 #include "load_processes.h"
 #include "seqlink/cluster_client.h"
 #include "seqlink/log.h"
@@ -82,6 +84,7 @@ struct Options {
   int cpu_count = 6;
   std::string monitor_program;
   bool should_skip_restart = false;
+  bool should_skip_take_overs = false;
 };
 
 class MapBenchmark {
@@ -121,7 +124,12 @@ class MapBenchmark {
     measure_phase("Idle", {}, [] { std::this_thread::sleep_for(4s); });
     measure_value_change("A value reaches every daemon and client");
     for (std::size_t round = 0; round < 3; ++round) measure_mark_down(round);
+    measure_daemon_change_beside_tenants();
     if (!options_.should_skip_restart) measure_restart();
+    if (!options_.should_skip_take_overs) {
+      for (const std::size_t holder_count : {1, 30, 3000}) measure_take_over(holder_count, /*call_count=*/1);
+      measure_take_over(/*holder_count=*/30, /*call_count=*/300);
+    }
     measure_two_failures();
 
     long resident_mib = 0;
@@ -185,6 +193,47 @@ class MapBenchmark {
       wait_for_epoch(load_->get_clients(), unwrap_result(client_->mark_daemons_down(names)));
     });
     wait_until_ready(load_->get_daemons());
+  }
+
+  // The tenants use up their share of the epochs first.
+  void measure_daemon_change_beside_tenants() {
+    const std::jthread tenant([this](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) unwrap_result(client_->set_map_value("key", ""));
+    });
+    std::this_thread::sleep_for(3s);
+    measure_phase("While tenants change a value without pause, a mark-down commits", {},
+                  [&] { unwrap_result(client_->mark_daemons_down({get_daemon_name(0)})); });
+  }
+
+  // The locks are free, as they are once the holders' leases have expired.
+  void measure_take_over(std::size_t holder_count, std::size_t call_count) {
+    constexpr std::size_t kVolumeCount = 3000;
+    const std::string name = fmt::format("client.{}-{}", holder_count, call_count);
+    std::vector<std::vector<std::string>> keys_by_call(call_count);
+    Transaction writers;
+    for (std::size_t index = 0; index < kVolumeCount; ++index) {
+      const std::string& key =
+          keys_by_call[index % call_count].emplace_back(fmt::format("{}/{}", name, index));
+      writers.operations.emplace_back(
+          PutValue{key + ".writer", "1 " + make_client_id(name, 1 + index % holder_count)});
+      if (writers.operations.size() == 100)
+        unwrap_result(client_->commit_transaction(std::exchange(writers, {})));
+    }
+    std::vector<TakeOver> take_overs;
+    measure_phase(
+        fmt::format("{} calls take over {} locks of {} holders, and every peer has the fences", call_count,
+                    kVolumeCount, holder_count),
+        1s, [&] {
+          std::vector<std::future<Result<TakeOver>>> calls;
+          calls.reserve(call_count);
+          for (const auto& keys : keys_by_call)
+            calls.push_back(std::async(std::launch::async, [&] { return client_->take_over_locks(keys); }));
+          for (auto& call : calls) take_overs.push_back(unwrap_result(call.get()));
+          for (const TakeOver& take_over : take_overs)
+            wait_for_epoch(load_->get_peers(), take_over.fence_epoch);
+        });
+    take_overs.clear();
+    std::this_thread::sleep_for(2s);  // The releases would delay the next phase.
   }
 
   void measure_restart() {
@@ -273,6 +322,7 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(2, 1024));
   app.add_option("--monitor-program", options.monitor_program, "The seqlink-monitor of another build");
   app.add_flag("--skip-restart", options.should_skip_restart);
+  app.add_flag("--skip-take-overs", options.should_skip_take_overs, "For a monitor of release 0.5.1");
   unsigned start_seconds = 1;
   app.add_option("--start-seconds", start_seconds, "Spread the starts over this time")
       ->check(CLI::Range(0, 100));

@@ -25,6 +25,8 @@
 
 namespace seqlink {
 
+class MonitorClient;
+
 namespace cluster {
 class MemberRuntime;
 }  // namespace cluster
@@ -116,6 +118,12 @@ class ClusterMember {
   // Valid for the life of the member, which alone calls its rebind, set_published_port, mark_joined and
   // advance_incarnation.
   [[nodiscard]] Messenger& get_messenger() const;
+
+  // The store, under the daemon's certificate; see seqlink/monitor_client.h. The first call reads the
+  // configuration file again, and starts a session and a thread. The result is valid for the life of the
+  // member. Its calls fail with shutting_down after the drain, and its callbacks must not call shutdown.
+  // Errors: shutting_down, and those of MonitorClient::create.
+  [[nodiscard]] Result<MonitorClient*> get_monitor_client() const;
 
   [[nodiscard]] MemberState get_state() const;
   [[nodiscard]] MapEpoch get_map_epoch() const;

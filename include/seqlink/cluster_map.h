@@ -129,7 +129,7 @@ inline constexpr std::chrono::seconds kMinBlocklistDuration{1};
 inline constexpr std::chrono::seconds kDefaultBlocklistDuration = std::chrono::hours(1);
 inline constexpr std::chrono::seconds kMaxBlocklistDuration = std::chrono::days(30);
 // The second half is for the certificate names that have fewer than kReservedBlocklistEntriesPerName.
-inline constexpr std::size_t kMaxBlocklistEntryCount = 8192;
+inline constexpr std::size_t kMaxBlocklistEntryCount = 65536;
 inline constexpr std::size_t kReservedBlocklistEntriesPerName = 16;
 
 // A client process that the daemons and the monitors refuse.

@@ -8,7 +8,9 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
+#include "seqlink/cluster_map.h"
 #include "seqlink/types.h"
 
 namespace seqlink {
@@ -70,6 +72,7 @@ class Lease {
   void detach() const;
 
  private:
+  friend class Lock;
   friend class MonitorClient;
   friend class detail::LeaseAccess;
   class State;
@@ -87,14 +90,15 @@ struct LockOptions {
   std::function<bool()> should_continue;
 };
 
-// A held lock: a key with a lease of its own. Destroying it starts the release.
+// A held lock: a key with a lease. Destroying it starts the release.
 class Lock {
  public:
   [[nodiscard]] const std::string& get_key() const { return key_; }
   // The version of the key, which exceeds the token of every earlier holder. A transaction with the condition
   // KeyVersionEquals{get_key(), get_fencing_token()} applies only while this lock is held.
   [[nodiscard]] std::uint64_t get_fencing_token() const { return fencing_token_; }
-  // A hint, as Lease::is_valid is. Also false once a renewal has found the key deleted or overwritten.
+  // A hint, as Lease::is_valid is. For a lock of acquire_lock, it is also false once a renewal has found the
+  // key deleted or overwritten.
   [[nodiscard]] bool is_held() const { return lease_.is_valid(); }
   [[nodiscard]] Result<bool> wait_until_lost(Duration timeout) const {
     return lease_.wait_until_invalid(timeout);
@@ -102,8 +106,12 @@ class Lock {
   void wait_until_lost_async(std::function<void(bool is_lost)> callback) const {
     lease_.wait_until_invalid_async(std::move(callback));
   }
-  // Never affects a later holder.
+  // Never affects a later holder, or another lock.
   [[nodiscard]] Result<void> release() const { return lease_.revoke(); }
+  // Releases a lock of take_over_locks, so that its next take-over does not fence this process. Precondition:
+  // every write under this lock has been answered. Errors: not_found (it was lost or released), and those of
+  // a write, after which the lock may still be held.
+  [[nodiscard]] Result<void> hand_over() const;
 
  private:
   friend class MonitorClient;
@@ -113,6 +121,19 @@ class Lock {
   Lease lease_;
   std::string key_;
   std::uint64_t fencing_token_;
+};
+
+inline constexpr std::size_t kMaxTakeOverLockCount = 10 * kMaxKeysPerLease;
+
+struct TakeOverOptions {
+  LockOptions lock;  // Its timeout limits the waits for holders, and the retries during an outage.
+  // How long the previous holders stay on the blocklist. It must exceed any pause of theirs.
+  Duration fence_duration = kDefaultBlocklistDuration;
+};
+
+struct TakeOver {
+  std::vector<Lock> locks;  // In the order of the keys that the caller has passed.
+  MapEpoch fence_epoch;     // Send it as the min_map_epoch of every request under these locks.
 };
 
 struct ElectedLeader {

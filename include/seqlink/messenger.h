@@ -239,7 +239,9 @@ class DeliveryContext {
   // Whether the peer sent the message with call.
   [[nodiscard]] bool is_call() const;
 
-  // Session::is_fenced of the session that carried the message.
+  // Session::is_fenced of the session that carried the message. For a forward, also whether the client of its
+  // Message::origin has been blocklisted since, or this daemon may have missed that. The session with the
+  // forwarding daemon then stays open, so tell that daemon: reject the call. Once true, it stays true.
   [[nodiscard]] bool is_fenced() const;
 
  protected:

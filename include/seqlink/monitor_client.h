@@ -33,6 +33,10 @@
 
 namespace seqlink {
 
+namespace cluster {
+class LazyMonitorClient;
+}
+
 inline constexpr std::size_t kMaxKeyBytes = 4096;  // A key has at least 1 byte.
 inline constexpr std::size_t kMaxValueBytes = std::size_t{16} << 20;
 inline constexpr std::uint32_t kMaxListEntries = 10000;
@@ -332,6 +336,14 @@ class MonitorClient {
   // if its lease expires. The result is_held. Errors: timed_out, cancelled, and those of grant_lease.
   [[nodiscard]] Result<Lock> acquire_lock(std::string key, std::string value = "",
                                           const LockOptions& options = {});
+  // Waits until it holds every lock of `keys`, and fences their previous holders in one epoch. Up to
+  // kMaxKeysPerLease of the locks share a lease. Unlike acquire_lock, it does not queue behind earlier
+  // callers. It needs write access to each prefix in `keys`, and the grant of blocklist_client for each
+  // previous holder. It stores this client's ID in each KEY.writer, where the next holder finds it. After an
+  // error it holds no lock, and can be repeated. Errors: unavailable (at once, while a monitor or a daemon
+  // that is not retired runs a release before 0.6.0), and those of acquire_lock and blocklist_client.
+  [[nodiscard]] Result<TakeOver> take_over_locks(const std::vector<std::string>& keys,
+                                                 const TakeOverOptions& options = {});
   // An election is a lock whose value names the leader. Releasing the lock resigns.
   [[nodiscard]] Result<Lock> acquire_leadership(std::string key, std::string candidate_name,
                                                 const LockOptions& options = {}) {
@@ -382,6 +394,8 @@ class MonitorClient {
                                                      MapValueCondition condition = {});
   // Empty if the key does not exist. list_daemons without names returns all values.
   [[nodiscard]] Result<std::optional<MapValue>> get_map_value(std::string key);
+  // The latest committed one. Unlike list_daemons, it transfers no part of the map.
+  [[nodiscard]] Result<MapEpoch> get_map_epoch();
   // Every epoch after `after_epoch`, by default all that the monitors keep. Errors: not_found (it is over
   // kMapHistoryEpochCount epochs old), invalid_argument (it is in the future).
   [[nodiscard]] Result<std::vector<MapChange>> list_map_changes(
@@ -402,10 +416,12 @@ class MonitorClient {
 
  private:
   friend class ClusterClient;
+  friend class cluster::LazyMonitorClient;
   friend class DaemonAdmin;
   friend class MonitorAdmin;
   friend class detail::LeaseAccess;
   class LockWaiter;
+  class TakeOverAttempt;
   struct State;
   explicit MonitorClient(std::unique_ptr<State> state);
   // Sends an encoded AdminRequest to the leader, and returns the encoded AdminReply.

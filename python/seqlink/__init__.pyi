@@ -518,6 +518,8 @@ class Lock:
     def wait_until_lost(self, timeout: float | None = None) -> bool:
         """Returns False after `timeout`."""
     def release(self) -> None: ...
+    def hand_over(self) -> None:
+        """Releases it, and its next take-over does not fence this process. Every write must be answered."""
     def __enter__(self) -> Self: ...
     def __exit__(self, *exception_info: object) -> None: ...
 
@@ -663,6 +665,15 @@ class MonitorClient:
         self, key: _Text, candidate_name: _Text, *, ttl: float = 10.0, timeout: float | None = None
     ) -> Lock:
         """Like acquire_lock. Releasing the lock resigns."""
+    def take_over_locks(
+        self,
+        keys: Sequence[_Text],
+        *,
+        ttl: float = 10.0,
+        timeout: float | None = None,
+        fence_duration: float = 3600.0,
+    ) -> tuple[list[Lock], int]:
+        """Takes all the locks and fences their previous holders. Returns them, and the fence's map epoch."""
     def wait_for_leader(
         self, key: _Text, *, after_token: int = 0, timeout: float | None = None
     ) -> ElectedLeader:

@@ -19,7 +19,7 @@ void AbandonedWrites::add_store_write(std::uint64_t request_number) {
 void AbandonedWrites::add_map_change(const map::proto::AdminRequest& change) {
   map::proto::AdminRequest& cancellation = *map_cancellations_[++count_].mutable_admin();
   cancellation.set_operation(map::proto::AdminRequest::CANCEL);
-  cancellation.set_key(map::is_grantable_change(change) ? map::get_grant_key(change)
+  cancellation.set_key(map::is_grantable_change(change) ? map::list_grant_keys(change).front()
                                                         : std::string(map::kValueGrantPrefix));
   cancellation.add_abandoned_request_ids(change.request_id());
 }

@@ -39,6 +39,10 @@ Request make_revocation(LeaseId id) {
   return request;
 }
 
+Request make_lock_deletion(const KeyVersionEquals& lock) {
+  return client::encode_transaction({.conditions = {lock}, .operations = {DeleteKey{lock.key}}});
+}
+
 LeaseInfo decode_lease_info(const client::proto::LeaseInfo& info) {
   return {.id = {info.lease_id()},
           .owner_name = info.owner_name(),
@@ -68,6 +72,15 @@ Result<std::shared_ptr<Lease::State>> Lease::State::create(std::shared_ptr<clien
 
 Lease::State::State(std::shared_ptr<client::RequestRouter> router, Duration ttl, Purpose purpose, LeaseId id)
     : router_(std::move(router)), id_(id), ttl_(ttl), purpose_(purpose) {}
+
+Lease::State::State(std::shared_ptr<const Lease> parent, const KeyVersionEquals& lock)
+    : router_(parent->state_->router_),
+      id_(parent->get_id()),
+      ttl_(parent->state_->ttl_),
+      purpose_(Purpose::lock),
+      parent_(std::move(parent)),
+      shared_lock_(lock),
+      is_active_(true) {}
 
 void Lease::State::start_grant(Transaction transaction, MonitorClient::Callback<TransactionResult> callback) {
   Request request = client::encode_transaction(std::move(transaction));
@@ -177,7 +190,10 @@ void Lease::State::add_waiter(std::function<void(bool)> callback) {
 }
 
 Duration Lease::State::get_remaining_validity() const {
-  return end_cause_ ? Duration::zero() : std::max(expiry_time_ - BootClock::now(), Duration::zero());
+  if (end_cause_) return Duration::zero();
+  if (!parent_) return std::max(expiry_time_ - BootClock::now(), Duration::zero());
+  const std::lock_guard lock(parent_->state_->mutex_);
+  return parent_->state_->get_remaining_validity();
 }
 
 void Lease::State::check_expiry() {
@@ -205,7 +221,20 @@ void Lease::State::finish_waiters(bool is_invalid) {
 }
 
 void Lease::State::start_revocation() {
-  if (stop_renewals() && purpose_ != Purpose::adopted) router_->send_revocation(id_, make_revocation(id_));
+  if (!stop_renewals() || purpose_ == Purpose::adopted) return;
+  if (shared_lock_) return parent_->state_->start_lock_deletion(*shared_lock_);
+  router_->send_revocation(id_, make_revocation(id_));
+}
+
+void Lease::State::start_lock_deletion(const KeyVersionEquals& lock) {
+  if (!check_not_ended()) return;
+  const auto retry_deletion = [weak_state = weak_from_this(), lock] {
+    if (const auto state = weak_state.lock()) state->start_lock_deletion(lock);
+  };
+  router_->send_revocation(id_, make_lock_deletion(lock),
+                           [router = router_.get(), delay = ttl_ / kHedgesPerTtl, retry_deletion] {
+                             router->schedule_task(Clock::now() + delay, retry_deletion);
+                           });
 }
 
 Result<void> Lease::State::revoke_lease() {
@@ -214,9 +243,11 @@ Result<void> Lease::State::revoke_lease() {
   finish_waiters(false);
   mark_ended(client::make_unknown_lease_error(id_).value());
   const Result<TransactionResult> result =
-      client::call_leader(*router_, make_revocation(id_)).and_then(client::decode_transaction_result);
-  if (!result && result.error().code != ErrorCode::not_found) SEQLINK_RETURN_IF_ERROR(result);
-  return {};
+      client::call_leader(*router_, shared_lock_ ? make_lock_deletion(*shared_lock_) : make_revocation(id_))
+          .and_then(client::decode_transaction_result);
+  if (result || result.error().code == ErrorCode::not_found) return {};
+  if (shared_lock_) parent_->state_->start_lock_deletion(*shared_lock_);
+  return tl::make_unexpected(result.error());
 }
 
 bool Lease::State::is_valid() {

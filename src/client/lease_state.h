@@ -20,6 +20,8 @@ class Lease::State : public std::enable_shared_from_this<State> {
   [[nodiscard]] static Result<std::shared_ptr<State>> create(std::shared_ptr<client::RequestRouter> router,
                                                              Duration ttl, Purpose purpose, LeaseId id = {});
   State(std::shared_ptr<client::RequestRouter> router, Duration ttl, Purpose purpose, LeaseId id);
+  // Stands for one lock among the keys of `parent`, which renews it. Its revocation deletes only that key.
+  State(std::shared_ptr<const Lease> parent, const KeyVersionEquals& lock);
 
   // Commits `transaction` together with the grant, and starts the renewals if it is applied.
   void start_grant(Transaction transaction, MonitorClient::Callback<TransactionResult> callback);
@@ -33,6 +35,7 @@ class Lease::State : public std::enable_shared_from_this<State> {
   [[nodiscard]] Result<void> revoke_lease();
 
   [[nodiscard]] LeaseId get_id() const { return id_; }
+  [[nodiscard]] client::RequestRouter& get_router() const { return *router_; }
   [[nodiscard]] bool is_valid();
   // Once the lease has ended, the error says why: fenced, or not_found.
   [[nodiscard]] Result<void> check_not_ended();
@@ -47,6 +50,8 @@ class Lease::State : public std::enable_shared_from_this<State> {
   [[nodiscard]] Duration get_remaining_validity() const;
   void schedule_renewal(BootClock::time_point last_send_time);
 
+  // Repeats the deletion of one of this lease's keys until it succeeds, because the key would not expire.
+  void start_lock_deletion(const KeyVersionEquals& lock);
   void send_periodic_renewal();
   void send_renewal(Duration timeout, MonitorClient::Callback<LeaseInfo> callback);
   void handle_renewal(BootClock::time_point send_time, const Result<LeaseInfo>& info);
@@ -57,6 +62,8 @@ class Lease::State : public std::enable_shared_from_this<State> {
   const LeaseId id_;
   const Duration ttl_;
   const Purpose purpose_;
+  const std::shared_ptr<const Lease> parent_;          // Its mutex_ is taken after this object's.
+  const std::optional<KeyVersionEquals> shared_lock_;  // Set with parent_.
 
   std::mutex mutex_;  // Guards everything below.
   std::condition_variable has_changed_;

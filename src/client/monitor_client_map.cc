@@ -1,6 +1,4 @@
 // MonitorClient's calls for the map's values, blocklist and history.
-#include <fmt/core.h>
-
 #include "client/monitor_client_state.h"
 #include "common/result.h"
 #include "map/blocklist.h"
@@ -29,12 +27,7 @@ Result<MapEpoch> change_blocklist(client::MapCaller& caller, const ClientId& cli
 }  // namespace
 
 Result<MapEpoch> MonitorClient::blocklist_client(const ClientId& client_id, Duration duration) {
-  if (duration < kMinBlocklistDuration || duration > kMaxBlocklistDuration) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        fmt::format("duration {} s must be from {} to {} s", std::chrono::duration<double>(duration).count(),
-                    kMinBlocklistDuration.count(), kMaxBlocklistDuration.count()));
-  }
+  SEQLINK_RETURN_IF_ERROR(map::validate_blocklist_duration("duration", duration));
   return change_blocklist(state_->map_caller, client_id, duration);
 }
 
@@ -83,6 +76,14 @@ Result<std::optional<MapValue>> MonitorClient::get_map_value(std::string key) {
   Result<std::vector<MapValue>> values = map::decode_value_records(reply->value_records());
   SEQLINK_RETURN_IF_ERROR(values);
   return values->empty() ? std::nullopt : std::optional(std::move(values->front()));
+}
+
+Result<MapEpoch> MonitorClient::get_map_epoch() {
+  AdminRequest request;
+  request.set_operation(AdminRequest::READ_VALUE);  // No value has the empty key.
+  return state_->map_caller.call_map_service(std::move(request)).map([](const AdminReply& reply) {
+    return MapEpoch{reply.epoch()};
+  });
 }
 
 Result<std::vector<MapChange>> MonitorClient::list_map_changes(std::optional<MapEpoch> after_epoch) {

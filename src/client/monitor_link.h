@@ -10,8 +10,15 @@
 
 namespace seqlink::client {
 
+// The requests that only one monitor can answer.
+struct DirectRequests {
+  std::set<std::pair<TimePoint, std::uint64_t>> deadlines;  // One for each, with its number.
+  std::set<std::uint64_t> unsent_numbers;                   // Those that are not outstanding on its session.
+};
+
 struct MonitorLink {
   Address address;
+  DirectRequests direct_requests;
   Session session;       // Empty while the client needs none.
   bool is_held = false;  // See RequestRouter::hold_session.
   TimePoint last_use_time;

@@ -100,6 +100,14 @@ bool RequestRouter::PendingRequest::is_outstanding_on(const Session& session) co
                              [&](const auto& attempt) { return attempt.second == session; });
 }
 
+// The refused attempt had no effect, but another one may have preceded the removal of a grant, or may yet
+// pass a limit. No attempt of a map change's first request has an effect.
+void RequestRouter::PendingRequest::record_refusal() {
+  is_refused = true;
+  if (request.admin().request_id() != 0 && !request.admin().has_prepared_epoch()) unrefused_attempt_count = 0;
+  if (unrefused_attempt_count > 0) --unrefused_attempt_count;
+}
+
 RequestRouter::RequestRouter(const ProcessConfig& config, MonitorClientOptions options,
                              std::optional<SubscriberHandlers> subscriber)
     : options_(options),
@@ -303,6 +311,9 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   }
   pending_bytes_ += pending.size_bytes;
   if (!pending.monitor_name.empty()) {
+    DirectRequests& requests = monitors_.at(pending.monitor_name).direct_requests;
+    requests.deadlines.emplace(pending.deadline, number);
+    requests.unsent_numbers.insert(number);
     direct_requests_.emplace(number, std::move(pending));
     return;
   }
@@ -322,7 +333,6 @@ void RequestRouter::add_request(PendingRequest&& pending) {
   if (!pending.is_cancellation)
     pending.awaited_count = abandoned_writes_.get_awaited_count(pending.request, get_first_pending_number());
   if (pending.request.has_find_leader()) ++watch_count_report_count_;
-  if (pending.request.has_renew_lease()) ++renewal_count_;
   if (pending.request.has_watch()) {
     ++watch_count_;
   } else {
@@ -526,17 +536,21 @@ void RequestRouter::handle_response(const std::string& name, proto::Response&& r
       next_probe_time_ = now + get_probe_interval();
   }
   const auto fail_with = [&](ErrorCode code) {
-    if (is_leader_request) entry->second.is_refused = true;
-    if (is_leader_request && entry->second.is_in_window) window_.handle_success(now);
-    // This attempt had no effect, but an earlier one may have preceded the removal of a grant.
-    if (is_leader_request && entry->second.unrefused_attempt_count > 0)
-      --entry->second.unrefused_attempt_count;
+    if (is_leader_request) {
+      entry->second.record_refusal();
+      if (entry->second.is_in_window) window_.handle_success(now);
+    }
     fail_request(number, code, response.error_message());
   };
   // A local read can be sent before the monitor's directory arrives.
   if (!is_leader_request && direct_requests_.at(number).request.has_local_read() &&
       directory_.find_conflict(name))
     return fail_with(ErrorCode::unavailable);
+  if (const map::proto::AdminReply& reply = response.admin();
+      !reply.limit_refusal().empty() || !reply.upgrade_refusal().empty()) {
+    response.set_error_message(reply.limit_refusal() + reply.upgrade_refusal());
+    return fail_with(reply.limit_refusal().empty() ? ErrorCode::unavailable : ErrorCode::resource_exhausted);
+  }
   const proto::Code code = response.code();
   if (code == proto::OK) {
     if (is_leader_request && entry->second.is_in_window) window_.handle_success(now);
@@ -643,31 +657,44 @@ Duration RequestRouter::get_search_delay(TimePoint now) const {
                               kSelectorTimeouts.retry_delay, kMaxSearchDelay);
 }
 
+// A client that only awaits responses sleeps until its next deadline. Frequent ticks would take the CPU time
+// that a slow leader needs.
 TimePoint RequestRouter::choose_tick_time(TimePoint now) const {
   if (has_only_sent_watches()) return now + kProbeInterval;
-  // While the leader is slow, all holders of leases wait. Their ticks would take the CPU time that it needs.
-  const bool awaits_only_renewals =
-      watch_count_ + renewal_count_ == leader_requests_.size() &&
-      (renewal_count_ > 0 || !direct_requests_.empty()) && unsent_numbers_.empty() &&
-      monitors_.at(selector_.get_target()).is_connected &&
-      std::ranges::all_of(direct_requests_,
-                          [](const auto& entry) { return entry.second.request.has_renew_lease(); });
-  if (!awaits_only_renewals) return now + kTickInterval;
-  if (leader_requests_.empty()) return now + kProbeInterval;
-  return std::clamp(std::min(next_probe_time_, selector_.get_next_deadline().value_or(TimePoint::max())),
-                    now + kTickInterval, now + kProbeInterval);
+  TimePoint time = now + kProbeInterval;
+  for (const auto& [name, link] : monitors_) {
+    const DirectRequests& requests = link.direct_requests;
+    if (!requests.deadlines.empty()) time = std::min(time, requests.deadlines.begin()->first);
+  }
+  if (!leader_requests_.empty()) {
+    // No event reports a failed dial, or the end of the window's backoff.
+    if (!monitors_.at(selector_.get_target()).is_connected || !unsent_numbers_.empty() ||
+        !deferred_failures_.empty())
+      return now + kTickInterval;
+    time = std::min({time, next_probe_time_, deadlines_.begin()->first,
+                     selector_.get_next_deadline().value_or(TimePoint::max())});
+  }
+  return std::max(time, now + kTickInterval);
 }
 
+void RequestRouter::send_direct_requests(const std::string& name, TimePoint now) {
+  MonitorLink& link = monitors_.at(name);
+  open_session(name);
+  // After a refusal, on_writable or the next tick tries again.
+  for (std::set<std::uint64_t>& numbers = link.direct_requests.unsent_numbers;
+       link.session && !numbers.empty(); numbers.erase(numbers.begin())) {
+    PendingRequest& pending = direct_requests_.at(*numbers.begin());
+    pending.request.set_cluster_id(directory_.get_cluster_id());
+    if (!send_attempt(pending, link, now)) return;
+  }
+}
+
+// It runs after every event, so its work must not grow with the requests that are outstanding.
 void RequestRouter::advance_requests() {
   if (leader_requests_.empty() && direct_requests_.empty()) return;
   const TimePoint now = Clock::now();
-  for (auto& [number, pending] : direct_requests_) {
-    open_session(pending.monitor_name);
-    MonitorLink& link = monitors_.at(pending.monitor_name);
-    if (!link.session || pending.is_outstanding_on(link.session)) continue;
-    pending.request.set_cluster_id(directory_.get_cluster_id());
-    // After a refusal, the next tick tries again.
-    std::ignore = send_attempt(pending, link, now);
+  for (const auto& [name, link] : monitors_) {
+    if (!link.direct_requests.unsent_numbers.empty()) send_direct_requests(name, now);
   }
   if (!leader_requests_.empty()) {
     selector_.set_silence_timeout(prefers_forwarding(now) ? kForwardingSilenceTimeout
@@ -691,7 +718,9 @@ void RequestRouter::advance_requests() {
   const TimePoint tick_time = choose_tick_time(now);
   if (tick_time >= next_tick_time_) return;
   next_tick_time_ = tick_time;
-  messenger_->schedule_task(tick_time, [this, tick_time] { run_locked([&] { handle_tick(tick_time); }); });
+  tick_task_.cancel();
+  tick_task_ = messenger_->schedule_task(tick_time,
+                                         [this, tick_time] { run_locked([&] { handle_tick(tick_time); }); });
 }
 
 void RequestRouter::send_unsent_requests(TimePoint now) {
@@ -822,7 +851,11 @@ void RequestRouter::complete_request(std::uint64_t number, Result<proto::Respons
   deadlines_.erase({pending.deadline, number});
   if (pending.request.has_watch() && pending.monitor_name.empty()) --watch_count_;
   if (pending.request.has_find_leader() && pending.monitor_name.empty()) --watch_count_report_count_;
-  if (pending.request.has_renew_lease() && pending.monitor_name.empty()) --renewal_count_;
+  if (!pending.monitor_name.empty()) {
+    DirectRequests& requests = monitors_.at(pending.monitor_name).direct_requests;
+    requests.deadlines.erase({pending.deadline, number});
+    requests.unsent_numbers.erase(number);
+  }
   release_window_slot(pending);
   pending_bytes_ -= pending.size_bytes;
   finished_requests_.emplace_back(std::move(pending.completion), std::move(result));
@@ -864,13 +897,12 @@ TimePoint RequestRouter::get_watch_deadline(const PendingRequest& watch) const {
 }
 
 void RequestRouter::expire_requests(TimePoint now) {
-  for (auto entry = direct_requests_.begin(); entry != direct_requests_.end();) {
-    const auto& [number, pending] = *entry++;
-    const MonitorLink& link = monitors_.at(pending.monitor_name);
-    if (is_client_refused(link)) {
-      fail_request(number, ErrorCode::permission_denied, describe_link(link));
-    } else if (now >= pending.deadline) {
-      fail_request(number, ErrorCode::unavailable, describe_link(link));
+  for (const auto& [name, link] : monitors_) {
+    const auto& deadlines = link.direct_requests.deadlines;
+    const bool is_refused = !deadlines.empty() && is_client_refused(link);
+    while (!deadlines.empty() && (is_refused || now >= deadlines.begin()->first)) {
+      fail_request(deadlines.begin()->second,
+                   is_refused ? ErrorCode::permission_denied : ErrorCode::unavailable, describe_link(link));
     }
   }
   if (leader_requests_.empty()) return;

@@ -87,8 +87,8 @@ class RequestRouter {
   // Like send_to_leader. After each `hedge_interval` without a response, it also tries other routes.
   void send_renewal(proto::Request request, TimePoint deadline, Duration hedge_interval,
                     Completion completion);
-  // Sends a lease's revocation in the background.
-  void send_revocation(LeaseId lease_id, proto::Request request);
+  // Sends a lease's revocation, or the deletion of one of its keys, in the background.
+  void send_revocation(LeaseId lease_id, proto::Request request, std::function<void()> on_failure = {});
   // Waits for those, or only for that of `lease_id`, unless no quorum has answered for `silence_timeout`
   // since the last of them began, or since an earlier request at `unanswered_time`.
   void wait_for_revocations(Duration silence_timeout, std::optional<LeaseId> lease_id = std::nullopt,
@@ -155,6 +155,7 @@ class RequestRouter {
     bool is_accepted =
         false;  // Its last attempt was sent, and was refused at most for a change of the leader.
 
+    void record_refusal();
     [[nodiscard]] bool is_outstanding_on(const Session& session) const;
     // Whether its response can be large, and is useless after the deadline.
     [[nodiscard]] bool is_timed_read() const {
@@ -229,6 +230,7 @@ class RequestRouter {
   [[nodiscard]] TimePoint choose_tick_time(TimePoint now) const;
   void add_request(PendingRequest&& pending);
   void advance_requests();
+  void send_direct_requests(const std::string& name, TimePoint now);
   void send_probe(const std::string& name, TimePoint now);
   [[nodiscard]] std::set<std::uint64_t>& get_unsent_numbers(const PendingRequest& pending);
   void send_unsent_requests(TimePoint now);
@@ -285,6 +287,7 @@ class RequestRouter {
   std::optional<proto::LeaderTime> leader_time_;  // From the target's last OK of a probe.
   TimePoint leader_time_receipt_;
   TimePoint next_tick_time_ = TimePoint::max();
+  TaskHandle tick_task_;
   TimePoint next_probe_time_;
   SendWindow window_;
   proto::WritePosition seen_position_;
@@ -296,7 +299,7 @@ class RequestRouter {
   std::uint64_t next_request_number_ = 1;
   RequestMap leader_requests_;
   std::set<std::pair<TimePoint, std::uint64_t>> deadlines_;  // Of leader_requests_, with their numbers.
-  RequestMap direct_requests_;
+  RequestMap direct_requests_;                               // MonitorLink::direct_requests indexes them.
   std::set<std::uint64_t> unsent_numbers_;  // The leader requests that are not outstanding on the target.
   std::set<std::uint64_t> held_numbers_;    // Unsent reads that wait for the target's expired_read_numbers.
   // Renewals bypass window_ and the request channel, so that a client's own backlog cannot end its leases.
@@ -313,7 +316,6 @@ class RequestRouter {
   std::map<std::uint64_t, std::string> deferred_failures_;
   std::size_t watch_count_ = 0;
   std::size_t watch_count_report_count_ = 0;
-  std::size_t renewal_count_ = 0;  // In leader_requests_.
   std::size_t pending_bytes_ = 0;
   std::vector<std::pair<Completion, Result<proto::Response>>> finished_requests_;
   std::unique_ptr<Messenger> messenger_;

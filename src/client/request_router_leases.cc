@@ -128,18 +128,21 @@ void RequestRouter::send_hedged_renewal(const std::shared_ptr<Renewal>& renewal)
   schedule_hedged_renewal(renewal);
 }
 
-void RequestRouter::send_revocation(LeaseId lease_id, proto::Request request) {
+void RequestRouter::send_revocation(LeaseId lease_id, proto::Request request,
+                                    std::function<void()> on_failure) {
   std::uint64_t number = 0;
   {
     const std::lock_guard lock(mutex_);
     number = ++revocation_count_;
     pending_revocations_[number] = {lease_id, Clock::now()};
   }
-  send_to_leader(std::move(request), [this, number](Result<proto::Response>&&) {
-    const std::lock_guard lock(mutex_);
-    pending_revocations_.erase(number);
-    has_revocation_ended_.notify_all();
-  });
+  send_to_leader(std::move(request),
+                 [this, number, on_failure = std::move(on_failure)](Result<proto::Response>&& response) {
+                   if (!response && on_failure) on_failure();
+                   const std::lock_guard lock(mutex_);
+                   pending_revocations_.erase(number);
+                   has_revocation_ended_.notify_all();
+                 });
 }
 
 void RequestRouter::wait_for_revocations(Duration silence_timeout, std::optional<LeaseId> lease_id,

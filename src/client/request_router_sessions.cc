@@ -28,7 +28,10 @@ void RequestRouter::open_session(const std::string& name) {
 
 void RequestRouter::forget_session(const std::string& name) {
   MonitorLink& link = monitors_.at(name);
-  link = {.address = link.address, .is_held = link.is_held};
+  link = {
+      .address = link.address, .direct_requests = std::move(link.direct_requests), .is_held = link.is_held};
+  for (const auto& [deadline, number] : link.direct_requests.deadlines)
+    link.direct_requests.unsent_numbers.insert(number);
   if (name == selector_.get_target()) is_target_leader_ = false;
   selector_.handle_connection_change(name, false, Clock::now());
 }
@@ -66,24 +69,23 @@ void RequestRouter::schedule_session_update() {
 
 void RequestRouter::update_sessions() {
   if (!policy_ || is_closed_) return;
-  std::set<std::string_view> awaited_names;
-  for (const auto& [number, pending] : direct_requests_) awaited_names.insert(pending.monitor_name);
   // That session's silence is the reason for which the target forwards a busy client's requests.
-  if (policy_->is_busy(Clock::now())) awaited_names.insert(monitors_.at(selector_.get_target()).leader_name);
+  const std::string silent_leader_name =
+      policy_->is_busy(Clock::now()) ? monitors_.at(selector_.get_target()).leader_name : "";
   std::vector<SessionPolicy::Link> links;
   for (const auto& [name, link] : monitors_) {
     using enum SessionPolicy::Connection;
     const bool is_rejected = link.is_of_another_cluster || directory_.find_conflict(name) != nullptr;
     const bool is_candidate = name == selector_.get_target() || !is_target_leader_;
-    links.push_back(
-        {.name = name,
-         .connection = !link.session                                ? none
-                       : link.is_connected && !is_rejected          ? usable
-                       : is_rejected || has_connection_failed(link) ? failed
-                                                                    : dialing,
-         .is_held = link.is_held,
-         .is_awaited = awaited_names.contains(name) || (is_candidate && !leader_requests_.empty()),
-         .last_use_time = link.last_use_time});
+    links.push_back({.name = name,
+                     .connection = !link.session                                ? none
+                                   : link.is_connected && !is_rejected          ? usable
+                                   : is_rejected || has_connection_failed(link) ? failed
+                                                                                : dialing,
+                     .is_held = link.is_held,
+                     .is_awaited = !link.direct_requests.deadlines.empty() || name == silent_leader_name ||
+                                   (is_candidate && !leader_requests_.empty()),
+                     .last_use_time = link.last_use_time});
   }
   const SessionPolicy::Changes changes = policy_->update_sessions(links, Clock::now());
   for (const std::string& name : changes.closed_names) {

@@ -7,6 +7,6 @@ seqlink_add_library(cluster_agent
 
 seqlink_add_library(cluster
   SOURCES address_prober.cc advertised_ip.cc cluster_client.cc cluster_config.cc cluster_member.cc
-          local_networks.cc map_runtime.cc member_runtime.cc session_report.cc
+          lazy_monitor_client.cc local_networks.cc map_runtime.cc member_runtime.cc session_report.cc
   PUBLIC seqlink::messenger seqlink::map
   PRIVATE seqlink::cluster_agent seqlink::metrics seqlink::transport)

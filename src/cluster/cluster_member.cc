@@ -38,6 +38,11 @@ Result<void> ClusterMember::wait_until_joined(Duration timeout) const {
 
 Messenger& ClusterMember::get_messenger() const { return runtime_->get_messenger(); }
 
+Result<MonitorClient*> ClusterMember::get_monitor_client() const {
+  SEQLINK_RETURN_IF_ERROR(runtime_->get_fork_detector().check_process("get_monitor_client"));
+  return runtime_->get_monitor_client().get_client();
+}
+
 MemberState ClusterMember::get_state() const {
   return runtime_->get_fork_detector().is_in_child() ? MemberState::retired : runtime_->get_state();
 }
@@ -76,7 +81,8 @@ Result<Address> ClusterMember::rebind() {
 }
 
 Result<void> ClusterMember::replace_credentials(const Credentials& credentials) {
-  return runtime_->replace_credentials(credentials);
+  SEQLINK_RETURN_IF_ERROR(runtime_->replace_credentials(credentials));
+  return runtime_->get_monitor_client().replace_credentials(credentials);
 }
 
 void ClusterMember::shutdown() {

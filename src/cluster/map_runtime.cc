@@ -30,6 +30,8 @@ Result<void> apply_fences(Messenger& messenger, const map::DaemonMap& known_map,
   SEQLINK_RETURN_IF_ERROR(missed);
   const auto changes = known_map.get_blocklist().list_changes(update, known_map.get_epoch());
   SEQLINK_RETURN_IF_ERROR(changes);
+  SEQLINK_RETURN_IF_ERROR(
+      map::record_fences(update, known_map.get_epoch(), detail::MapAccess::get_fence_history(messenger)));
   std::vector<BlocklistEntry> steps;
   for (const ClientId& id : missed->client_ids)
     steps.insert(steps.end(), {{id, kMinBlocklistDuration}, {id}});
@@ -255,7 +257,7 @@ Result<std::shared_ptr<Messenger>> MapRuntime::create_monitor_messenger(const Pr
            }});
 }
 
-Result<void> MapRuntime::start_monitor_messenger() {
+ProcessConfig MapRuntime::make_monitor_config() const {
   const MessengerConfig& base = process_config_.messenger;
   ProcessConfig config = process_config_;
   config.messenger = {.name = base.name,
@@ -266,15 +268,19 @@ Result<void> MapRuntime::start_monitor_messenger() {
                       .is_client = true,
                       .client_index = base.client_index,
                       .security = base.security};
-  auto messenger =
-      create_monitor_messenger(config, {std::bind_front(&MapRuntime::handle_monitor_message, this),
-                                        std::bind_front(&MapRuntime::handle_monitor_connection, this)});
+  return config;
+}
+
+Result<void> MapRuntime::start_monitor_messenger() {
+  auto messenger = create_monitor_messenger(make_monitor_config(),
+                                            {std::bind_front(&MapRuntime::handle_monitor_message, this),
+                                             std::bind_front(&MapRuntime::handle_monitor_connection, this)});
   SEQLINK_RETURN_IF_ERROR(messenger);
   monitor_messenger_ = std::move(*messenger);
   configure_monitor_messenger();
   post_protocol_task([this] { start_protocol(shuffle_monitor_names(), process_config_.cluster_id); });
   enable_probes();
-  if (!base.is_client) schedule_fallback({});  // The router of a client has its own.
+  if (!process_config_.messenger.is_client) schedule_fallback({});  // The router of a client has its own.
   config::start_config_reload(
       *monitor_messenger_, process_config_,
       {.on_credentials_change =

@@ -42,6 +42,8 @@ class MapRuntime : public virtual SubscriberHost {
   MapRuntime(ProcessConfig config, std::function<void(const DaemonList&)> on_map_change);
 
   [[nodiscard]] Result<void> start_application_messenger(MessengerConfig config, Handlers handlers);
+  // For a messenger that has only sessions with monitors.
+  [[nodiscard]] ProcessConfig make_monitor_config() const;
   // Call it second. Calls start_protocol on the protocol's thread.
   [[nodiscard]] Result<void> start_monitor_messenger();
   // The derived class's destructor must call it.

@@ -103,6 +103,7 @@ void MemberRuntime::shutdown() {
     }
   }
   is_drain_finished_ = true;
+  monitor_client_.close_client();  // The messenger waits for its handlers, which may wait for the store.
   stop_messengers();
 }
 

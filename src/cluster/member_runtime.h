@@ -10,6 +10,7 @@
 #include "client/quota_updates.h"
 #include "cluster/address_prober.h"
 #include "cluster/agent.h"
+#include "cluster/lazy_monitor_client.h"
 #include "cluster/map_runtime.h"
 #include "common/run_queue_delay.h"
 #include "messenger/drain.h"
@@ -29,6 +30,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   // See ClusterMember.
   [[nodiscard]] Result<void> wait_until_joined(Duration timeout) const;
   [[nodiscard]] MemberState get_state() const;
+  [[nodiscard]] LazyMonitorClient& get_monitor_client() { return monitor_client_; }
   void boot_again();
   [[nodiscard]] Result<Address> rebind();
   void shutdown();
@@ -107,6 +109,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
 
   const ClusterConfig config_;
   const ClusterHandlers cluster_handlers_;
+  LazyMonitorClient monitor_client_{make_monitor_config()};
   std::optional<Address> client_address_;  // With the port that start has bound.
   std::atomic<bool> is_started_ = false;
   std::atomic<std::uint64_t> mark_down_count_ = 0;

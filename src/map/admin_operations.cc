@@ -122,10 +122,15 @@ bool is_read_request(const AdminRequest& request) {
          request.operation() == AdminRequest::READ_BLOCKLIST;
 }
 
-std::string get_grant_key(const AdminRequest& request) {
-  if (request.operation() == AdminRequest::CANCEL) return request.key();
-  const bool is_value = request.operation() == AdminRequest::CHANGE_VALUE;
-  return std::string(is_value ? kValueGrantPrefix : kBlocklistGrantPrefix) + request.key();
+std::vector<std::string> list_grant_keys(const AdminRequest& request) {
+  if (request.operation() == AdminRequest::CANCEL) return {request.key()};
+  if (request.operation() == AdminRequest::CHANGE_VALUE)
+    return {std::string(kValueGrantPrefix) + request.key()};
+  std::vector<std::string> keys;
+  for (const std::string_view id : list_client_ids(request))
+    keys.push_back(fmt::format("{}{}", kBlocklistGrantPrefix, id));
+  if (keys.empty()) keys.emplace_back(kBlocklistGrantPrefix);
+  return keys;
 }
 
 bool needs_map_features(const AdminRequest& request) {
@@ -156,14 +161,15 @@ Result<void> validate_admin_change(std::string_view peer_name, const AdminReques
                       fmt::format("a cancellation needs no names, and a key that starts with {} or {}",
                                   kValueGrantPrefix, kBlocklistGrantPrefix));
   }
-  if (request.operation() == AdminRequest::CHANGE_VALUE) {
-    if (request.names().empty()) return validate_value(request.key(), request.value().size());
-    // The leader postpones its verdicts about the named daemons, and any client with a grant can send this.
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("the change of a value has {} names, expected 0", request.names_size()));
+  // The leader postpones its verdicts about the named daemons, and any client with a grant can send these.
+  if (is_grantable_change(request) && !request.names().empty()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("the change of a value or the blocklist has {} names, expected 0", request.names_size()));
   }
-  if (request.operation() == AdminRequest::CHANGE_BLOCKLIST)
-    return validate_blocklist_change(request.key(), request.duration_ms());
+  if (request.operation() == AdminRequest::CHANGE_VALUE)
+    return validate_value(request.key(), request.value().size());
+  if (is_blocklist_change(request)) return validate_blocklist_request(request);
   if (!peer_name.starts_with(kAdminPrefix)) {
     return make_error(ErrorCode::permission_denied,
                       fmt::format("{} may not change the map: the name must start with \"{}\"",
@@ -182,12 +188,7 @@ Result<bool> add_admin_changes(const DaemonMap& map, std::string_view peer_name,
                                EpochChanges& changes) {
   const MapEpoch epoch = map.get_epoch().get_next();
   if (request.operation() == AdminRequest::CHANGE_VALUE) return add_value_change(map, request, changes);
-  if (request.operation() == AdminRequest::CHANGE_BLOCKLIST) {
-    return make_blocklist_change(map, changes, request).map([&](const std::optional<BlocklistEntry>& change) {
-      if (change) changes.blocklist[change->client_id] = *change;
-      return change.has_value();
-    });
-  }
+  if (is_blocklist_change(request)) return add_blocklist_changes(map, request, changes);
   if (is_settings_change(request)) {
     const ClusterRecord current = changes.cluster_record.value_or(map.get_cluster_record());
     ClusterSettings settings = current.settings;
@@ -213,6 +214,11 @@ Result<proto::AdminReply> list_records(const DaemonMap& map, const AdminRequest&
   proto::AdminReply reply;
   reply.set_epoch(map.get_epoch().value);
   reply.set_cluster_record(encode_cluster_record(map.get_cluster_record()));
+  if (request.checks_take_over()) {
+    const Result<void> support = check_take_over_support(map);
+    reply.set_supports_take_over(support.has_value());
+    if (!support) reply.set_upgrade_refusal(support.error().message);
+  }
   const bool is_whole_map = request.operation() == AdminRequest::LIST && request.names().empty();
   for (const auto& [key, value] : map.get_values().get_values_by_key()) {
     if (is_whole_map || (request.operation() == AdminRequest::READ_VALUE && key == request.key()))

@@ -24,7 +24,8 @@ struct EpochChanges {
   std::optional<ClusterRecord> cluster_record;
   ValuesByKey values;
   BlocklistEntries blocklist;
-  std::set<std::uint64_t> request_ids;  // See MapMessage.
+  std::size_t blocklist_addition_count = 0;  // Of clients that have no entry yet.
+  std::set<std::uint64_t> request_ids;       // See MapMessage.
 
   [[nodiscard]] bool has_records() const {
     return !daemons.empty() || cluster_record || !values.empty() || !blocklist.empty();
@@ -36,10 +37,11 @@ struct EpochChanges {
 [[nodiscard]] inline bool is_grantable_change(const proto::AdminRequest& request) {
   return request.operation() == proto::AdminRequest::CHANGE_VALUE ||
          request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST ||
+         request.operation() == proto::AdminRequest::TAKE_OVER ||
          request.operation() == proto::AdminRequest::CANCEL;
 }
-// What a write grant must cover. Precondition: is_grantable_change(request).
-[[nodiscard]] std::string get_grant_key(const proto::AdminRequest& request);
+// What write grants must cover. Never empty. Precondition: is_grantable_change(request).
+[[nodiscard]] std::vector<std::string> list_grant_keys(const proto::AdminRequest& request);
 // Whether the request's command needs feature version 2.
 [[nodiscard]] bool needs_map_features(const proto::AdminRequest& request);
 // Whether the conditions of a CHANGE_VALUE hold after `changes`. Precondition: those do not change its key.

@@ -11,18 +11,24 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr std::size_t kMaxRemovalCount = 1024;
+// A monitor keeps this many removals, or one for each entry. So a subscriber that is one epoch behind gets
+// the whole list only if that is shorter than the removals.
+constexpr std::size_t kMinKeptRemovalCount = 1024;
 
 }  // namespace
 
+Result<void> validate_blocklist_duration(std::string_view name, std::chrono::duration<double> duration) {
+  if (duration >= kMinBlocklistDuration && duration <= kMaxBlocklistDuration) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    fmt::format("{} {} s must be from {} to {} s", name, duration.count(),
+                                kMinBlocklistDuration.count(), kMaxBlocklistDuration.count()));
+}
+
 Result<void> validate_blocklist_change(std::string_view client_id, std::uint64_t duration_ms) {
   SEQLINK_RETURN_IF_ERROR(validate_client_id(client_id));
-  if (duration_ms == 0 || (std::cmp_greater_equal(duration_ms, milliseconds(kMinBlocklistDuration).count()) &&
-                           std::cmp_less_equal(duration_ms, milliseconds(kMaxBlocklistDuration).count())))
-    return {};
-  return make_error(ErrorCode::invalid_argument,
-                    fmt::format("duration {} ms must be from {} to {} s", duration_ms,
-                                kMinBlocklistDuration.count(), kMaxBlocklistDuration.count()));
+  if (duration_ms == 0) return {};
+  return validate_blocklist_duration("duration",
+                                     std::chrono::duration<std::uint64_t, std::milli>(duration_ms));
 }
 
 std::string encode_blocklist_record(const BlocklistEntry& entry) {
@@ -113,7 +119,7 @@ void Blocklist::apply_changes(const proto::MapUpdate& update, const std::vector<
   }
   removed_entry_epoch_ = std::max(removed_entry_epoch_, MapEpoch{update.removed_entry_epoch()});
   if (update.is_whole_blocklist() || update.has_compact_records()) forgotten_epoch_ = {update.epoch()};
-  for (; removals_.size() > kMaxRemovalCount; removals_.pop_front())
+  for (; removals_.size() > std::max(kMinKeptRemovalCount, entries_.size()); removals_.pop_front())
     forgotten_epoch_ = std::max(forgotten_epoch_, removals_.front().epoch);
 }
 

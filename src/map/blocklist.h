@@ -22,6 +22,9 @@ using BlocklistEntries = std::map<ClientId, BlocklistEntry, std::less<>>;
   return change.duration == Duration::zero();
 }
 
+// `name` is that of the parameter. Errors: invalid_argument.
+[[nodiscard]] Result<void> validate_blocklist_duration(std::string_view name,
+                                                       std::chrono::duration<double> duration);
 // A `duration_ms` of 0 stands for a removal. Errors: invalid_argument.
 [[nodiscard]] Result<void> validate_blocklist_change(std::string_view client_id, std::uint64_t duration_ms);
 [[nodiscard]] std::string encode_blocklist_record(const BlocklistEntry& entry);

@@ -5,6 +5,7 @@
 #include <array>
 #include <functional>
 
+#include "map/blocklist_operations.h"
 #include "map/daemon_requests.h"
 
 namespace seqlink {
@@ -148,12 +149,16 @@ void add_request_events(MapEpoch epoch, const EpochChanges& changes, std::string
       if (request.has_value()) event.set_details(fmt::format("{} bytes", request.value().size()));
       subjects = {request.key()};
       break;
-    case AdminRequest::CHANGE_BLOCKLIST: {
-      const BlocklistEntry& change = changes.blocklist.at(request.key());
-      event = make_event(EventKind::blocklist, is_removal(change) ? "removed" : "added", peer_name);
-      if (!is_removal(change))
-        event.set_details(fmt::format("for {} s", change.duration / std::chrono::seconds(1)));
-      subjects = {request.key()};
+    case AdminRequest::CHANGE_BLOCKLIST:
+    case AdminRequest::TAKE_OVER: {
+      subjects = list_client_ids(request);
+      // An entry that existed can last longer than the request has asked for.
+      Duration duration = Duration::max();
+      for (const std::string_view id : subjects)
+        duration = std::min(duration, changes.blocklist.find(id)->second.duration);
+      const bool is_fence = duration != Duration::zero();
+      event = make_event(EventKind::blocklist, is_fence ? "added" : "removed", peer_name);
+      if (is_fence) event.set_details(fmt::format("for {} s", duration / std::chrono::seconds(1)));
       break;
     }
     default:

@@ -71,6 +71,8 @@ class MapHost {
   [[nodiscard]] virtual std::int64_t get_wall_time_us() const { return 0; }
   // On the leader, true from the moment that the revocation is proposed.
   [[nodiscard]] virtual bool is_key_revoked(const std::string& /*key_fingerprint*/) const { return false; }
+  // Whether the applied store has the lease. See AdminRequest.lease_ids.
+  [[nodiscard]] virtual bool has_lease(std::uint64_t /*lease_id*/) const { return false; }
   // Whether the committed feature version includes MapMessage.reserves_next_epoch.
   [[nodiscard]] virtual bool are_epoch_reservations_enabled() const { return false; }
   // Grows with each revocation and each member list that the monitor passes on to its daemons. It is equal on

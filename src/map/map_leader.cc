@@ -14,12 +14,6 @@ namespace seqlink::map {
 namespace {
 
 constexpr Duration kProposalRetryInterval = std::chrono::seconds(1);
-// An epoch can wake every daemon, so the sustained interval between epochs grows with the cluster: the whole
-// cluster receives at most 10,000 updates a second. A burst covers processes that crash together, whose
-// sockets close tens of milliseconds apart.
-constexpr Duration kMinEpochInterval = std::chrono::milliseconds(10);
-constexpr Duration kEpochIntervalPerDaemon = std::chrono::microseconds(100);
-constexpr int kEpochBurstCount = 6;
 // An evaluation takes time linear in the cluster's size, and urgent statuses must not fill its thread.
 constexpr Duration kUrgentEvaluationIntervalPerDaemon = std::chrono::microseconds(10);
 // A daemon may have returned while this monitor, or only its evaluation, was paused.
@@ -55,9 +49,29 @@ bool is_value_change(const proto::AdminRequest& request) {
   return request.operation() == proto::AdminRequest::CHANGE_VALUE;
 }
 
-bool is_keyed_change(const proto::AdminRequest& request) {
-  return is_value_change(request) || request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST;
-}
+// What the calls of one proposal have been told about values and clients, which its epoch must show.
+class AnsweredKeys {
+ public:
+  // An epoch identifies one version of a value, so its next change waits for the next proposal. Any number of
+  // fences of one client share an epoch, and so do removals.
+  [[nodiscard]] bool has_conflict(const proto::AdminRequest& request) const {
+    if (is_value_change(request)) return value_keys_.contains(request.key());
+    const auto& opposite_ids = request.duration_ms() == 0 ? fenced_ids_ : removed_ids_;
+    return !opposite_ids.empty() &&
+           std::ranges::any_of(list_client_ids(request), [&](auto id) { return opposite_ids.contains(id); });
+  }
+
+  void add_request(const proto::AdminRequest& request) {
+    if (is_value_change(request)) value_keys_.insert(request.key());
+    for (const std::string_view id : list_client_ids(request))
+      (request.duration_ms() == 0 ? removed_ids_ : fenced_ids_).emplace(id);
+  }
+
+ private:
+  std::set<std::string, std::less<>> value_keys_;
+  std::set<std::string, std::less<>> fenced_ids_;
+  std::set<std::string, std::less<>> removed_ids_;
+};
 
 }  // namespace
 
@@ -70,8 +84,10 @@ MapLeader::MapLeader(const MapStore& store, MapHost& host, std::uint64_t term, T
       unresponsive_detector_(map_, term, now),
       boot_order_(now),
       last_evaluation_time_(now - kEvaluationInterval),
-      next_proposal_time_(now),
-      epoch_budget_time_(now) {}
+      cluster_pacer_(now),
+      tenant_pacer_(now),
+      settings_(map_.get_settings()),
+      applied_epoch_(map_.get_epoch()) {}
 
 bool MapLeader::has_revoked_key(const proto::DaemonStatus& status) const {
   return std::ranges::any_of(status.key_fingerprints(),
@@ -95,18 +111,29 @@ void MapLeader::handle_status(proto::DaemonStatus message, TimePoint now) {
   requests_[status.name()] = std::move(request);
 }
 
+// Unlike the other requests, these can come from any client with a grant. Values are large, and fences are
+// many after a failed rack, so neither kind counts against the other's limit.
+bool MapLeader::is_queue_full(const proto::AdminRequest& request) const {
+  constexpr std::size_t kMaxWaitingValueCallCount = 64;
+  constexpr std::size_t kMaxWaitingBlocklistCallCount = 1024;
+  std::size_t call_count = 0;
+  std::size_t client_count = 0;
+  for (const AdminCall& call : admin_calls_) {
+    if (is_value_change(call.request) != is_value_change(request)) continue;
+    ++call_count;
+    client_count += static_cast<std::size_t>(call.request.client_ids_size());
+  }
+  return call_count >=
+             (is_value_change(request) ? kMaxWaitingValueCallCount : kMaxWaitingBlocklistCallCount) ||
+         client_count >= kMaxBlocklistEntryCount;
+}
+
 void MapLeader::enqueue_admin_request(std::string_view peer_name, proto::AdminRequest request,
                                       AdminCallback callback) {
-  // Unlike the other requests, these can come from any client with a grant.
-  constexpr std::size_t kMaxWaitingValueCallCount = 64;
-  constexpr std::size_t kMaxWaitingBlocklistCallCount =
-      1024;  // They are small, and a failed rack causes many.
-  if (is_grantable_change(request) &&
-      admin_calls_.size() >= (request.operation() == proto::AdminRequest::CHANGE_VALUE
-                                  ? kMaxWaitingValueCallCount
-                                  : kMaxWaitingBlocklistCallCount))
+  if (is_grantable_change(request) && is_queue_full(request)) {
     return callback(
         make_error(ErrorCode::would_block, fmt::format("{} map changes are waiting", admin_calls_.size())));
+  }
   admin_calls_.push_back({std::string(peer_name), std::move(request), std::move(callback)});
 }
 
@@ -133,7 +160,8 @@ bool MapLeader::handle_tick(TimePoint now) {
   }
   const bool is_outdated = now - result_.start_time > kMaxVerdictAge;
   if (is_outdated) result_.verdicts.clear();
-  if (is_outdated || result_.map_epoch != map_.get_epoch()) result_.slow_verdicts.clear();
+  if (is_outdated || result_.map_epoch < std::max(daemon_epoch_, settings_epoch_))
+    result_.slow_verdicts.clear();
   advance_proposal(now);
   return result.has_value();
 }
@@ -165,15 +193,23 @@ void MapLeader::advance_proposal(TimePoint now) {
     withdrawn_proposal_ = std::exchange(proposal_, std::nullopt);
   }
   const std::span<const FlagVerdict> flag_verdicts = unresponsive_detector_.get_verdicts();
-  const bool has_work = !requests_.empty() || !flag_verdicts.empty() || !result_.slow_verdicts.empty() ||
-                        !result_.verdicts.empty() || !admin_calls_.empty() || !expired_entries_.empty();
+  const auto tenant_call_count =
+      std::ranges::count_if(admin_calls_, is_grantable_change, &AdminCall::request);
+  const bool has_cluster_work = !requests_.empty() || !flag_verdicts.empty() ||
+                                !result_.slow_verdicts.empty() || !result_.verdicts.empty() ||
+                                std::ssize(admin_calls_) > tenant_call_count;
+  const bool has_tenant_work = tenant_call_count > 0 || !expired_entries_.empty();
   // Writes wait for these. The interval of the evaluations paces them, and each needs an earlier boot.
   const bool has_crash = std::ranges::count(result_.verdicts, StateCause::crash, &Verdict::cause) > 0;
   const bool has_new_flag =
       std::ranges::any_of(flag_verdicts, &FlagVerdict::is_adverse) && now >= next_flag_time_;
   if (has_new_flag)
     next_flag_time_ = now + kUrgentEvaluationIntervalPerDaemon * std::ssize(map_.get_entries());
-  if (has_crash || has_new_flag || (has_work && now >= next_proposal_time_)) start_proposal(now);
+  // A large value or thousands of fences would delay such an epoch on its way to the subscribers.
+  const bool is_urgent = has_crash || has_new_flag;
+  const Shares shares{.is_for_cluster = is_urgent || (has_cluster_work && cluster_pacer_.is_epoch_due(now)),
+                      .is_for_tenants = !is_urgent && has_tenant_work && tenant_pacer_.is_epoch_due(now)};
+  if (shares.is_for_cluster || shares.is_for_tenants) start_proposal(shares, now);
 }
 
 void MapLeader::add_flag_verdicts(const std::set<std::string_view>& admin_names, Proposal& proposal) const {
@@ -196,13 +232,13 @@ void MapLeader::add_flag_verdicts(const std::set<std::string_view>& admin_names,
   }
 }
 
-void MapLeader::start_proposal(TimePoint now) {
+void MapLeader::start_proposal(Shares shares, TimePoint now) {
   Proposal proposal{.base_epoch = map_.get_epoch(), .retry_time = now + kProposalRetryInterval};
   const MapEpoch epoch = proposal.base_epoch.get_next();
   auto& changes = proposal.changes.daemons;
   std::set<std::string_view> admin_names;
-  add_admin_calls(proposal);
-  add_expiries(proposal);
+  add_admin_calls(shares, proposal);
+  if (shares.is_for_tenants) add_expiries(proposal);
   for (const AdminCall& call : proposal.admin_calls)
     admin_names.insert(call.request.names().begin(), call.request.names().end());
   // The epoch that answers an administrator must show the requested state, even if the daemon already had it.
@@ -212,7 +248,7 @@ void MapLeader::start_proposal(TimePoint now) {
     if (admin_names.contains(request.first)) return false;
     auto entry = make_requested_entry(map_, request.second);
     if (entry && is_boot_excluded(map_, proposal.changes, *entry)) {
-      SEQLINK_LOG(warning, "{} cannot boot while the blocklist has entries; upgrade it to release 0.5.0",
+      SEQLINK_LOG(warning, "{} cannot boot while the blocklist has entries; upgrade it to release 0.6.0",
                   request.first);
     } else if (entry) {
       changes[request.first] = {std::move(*entry)};
@@ -221,8 +257,9 @@ void MapLeader::start_proposal(TimePoint now) {
   });
   for (Verdict& verdict : std::exchange(result_.verdicts, {})) {
     const MapEntry& current = *map_.find_entry(verdict.name);
-    const MapEpoch changed_epoch = std::max(current.changed_epoch, map_.get_cluster_record().changed_epoch);
-    if (changed_epoch > verdict.map_epoch || proposal.changes.cluster_record) continue;
+    if (std::max(current.changed_epoch, settings_epoch_) > verdict.map_epoch ||
+        proposal.changes.cluster_record)
+      continue;
     if (changes.contains(verdict.name) || admin_names.contains(verdict.name)) continue;
     MapEntry entry = change_state(current, verdict.state, verdict.cause, epoch);
     if (verdict.state != DaemonState::up) proposal.adverse_verdicts.emplace(verdict.name, verdict.state);
@@ -264,7 +301,11 @@ void MapLeader::start_proposal(TimePoint now) {
     body.set_proposal_number(++last_proposal_number_);
   proposal.command = encode_map_message(std::move(body)).payload.get_text();
 
-  if (proposal.changes.has_records()) schedule_next_proposal(map_.get_entries().size() + changes.size(), now);
+  if (proposal.changes.has_records()) {
+    const std::size_t daemon_count = map_.get_entries().size() + changes.size();
+    if (shares.is_for_cluster) cluster_pacer_.record_epoch(daemon_count, now);
+    if (shares.is_for_tenants) tenant_pacer_.record_epoch(daemon_count, now);
+  }
   proposal_ = std::move(proposal);
   host_.propose_map_change(proposal_->command, proposal_->events);
 }
@@ -289,37 +330,38 @@ bool MapLeader::is_fence_proposed(std::string_view peer_name) const {
   return has_fence(proposal_) || has_fence(withdrawn_proposal_);
 }
 
-void MapLeader::add_admin_calls(Proposal& proposal) {
-  const auto is_fence = [](const AdminCall& call) {
-    return call.request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST &&
-           call.request.duration_ms() != 0;
+void MapLeader::add_admin_calls(Shares shares, Proposal& proposal) {
+  const auto is_take_over = [](const AdminCall& call) {
+    return call.request.operation() == proto::AdminRequest::TAKE_OVER;
   };
-  const Result<void> support =
-      std::ranges::any_of(admin_calls_, is_fence) ? check_blocklist_support(map_) : Result<void>();
-  std::set<std::string> answered_keys;
+  const Result<void> support = shares.is_for_tenants && std::ranges::any_of(admin_calls_, is_take_over)
+                                   ? check_take_over_support(map_)
+                                   : Result<void>();
+  AnsweredKeys answered_keys;
   RequestedStates requested_states;
   for (AdminCall& call : std::exchange(admin_calls_, {})) {
-    // An epoch identifies one version of a value, so its next change waits for the next proposal. The epoch
-    // must also show what a call has found that changed nothing.
     const proto::AdminRequest& request = call.request;
+    if (is_grantable_change(request) && !shares.is_for_tenants) {
+      admin_calls_.push_back(std::move(call));
+      continue;
+    }
     const bool may_change = (request.request_id() == 0 || request.has_prepared_epoch()) &&
                             are_conditions_met(map_, proposal.changes, request);
     if (proposal.changes.values.contains(request.key()) ||
-        proposal.changes.blocklist.contains(request.key()) ||
-        (may_change && (answered_keys.contains(request.key()) || needs_reservation(request) ||
-                        requested_states.has_conflict(request)))) {
+        ((may_change || is_blocklist_change(request)) && answered_keys.has_conflict(request)) ||
+        (may_change && (needs_reservation(request) || requested_states.has_conflict(request)))) {
       requested_states.add_postponed_request(request);
       admin_calls_.push_back(std::move(call));
       continue;
     }
-    call.outcome = is_fence(call) && !support ? tl::make_unexpected(support.error())
-                                              : add_admin_call(call, proposal.changes);
+    call.outcome = is_take_over(call) && !support ? tl::make_unexpected(support.error())
+                                                  : add_admin_call(call, proposal.changes);
     if (call.outcome && call.outcome->has_change) {
       add_request_events(map_.get_epoch().get_next(), proposal.changes, call.peer_name, call.request,
                          proposal.events);
     }
     if (call.outcome && !call.outcome->is_prepared && !call.outcome->earlier_epoch) {
-      if (is_keyed_change(request)) answered_keys.insert(request.key());
+      answered_keys.add_request(request);
       requested_states.add_request(request);
     }
     proposal.admin_calls.push_back(std::move(call));
@@ -370,8 +412,7 @@ Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChang
   if (id != 0 && !request.has_prepared_epoch()) {
     if (!are_conditions_met(map_, changes, request)) return AdminOutcome{.has_failed_condition = true};
     // The second request decides on the limit of the blocklist again, so hundreds of calls need no copies.
-    EpochChanges trial_changes =
-        request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST ? EpochChanges() : changes;
+    EpochChanges trial_changes = is_blocklist_change(request) ? EpochChanges() : changes;
     return add_admin_changes(map_, call.peer_name, request, trial_changes).map([&](bool has_change) {
       return AdminOutcome{.is_prepared = has_change || !request.abandoned_request_ids().empty()};
     });
@@ -383,8 +424,9 @@ Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChang
       return AdminOutcome{.earlier_epoch = *earlier_epoch};
   }
   // A failure needs no record, because a condition that has held at prepared_epoch fails permanently: epochs
-  // only grow, and a value that has existed since then does not count as absent.
+  // only grow, no lease returns, and a value that has existed since then does not count as absent.
   if (!are_conditions_met(map_, changes, request) ||
+      !std::ranges::all_of(request.lease_ids(), std::bind_front(&MapHost::has_lease, &host_)) ||
       (request.has_expected_value_epoch() && request.has_prepared_epoch() &&
        store_.is_value_deleted_after(request.key(), {request.prepared_epoch()})))
     return AdminOutcome{.has_failed_condition = true};
@@ -396,7 +438,7 @@ Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChang
 }
 
 Result<proto::AdminReply> MapLeader::make_admin_reply(const AdminCall& call) const {
-  if (!call.outcome && call.request.operation() == proto::AdminRequest::CHANGE_BLOCKLIST) {
+  if (!call.outcome && is_blocklist_change(call.request)) {
     const auto& [code, message] = call.outcome.error();
     proto::AdminReply refusal;
     if (code == ErrorCode::unavailable) refusal.set_upgrade_refusal(message);
@@ -412,16 +454,16 @@ Result<proto::AdminReply> MapLeader::make_admin_reply(const AdminCall& call) con
   return reply;
 }
 
-void MapLeader::schedule_next_proposal(std::size_t daemon_count, TimePoint now) {
-  const Duration interval = kEpochIntervalPerDaemon * static_cast<Duration::rep>(daemon_count);
-  // Urgent epochs exceed the budget, and must leave no debt that delays the others.
-  epoch_budget_time_ =
-      std::min(std::max(epoch_budget_time_, now) + interval, now + kEpochBurstCount * interval);
-  next_proposal_time_ =
-      std::max(now + kMinEpochInterval, epoch_budget_time_ - (kEpochBurstCount - 1) * interval);
+// A tenant's epoch voids no verdict, also if it repeats the cluster record for lack of another.
+void MapLeader::record_changed_epochs() {
+  if (!map_.list_changed_entries(std::exchange(applied_epoch_, map_.get_epoch())).empty())
+    daemon_epoch_ = map_.get_epoch();
+  if (std::exchange(settings_, map_.get_settings()) != map_.get_settings())
+    settings_epoch_ = map_.get_epoch();
 }
 
 void MapLeader::handle_applied_command(std::string_view command) {
+  record_changed_epochs();
   if (withdrawn_proposal_ && map_.get_epoch() != withdrawn_proposal_->base_epoch) {
     if (command == withdrawn_proposal_->command) log_changes(withdrawn_proposal_->changes);
     withdrawn_proposal_.reset();

@@ -4,6 +4,9 @@
 // finished records and the epoch that they were computed from, and applies only to that epoch, so a leader
 // with an outdated map changes nothing. Lives for one term. Sans-I/O, and owned by the map service's thread.
 //
+// The cluster and the tenants each have a share of the epochs, so no values or fences delay a verdict or a
+// boot. The cluster's changes join any epoch, and the tenants' only one of their own share.
+//
 // A copy of an administrator's request can arrive at any later time. It changes nothing then, because a
 // request with a request_id has an effect only with a prepared_epoch, and each execution of that records the
 // ID in a later epoch, which the leader either retains or knows to have discarded. See proto::AdminRequest.
@@ -24,6 +27,7 @@
 #include "map/admin_operations.h"
 #include "map/background_detector.h"
 #include "map/boot_order.h"
+#include "map/epoch_pacer.h"
 #include "map/map_events.h"
 #include "map/map_service.h"
 #include "map/map_store.h"
@@ -72,6 +76,12 @@ class MapLeader {
     Result<AdminOutcome> outcome;
   };
 
+  // Those that a proposal is charged to.
+  struct Shares {
+    bool is_for_cluster = false;
+    bool is_for_tenants = false;
+  };
+
   struct Proposal {
     std::string command;
     MapEpoch base_epoch;
@@ -85,16 +95,17 @@ class MapLeader {
   };
 
   [[nodiscard]] bool has_revoked_key(const proto::DaemonStatus& status) const;
-  void schedule_next_proposal(std::size_t daemon_count, TimePoint now);
+  [[nodiscard]] bool is_queue_full(const proto::AdminRequest& request) const;
+  void record_changed_epochs();
   [[nodiscard]] bool are_proposed_verdicts_current() const;
   void fail_proposed_calls(const std::string& cause);
   void log_changes(const EpochChanges& changes) const;
   void start_evaluation_if_due(TimePoint now);
   void advance_proposal(TimePoint now);
-  void start_proposal(TimePoint now);
+  void start_proposal(Shares shares, TimePoint now);
   void add_flag_verdicts(const std::set<std::string_view>& admin_names, Proposal& proposal) const;
   void add_expiries(Proposal& proposal);
-  void add_admin_calls(Proposal& proposal);
+  void add_admin_calls(Shares shares, Proposal& proposal);
   [[nodiscard]] bool needs_reservation(const proto::AdminRequest& request) const;
   void add_reservation(Proposal& proposal) const;
   [[nodiscard]] Result<AdminOutcome> add_admin_call(const AdminCall& call, EpochChanges& changes) const;
@@ -112,9 +123,14 @@ class MapLeader {
   // Since the start of the last evaluation.
   bool has_urgent_status_ = false;
   bool has_refusal_ = false;
-  TimePoint next_proposal_time_;
-  TimePoint next_flag_time_;     // The same for an epoch that sets is_unresponsive.
-  TimePoint epoch_budget_time_;  // When the epochs so far would have ended at the sustained rate.
+  EpochPacer cluster_pacer_;  // For daemons' requests, verdicts and the calls that need an administrator.
+  EpochPacer tenant_pacer_;   // For values and the blocklist.
+  TimePoint next_flag_time_;  // The earliest for an epoch that sets is_unresponsive.
+  ClusterSettings settings_;  // Of applied_epoch_.
+  MapEpoch applied_epoch_;
+  // The last of this term that have changed a daemon's entry, and the settings.
+  MapEpoch daemon_epoch_;
+  MapEpoch settings_epoch_;
   std::map<std::string, proto::DaemonStatus> requests_;
   std::vector<AdminCall> admin_calls_;
   std::vector<BlocklistEntry> expired_entries_;

@@ -97,6 +97,7 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
   const ForkDetector fork_detector_;
   const TimePoint start_time_ = Clock::now();
   const TimePoint deadline_;
+  MessageOrigin origin_;  // Of each call that has none, also of a spare. Constant from the first call on.
   // Only the thread that has set is_choosing_spare_ uses source_ and the two functions for spares. The other
   // options are constant.
   CallGroupOptions options_;

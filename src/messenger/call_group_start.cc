@@ -97,6 +97,7 @@ Result<CallGroupHandle> CallGroup::start_group(const DeliveryContext* context,
     const auto group =
         std::allocate_shared<CallGroup>(RecyclingAllocator<CallGroup>(), shard->get_call_groups(),
                                         targets.size(), std::move(options), std::move(callback), source);
+    group->origin_ = get_forward_origin(source);
     if (group->start_targets(targets, source)) return CallGroupHandle(group);
   }
   return make_error(ErrorCode::shutting_down, "call_group: the messenger has shut down");
@@ -190,6 +191,7 @@ void CallGroup::start_calls(Lock& lock, std::size_t first_index, std::span<const
   for (const CallTarget& target : targets) {
     CallAttempt attempt(target.request, now, deadline_, make_call_callback(first_index + starts.size()),
                         source);
+    if (!attempt.request.origin) attempt.request.origin = origin_;
     attempt.is_source_waiting = needs_every_call;
     starts.push_back({get_handle(target.session).try_start_call(attempt), attempt.is_session_connected});
   }
@@ -221,6 +223,7 @@ void CallGroup::defer_call(Lock& lock, std::size_t index, const CallTarget& targ
   handle.record_refusal(target.request.channel);
   CallAttempt attempt(target.request, now, deadline_, make_call_callback(index),
                       is_holding ? source : nullptr);
+  if (!attempt.request.origin) attempt.request.origin = origin_;
   CallIdResult id;
   if (is_holding) {
     const auto hold = std::make_shared<AcceptanceHold>(weak_from_this(), index);

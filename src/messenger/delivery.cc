@@ -128,6 +128,11 @@ std::weak_ptr<const flow::MessageSource> PendingDelivery::get_source() {
   });
 }
 
+MessageOrigin get_forward_origin(const PendingDelivery* source) {
+  if (source == nullptr) source = get_running_delivery();
+  return source != nullptr ? source->origin : MessageOrigin();
+}
+
 }  // namespace detail
 
 namespace {

@@ -65,4 +65,7 @@ class PendingDelivery : public std::enable_shared_from_this<PendingDelivery> {
   std::shared_ptr<const flow::MessageSource> source_;
 };
 
+// The origin of a call that is made for `source`, or with null for the running delivery. It may be empty.
+[[nodiscard]] MessageOrigin get_forward_origin(const PendingDelivery* source);
+
 }  // namespace seqlink::detail

@@ -21,9 +21,13 @@ SendResult Session::send(const Message& message) const {
   if (is_in_child(handle_)) return tl::unexpected(ErrorCode::used_after_fork);
   if (!restore_memory_reserve()) return tl::unexpected(ErrorCode::resource_exhausted);
   const FallbackScope fallback_scope;
-  return handle_->link->send_message(
-      *handle_, message, std::nullopt,
-      detail::WaiterScope::is_active() ? session::Retry::by_waiting : session::Retry::when_writable);
+  const auto send_message = [this](const Message& sent_message) {
+    return handle_->link->send_message(
+        *handle_, sent_message, std::nullopt,
+        detail::WaiterScope::is_active() ? session::Retry::by_waiting : session::Retry::when_writable);
+  };
+  const detail::PendingDelivery* source = detail::get_running_delivery();
+  return source != nullptr ? source->forward_message(message, send_message) : send_message(message);
 }
 
 SendResult Session::send_wait(const Message& message, Duration timeout) const {

@@ -96,6 +96,7 @@ CallHandle SessionHandle::start_call(Message request, Duration timeout, CallCall
   if (!callback) return tl::unexpected(ErrorCode::invalid_argument);
   const TimePoint now = Clock::now();
   const TimePoint deadline = timeout < kMaxTimeout ? now + clamp_timeout(timeout) : TimePoint::max();
+  if (!request.origin) request.origin = get_forward_origin(source);
   CallAttempt attempt{std::move(request), now, deadline, std::move(callback), source};
   CallIdResult call_id = try_start_call(attempt);
   if (!call_id && is_refusal(call_id.error()) && source != nullptr) call_id = defer_call(attempt, max_wait);

@@ -188,6 +188,9 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   [[nodiscard]] bool is_key_revoked(const std::string& key_fingerprint) const override {
     return client_service_->is_key_revoked(key_fingerprint) || is_revocation_known(key_fingerprint);
   }
+  [[nodiscard]] bool has_lease(std::uint64_t lease_id) const override {
+    return client_service_->get_lease_table().has_lease({lease_id});
+  }
   [[nodiscard]] bool are_epoch_reservations_enabled() const override {
     return feature_gate_.get_enabled_version() >= kEpochReservationFeatureVersion;
   }

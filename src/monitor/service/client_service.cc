@@ -51,6 +51,7 @@ void copy_accessed_keys(const Request& request, Request& copy) {
   if (request.has_admin()) {
     copy.mutable_admin()->set_operation(request.admin().operation());
     copy.mutable_admin()->set_key(request.admin().key());
+    *copy.mutable_admin()->mutable_client_ids() = request.admin().client_ids();
   }
   const auto copy_item = [](const auto& item, auto* item_copy) {
     item_copy->set_kind(item.kind());
@@ -451,7 +452,8 @@ void ClientService::start_change(Change change) {
     if (const Result<void> checked = check_map_history(); !checked)
       return send_error(change.client_name, change.request, checked.error());
     if (host_.get_feature_gate().get_enabled_version() < kTransactionFeatureVersion)
-      return refuse_disabled_feature(change);
+      return refuse_disabled_feature(change.client_name, change.request, kTransactionFeatureVersion,
+                                     client::describe_disabled_transactions);
   }
   if (!change.request.has_admin()) return propose_write(std::move(change));
   if (grants_.check_access(get_certificate_name(change.client_name), change.request))
@@ -460,16 +462,19 @@ void ClientService::start_change(Change change) {
                   [](const Request&) { return std::nullopt; });
 }
 
-void ClientService::refuse_disabled_feature(const Change& change) {
+void ClientService::refuse_disabled_feature(const std::string& client_name, const Request& request,
+                                            FeatureVersion version, FeatureDescriber describe_feature) {
   const std::vector<std::string> names =
-      host_.get_feature_gate().list_members_below(replica_.get_membership(), kTransactionFeatureVersion);
-  if (names.empty())
-    return send_error(change.client_name, change.request,
-                      {ErrorCode::would_block, "it is enabling transactions"});
-  Response response = client::make_response(change.request);
+      host_.get_feature_gate().list_members_below(replica_.get_membership(), version);
+  if (names.empty()) {
+    return send_error(
+        client_name, request,
+        {ErrorCode::would_block, fmt::format("it is enabling feature version {}", version.value)});
+  }
+  Response response = client::make_response(request);
   response.set_code(client::proto::FEATURE_DISABLED);
-  response.set_error_message(client::describe_disabled_transactions(names));
-  send_response(change.client_name, response);
+  response.set_error_message(describe_feature(names));
+  send_response(client_name, response);
 }
 
 Result<void> ClientService::check_policy_limits(const Request& request) const {
@@ -719,6 +724,14 @@ Result<void> ClientService::check_map_history() const {
 void ClientService::serve_admin_request(const std::string& client_name, const Request& request) {
   if (const Result<void> checked = check_map_history(); !checked)
     return send_error(client_name, request, checked.error());
+  if ((request.admin().checks_take_over() ||
+       request.admin().operation() == map::proto::AdminRequest::TAKE_OVER) &&
+      host_.get_feature_gate().get_enabled_version() < kTakeOverFeatureVersion) {
+    return refuse_disabled_feature(client_name, request, kTakeOverFeatureVersion, [](const auto& names) {
+      return fmt::format("a take-over needs release 0.6.0 on every monitor; upgrade, start or remove {}",
+                         fmt::join(names, ", "));
+    });
+  }
   const auto send_reply = [this, client_name, request](Result<map::proto::AdminReply> reply) {
     --service_call_count_;
     if (!reply) return send_error(client_name, request, reply.error());

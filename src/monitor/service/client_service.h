@@ -207,7 +207,10 @@ class ClientService final : ReadQueueHost {
   [[nodiscard]] Result<void> check_policy_limits(const client::proto::Request& request) const;
   // Errors: unavailable.
   [[nodiscard]] Result<void> check_map_history() const;
-  void refuse_disabled_feature(const Change& change);
+  // `describe_feature` gets the names of the members that lack `version`.
+  using FeatureDescriber = std::string (*)(const std::vector<std::string>&);
+  void refuse_disabled_feature(const std::string& client_name, const client::proto::Request& request,
+                               FeatureVersion version, FeatureDescriber describe_feature);
   void revoke_expired_leases();
   void answer_lease_request(const PendingRead& read);
   void fill_proposal(std::string_view certificate_name, client::proto::Request& request);

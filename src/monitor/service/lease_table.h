@@ -54,6 +54,7 @@ class LeaseTable {
                                                          Duration grace_period = {});
 
   [[nodiscard]] std::size_t get_lease_count() const { return leases_.size(); }
+  [[nodiscard]] bool has_lease(LeaseId id) const { return leases_.contains(id); }
   // 0 for an unknown lease.
   [[nodiscard]] std::size_t get_key_count(LeaseId id) const {
     const auto lease = leases_.find(id);

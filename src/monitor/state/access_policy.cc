@@ -193,9 +193,11 @@ Result<void> GrantTable::check_keys(const ClientKeys& keys) const {
 Result<void> GrantTable::check_access(std::string_view certificate_name, const Request& request) const {
   if (get_peer_role(certificate_name) == PeerRole::admin) return {};
   if (request.has_write()) return check_prefix(certificate_name, request.write().key(), /*is_write=*/true);
-  if (client::is_grantable_map_change(request))
-    return check_prefix(certificate_name, map::get_grant_key(request.admin()),
-                        /*is_write=*/true);
+  if (client::is_grantable_map_change(request)) {
+    for (const std::string& key : map::list_grant_keys(request.admin()))
+      SEQLINK_RETURN_IF_ERROR(check_prefix(certificate_name, key, /*is_write=*/true));
+    return {};
+  }
   if (request.has_get()) return check_prefix(certificate_name, request.get().key(), /*is_write=*/false);
   if (request.has_list()) return check_prefix(certificate_name, request.list().prefix(), /*is_write=*/false);
   if (request.has_watch())

@@ -20,7 +20,9 @@ inline constexpr FeatureVersion kStagingFeatureVersion{2};
 inline constexpr FeatureVersion kLeaseAccessFeatureVersion{3};       // See Proposal.writable_prefixes.
 inline constexpr FeatureVersion kEventNumberFeatureVersion{3};       // See skip_event_numbers.
 inline constexpr FeatureVersion kEpochReservationFeatureVersion{3};  // See map::MapLeader.
-inline constexpr FeatureVersion kLatestFeatureVersion{3};
+inline constexpr FeatureVersion kTakeOverFeatureVersion{
+    4};  // No leader then admits a daemon of 0.5.1 beside a fence.
+inline constexpr FeatureVersion kLatestFeatureVersion{4};
 
 // The body of CommandKind::enable_features, and the stored record.
 [[nodiscard]] std::string encode_feature_version(FeatureVersion version);

@@ -8,6 +8,7 @@ seqlink_add_test(monitor_client_test LABEL integration PROCESSORS 2
 add_dependencies(monitor_client_test seqlink_cli seqlink-load seqlink-monitor)
 
 seqlink_add_test(lock_and_callback_test LABEL integration PROCESSORS 2 SOURCES callback_test.cc lock_fault_test.cc
+                 take_over_test.cc
   LIBRARIES seqlink::cluster seqlink::messenger_test_support seqlink::test_cluster nlohmann_json::nlohmann_json)
 add_dependencies(lock_and_callback_test seqlink_cli seqlink-load seqlink-monitor)
 target_link_options(lock_and_callback_test PRIVATE LINKER:--wrap=clock_gettime)  # It emulates a suspend.

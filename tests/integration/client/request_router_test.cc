@@ -4,6 +4,7 @@
 
 #include "client/monitor_link.h"
 #include "client/protocol.h"
+#include "client/request_router.h"
 #include "support/cluster/command_test.h"
 #include "support/messenger/tcp_relay.h"
 
@@ -63,6 +64,58 @@ class RequestRouterTest : public CommandTest {
   std::atomic<bool> is_first_monitor_silent =
       false;  // monitor.0 leads until then, and the others afterwards.
 };
+
+// During an outage, each late renewal adds such requests. A scan of them at each event took the CPU time that
+// the renewals needed afterward. It made the ratio about 100.
+TEST_F(RequestRouterTest, CostOfARequestDoesNotGrowWithThoseOutstandingAtSingleMonitors) {
+  create_cluster({.monitor_count = 1});
+  const auto mock = start_mock("monitor.0", [](const Session&, const Request&) {});
+  ProcessConfig config = load_config("admin.0");
+  config.path.clear();
+  config.messenger.peer_addresses = {{"monitor.0", mock->get_listen_address()}};
+  const auto router = unwrap_result(client::RequestRouter::create(config, {}));
+  const auto measure_cpu_seconds = [&] {
+    const auto read_cpu_seconds = [] {
+      timespec time{};
+      ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+      return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+    };
+    Request request;
+    request.mutable_get_status();
+    const double start_seconds = read_cpu_seconds();
+    for (int index = 0; index < 100; ++index)
+      router->send_to_monitor("monitor.0", request, kTimeout, [](Result<Response>&&) {});
+    return read_cpu_seconds() - start_seconds;
+  };
+  std::vector<double> costs(100);
+  std::ranges::generate(costs, measure_cpu_seconds);
+  const double first_cost = *std::max_element(costs.begin(), costs.begin() + 2);
+  EXPECT_LT(*std::min_element(costs.end() - 20, costs.end()), 10 * first_cost);
+}
+
+// The mock prepares each change, and refuses its second request. It may first leave that one undecided.
+TEST_F(RequestRouterTest, RefusedMapChangeHasAnUnknownOutcomeOnlyAfterAnUndecidedAttempt) {
+  create_cluster({.monitor_count = 1});
+  const ClientId undecided_id = "client.0@0000000000000001";
+  const auto mock = start_mock("monitor.0", [&](const Session& session, const Request& request) {
+    Response response = client::make_response(request);
+    if (!request.admin().has_prepared_epoch()) {
+      response.mutable_admin()->set_is_prepared(true);
+    } else if (request.admin().duration_ms() == 0) {
+      response.set_code(client::proto::FENCED);
+    } else if (request.admin().key() == undecided_id && request.attempt() == 1) {
+      response.set_code(client::proto::OUTCOME_UNKNOWN);
+    } else {
+      response.mutable_admin()->set_limit_refusal("the blocklist is full");
+    }
+    send_response(session, response);
+  });
+  const auto client = connect_client({{"monitor.0", mock->get_listen_address()}}, kTimeout);
+  EXPECT_EQ(client->blocklist_client("client.0@0000000000000002").error().code,
+            ErrorCode::resource_exhausted);
+  EXPECT_EQ(client->unblocklist_client("client.0@0000000000000002").error().code, ErrorCode::fenced);
+  EXPECT_EQ(client->blocklist_client(undecided_id).error().code, ErrorCode::outcome_unknown);
+}
 
 // The mock refuses the first attempt, accepts the probe that follows, and leaves the second attempt
 // unanswered.

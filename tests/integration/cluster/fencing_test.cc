@@ -226,6 +226,26 @@ TEST_F(FencingTest, FencedClientOnlyReadsAtTheMonitorsAndLosesItsLock) {
   EXPECT_GT(entries[0].remaining_time, 30min);
 }
 
+TEST_F(FencingTest, DaemonUsesTheStoreUntilItsShutdownEndsAWait) {
+  ClusterMember& member = *start_daemon(0).member;
+  MonitorClient* const monitors = unwrap_result(member.get_monitor_client());
+  EXPECT_EQ(unwrap_result(member.get_monitor_client()), monitors);
+  const MapEpoch known_epoch = member.get_map_epoch();
+  EXPECT_GE(unwrap_result(monitors->get_map_epoch()), known_epoch);
+  unwrap_result(monitors->put_value("daemon.0/lock", "held"));
+  std::promise<void> is_waiting;
+  std::promise<ErrorCode> error;
+  member.get_messenger().post_task([&] {
+    is_waiting.set_value();
+    error.set_value(monitors->acquire_lock("daemon.0/lock").error().code);
+  });
+  is_waiting.get_future().wait();
+  member.shutdown();
+  // Its request may have been in flight.
+  EXPECT_THAT(error.get_future().get(), testing::AnyOf(ErrorCode::shutting_down, ErrorCode::outcome_unknown));
+  EXPECT_EQ(monitors->get_value("daemon.0/lock").error().code, ErrorCode::shutting_down);
+}
+
 TEST_F(FencingTest, EntryExpiresInAnEpochOfItsOwn) {
   Daemon& daemon = start_daemon(0);
   const auto client = start_client();

@@ -24,9 +24,11 @@ void commit_changes(DaemonMap& map, std::string_view name, std::uint64_t first_n
 
 bool can_add_client(const DaemonMap& map, std::string_view name, std::uint64_t number = 0) {
   proto::AdminRequest request;
+  request.set_operation(proto::AdminRequest::CHANGE_BLOCKLIST);
   request.set_key(make_client_id(name, number));
   request.set_duration_ms(1000);
-  const auto change = make_blocklist_change(map, {}, request);
+  EpochChanges changes;
+  const auto change = add_blocklist_changes(map, request, changes);
   EXPECT_TRUE(change || change.error().code == ErrorCode::resource_exhausted);
   return change.has_value();
 }
@@ -44,8 +46,8 @@ TEST(BlocklistTest, OneTenantCannotKeepAnotherFromFencing) {
   EXPECT_FALSE(can_add_client(map, "client.other"));
 }
 
-TEST(BlocklistTest, VersionDecidesForADaemonThatBootedBeforeTheMonitorsEnabledTheBlocklist) {
-  for (const std::string version : {"", "0.4.0", "0.5.0", "0.10.0"}) {
+TEST(BlocklistTest, VersionOfEachDaemonDecidesOnATakeOver) {
+  for (const std::string version : {"", "0.4.0", "0.5.1", "0.6.0", "0.10.0"}) {
     const MapEntry entry{{.name = "daemon.0",
                           .host = "host.0",
                           .address = {"127.0.0.1", 7000},
@@ -59,7 +61,7 @@ TEST(BlocklistTest, VersionDecidesForADaemonThatBootedBeforeTheMonitorsEnabledTh
     update.add_records(encode_record(entry));
     DaemonMap map;
     ASSERT_TRUE(map.apply_update(update));
-    EXPECT_EQ(check_blocklist_support(map).has_value(), version == "0.5.0" || version == "0.10.0") << version;
+    EXPECT_EQ(check_take_over_support(map).has_value(), version == "0.6.0" || version == "0.10.0") << version;
   }
 }
 
@@ -96,6 +98,13 @@ TEST(BlocklistTest, SubscriberAtAnyEpochGetsExactlyWhatItLacks) {
   change_and_check(20, 1100, 0s);  // More removals than a monitor remembers.
   change_and_check(1, 1, 1h);
   EXPECT_TRUE(monitor.make_update({1}, UpdateFormat::compact).is_whole_blocklist());
+}
+
+TEST(BlocklistTest, ExpiryOfATakeOverDoesNotResendALongerList) {
+  DaemonMap monitor;
+  commit_changes(monitor, "client.0", 1, 10'000, 1h);
+  commit_changes(monitor, "client.0", 1, 3000, 0s);
+  EXPECT_EQ(monitor.make_update({1}, UpdateFormat::compact).blocklist_records_size(), 3000);
 }
 
 TEST(BlocklistTest, SubscriberLearnsOfAnEntryThatHasBegunAndEndedAlsoFromARestartedMonitor) {
