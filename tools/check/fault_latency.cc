@@ -1,6 +1,7 @@
 #include "check/fault_latency.h"
 
 #include <algorithm>
+#include <set>
 
 #include "check/statistics.h"
 
@@ -8,6 +9,8 @@ namespace seqlink::check {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr std::chrono::milliseconds kSlowLatency = 100ms;
 
 using RecordsBySecond = std::vector<std::vector<const LatencyRecord*>>;
 
@@ -31,6 +34,25 @@ RecordsBySecond index_records(const History& history) {
     }
   }
   return records;
+}
+
+// Whether, in some stream, the operations of the fault's targets are slow, and much slower than the others.
+bool has_backlog(const History& history, const Fault& fault,
+                 const std::vector<const LatencyRecord*>& records) {
+  struct Stream {
+    LatencyHistogram targets;
+    LatencyHistogram others;
+  };
+  const std::set<std::uint32_t> targets(fault.daemons.begin(), fault.daemons.end());
+  std::vector<Stream> streams(history.run.traffic_names.size());
+  for (const LatencyRecord* record : records) {
+    Stream& stream = streams[record->traffic_index];
+    (targets.contains(record->source) ? stream.targets : stream.others).add_record(*record);
+  }
+  return std::ranges::any_of(streams, [](const Stream& stream) {
+    return stream.targets.compute_percentile_ms(0.99) >
+           std::max<double>(kSlowLatency.count(), 2 * stream.others.compute_percentile_ms(0.99));
+  });
 }
 
 // Whether operations of `second` can meet a fault that covers `fault_seconds`. Those of the preceding second
@@ -137,6 +159,22 @@ std::optional<std::int64_t> find_failover_us(const History& history, const Liven
 
 }  // namespace
 
+void measure_backlogs(const History& history, LivenessSummary& liveness) {
+  constexpr std::size_t kMaxSecondCount = kMaxRecoveryUs / 1'000'000;
+  const RecordsBySecond records = index_records(history);
+  for (std::size_t index = 0; index < history.faults.size(); ++index) {
+    const Fault& fault = history.faults[index];
+    const std::vector<std::size_t> seconds = list_fault_seconds(history, liveness, index);
+    // The seconds of an external fault excuse slow operations, so those must not extend them.
+    if (fault.is_external || seconds.empty()) continue;
+    std::size_t& count = liveness.recoveries[index].backlog_second_count;
+    for (std::size_t second = seconds.back() + 1;
+         second < records.size() && count < kMaxSecondCount && has_backlog(history, fault, records[second]);
+         ++second)
+      ++count;
+  }
+}
+
 void check_failover_latency(const History& history, const LivenessSummary& liveness, Findings& findings) {
   for (const auto& records : index_records(history)) {
     for (const LatencyRecord* record : records) {
@@ -178,7 +216,8 @@ void add_fault_latencies(const History& history, const LivenessSummary& liveness
       fault["surviving_max_ms"][name] = has_operations ? Report(total.compute_percentile_ms(1)) : Report();
       fault["surviving_refused"][name] = has_operations ? Report(total.get_refused_count()) : Report();
       fault["surviving_reset"][name] = has_operations ? Report(total.get_reset_count()) : Report();
-      fault["surviving_over_100_ms"][name] = has_operations ? Report(total.count_above(100ms)) : Report();
+      fault["surviving_over_100_ms"][name] =
+          has_operations ? Report(total.count_above(kSlowLatency)) : Report();
       fault["surviving_over_1_s"][name] = has_operations ? Report(total.count_above(1s)) : Report();
       const auto worst_source = std::ranges::max_element(
           totals_by_source, {}, [](const auto& entry) { return entry.second.compute_percentile_ms(0.99); });

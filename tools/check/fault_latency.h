@@ -6,6 +6,10 @@
 
 namespace seqlink::check {
 
+// An open loop keeps scheduling operations while its source is a fault's target, and then has to catch up.
+// Sets FaultRecovery::backlog_second_count: the seconds after the recovery in which it is still behind.
+void measure_backlogs(const History& history, LivenessSummary& liveness);
+
 // Reports a slow_operation for each operation that involved a fault's target, could fail over, and ended more
 // than kLatencyLimitNs after the verdict. check_operation_latency covers those between healthy daemons.
 void check_failover_latency(const History& history, const LivenessSummary& liveness, Findings& findings);

@@ -16,6 +16,7 @@ struct FaultRecovery {
   std::int64_t duration_us = 0;
   bool is_complete = true;  // False if a session or target had not recovered when the run ended.
   FaultDetection detection;
+  std::size_t backlog_second_count = 0;  // See measure_backlogs.
 };
 
 struct LivenessSummary {

@@ -61,6 +61,7 @@ Report list_faults(const History& history, const LivenessSummary& liveness) {
                       {"monitor_targets", fault.monitors.size()},
                       {"recovery_ms", static_cast<double>(liveness.recoveries[index].duration_us) / 1000},
                       {"recovered", liveness.recoveries[index].is_complete},
+                      {"backlog_s", liveness.recoveries[index].backlog_second_count},
                       {"external", fault.is_external}});
     const FaultDetection& detection = liveness.recoveries[index].detection;
     if (detection.down_us) faults.back()["detection_ms"] = static_cast<double>(*detection.down_us) / 1000;
@@ -128,7 +129,8 @@ Result<Report> build_report(const std::vector<std::filesystem::path>& history_di
   check_memory(*history, findings);
   const std::uint64_t checked_count = check_streams(*history, findings);
   const std::uint64_t checked_write_count = check_call_groups(*history, findings);
-  const LivenessSummary liveness = check_liveness(*history, findings);
+  LivenessSummary liveness = check_liveness(*history, findings);
+  measure_backlogs(*history, liveness);
   check_operation_latency(*history, liveness, findings);
   check_failover_latency(*history, liveness, findings);
   auto monitor = check_monitors(*history, findings);

@@ -152,6 +152,7 @@ std::vector<std::size_t> list_fault_seconds(const History& history, const Livene
   // external fault excuse slow operations, so a late verdict must not extend them.
   const std::int64_t verdict_us = fault.is_external ? 0 : recovery.detection.unresponsive_us.value_or(0);
   const double end_s =
+      static_cast<double>(recovery.backlog_second_count) +
       std::max(fault.end_unix_s + static_cast<double>(std::min(recovery.duration_us, kMaxRecoveryUs)) / 1e6,
                fault.start_unix_s + static_cast<double>(verdict_us) / 1e6) -
       history.run.start_unix_s;

@@ -46,7 +46,8 @@ class LatencyHistogram {
 
 // Of the measured interval, rounded up.
 [[nodiscard]] std::size_t count_seconds(const History& history);
-// The seconds from the start of a fault until its recovery and its last verdict, in ascending order.
+// The seconds from the start of a fault until its recovery, its last verdict and the end of its targets'
+// backlog, in ascending order.
 [[nodiscard]] std::vector<std::size_t> list_fault_seconds(const History& history,
                                                           const LivenessSummary& liveness,
                                                           std::size_t fault_index);

@@ -79,6 +79,28 @@ TEST_F(ReportTest, SeparatesQuietSecondsFromThoseOfEachFault) {
   EXPECT_EQ(report["faults"][0]["worst_second_p99_ms"]["writes"], 40);
 }
 
+// Bug 929.
+TEST_F(ReportTest, SecondsInWhichATargetCatchesUpBelongToItsFault) {
+  const auto record_second = [&](double second, double target_latency_ms, double other_latency_ms) {
+    for (const std::uint32_t source : {0, 1}) {
+      const double latency_ms = source == 0 ? target_latency_ms : other_latency_ms;
+      recorders[source]->record_operation({.source = source,
+                                           .scheduled_time = to_duration(second),
+                                           .latency = to_duration(latency_ms / 1000)});
+    }
+  };
+  add_fault("pause", 5, 1.5, {0});
+  record_second(7, 1300, 30);
+  record_second(8, 600, 1);
+  record_second(9, 200, 150);  // The delay is no longer the target's own.
+  record_second(10, 300, 1);
+  const Report report = finish_and_report();
+  EXPECT_EQ(report["faults"][0]["backlog_s"], 2);
+  EXPECT_EQ(report["faults"][0]["worst_second_p99_ms"]["writes"], 1300);
+  EXPECT_EQ(report["faults"][0]["surviving_worst_second_p99_ms"]["writes"], 30);
+  EXPECT_EQ(report["traffic"]["writes"]["quiet_p99_ms"], 300);
+}
+
 TEST_F(ReportTest, PageNamesDateVersionSeedAndTheUntestedPromise) {
   manifest.seed = 4711;
   manifest.start_unix_s = 1'800'000'000;
