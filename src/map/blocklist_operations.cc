@@ -126,7 +126,9 @@ Result<bool> add_blocklist_changes(const DaemonMap& map, const AdminRequest& req
       SEQLINK_RETURN_IF_ERROR(
           check_limits(id, entries.size() + addition_count++, {&entries, &changes.blocklist, &own_changes}));
     }
-    own_changes[change.client_id] = change;
+    // A repetition would only add an event.
+    if (earlier_change == changes.blocklist.end() || earlier_change->second != change)
+      own_changes[change.client_id] = change;
   }
   for (const auto& [id, change] : own_changes) changes.blocklist[id] = change;
   changes.blocklist_addition_count = addition_count;
