@@ -13,8 +13,8 @@ seqlink_add_library(bench_control SOURCES daemon/control_block.cc daemon/signals
 
 seqlink_add_library(load_daemon
   SOURCES daemon/daemon_context.cc daemon/load_daemon.cc daemon/load_generator.cc daemon/operation_tracker.cc
-          daemon/operation_tracker_client_write.cc
-          daemon/operation_tracker_failover.cc daemon/payload_pool.cc
+          daemon/operation_tracker_client_write.cc daemon/operation_tracker_groups.cc
+          daemon/operation_tracker_source_groups.cc daemon/payload_pool.cc
   PUBLIC seqlink::bench_control seqlink::messenger seqlink::recorder absl::function_ref absl::inlined_vector
          CLI11::CLI11)
 

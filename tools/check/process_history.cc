@@ -119,7 +119,7 @@ Result<void> validate_process(const ProcessHistory& process) {
       all_of(process.events,
              [](const auto& event) {
                return is_valid_time(event.time_us) && event.value > -kMaxTimeUs && event.value < kMaxTimeUs &&
-                      event.peer < kClientIndex && event.kind <= EventKind::abandonment;
+                      event.peer < kClientIndex && event.kind <= EventKind::notice_gap;
              }) &&
       all_of(process.latencies, [](const auto& latency) {
         return latency.octave >= LatencyRecord::kMinOctave && latency.octave <= LatencyRecord::kMaxOctave &&

@@ -81,9 +81,11 @@ std::uint64_t get_confirmed_counter(const HandleState& handle, Channel channel, 
   return get_counter(handle, channel, sequence + 1) - 1;
 }
 
-// Returns the first counter after those that the notice confirms or returns.
+// Returns the first counter after those that the notice confirms or returns. Appends the later ones that it
+// does not return to `gaps`.
 std::uint64_t store_channel_notice(const HandleState& handle, OutboundRecord& stream,
-                                   const ResetNotice::ChannelNotice& notice) {
+                                   const ResetNotice::ChannelNotice& notice,
+                                   std::vector<std::uint64_t>& gaps) {
   const auto channel = static_cast<Channel>(stream.channel);
   stream.notice_confirmed = get_confirmed_counter(handle, channel, notice.last_confirmed.value);
   std::uint64_t expected_counter = stream.notice_confirmed + 1;
@@ -96,12 +98,15 @@ std::uint64_t store_channel_notice(const HandleState& handle, OutboundRecord& st
       ++stream.invalid_returned_count;
       continue;
     }
-    expected_counter = stamp->counter + 1;
+    while (expected_counter < stamp->counter) gaps.push_back(expected_counter++);
+    ++expected_counter;
     ++stream.returned_count;
     if (returned.state == DeliveryState::never_sent && stream.first_never_sent == 0) {
       stream.first_never_sent = stamp->counter;
     }
   }
+  for (std::uint64_t counter = expected_counter; counter <= stream.accepted; ++counter)
+    gaps.push_back(counter);
   return expected_counter;
 }
 
@@ -382,7 +387,11 @@ void Recorder::record_reset(HandleState* handle, const ResetNotice& notice, bool
   for (Channel channel = 0; channel < kChannelCount; ++channel) {
     OutboundRecord* stream = load_field(handle->streams[channel]);
     if (stream == nullptr) continue;
-    end_counters[channel] = store_channel_notice(*handle, *stream, notice.channels[channel]);
+    std::vector<std::uint64_t> gaps;
+    end_counters[channel] = store_channel_notice(*handle, *stream, notice.channels[channel], gaps);
+    if (handle->call_streams[channel] == nullptr && handle->reply_runs[channel] == nullptr) gaps.clear();
+    for (const std::uint64_t counter : gaps)
+      state_->append_call_event(EventKind::notice_gap, *handle, channel, counter);
     stream->is_final_close = is_final_close;
     store_field(stream->has_notice, 1);
   }

@@ -88,6 +88,9 @@ enum class EventKind : std::uint16_t {
   // for the replica whose daemon index is in `channel`.
   replica_wait,
   abandonment,  // value: as for a withdrawal, of an accepted call that ended early, so its reply is dropped.
+  // value: as for a withdrawal, of a message that a reset notice neither confirms nor returns, in a stream
+  // with calls or replies. Those are confirmed out of order.
+  notice_gap,
 };
 
 struct EventRecord {
@@ -96,7 +99,7 @@ struct EventRecord {
   std::int64_t value;
   std::uint32_t peer;
   EventKind kind;
-  std::uint16_t channel;  // Of a withdrawal, an abandonment or a replica_wait.
+  std::uint16_t channel;  // Of a withdrawal, an abandonment, a notice_gap or a replica_wait.
 };
 
 // Totals since the process started.

@@ -177,7 +177,8 @@ bool has_diverged_run(std::span<const StreamPart> parts, const CounterSet& omitt
 // `parts` holds the sender's record, if there is one, and then the runs in delivery order. `omitted` has the
 // messages that must not be delivered: `withdrawn` calls, and the replies to abandoned ones.
 std::uint64_t check_stream(const History& history, std::span<const StreamPart> parts,
-                           const CounterSet& withdrawn, const CounterSet& omitted, Findings& findings) {
+                           const CounterSet& withdrawn, const CounterSet& omitted,
+                           const CounterSet& notice_gaps, Findings& findings) {
   const StreamPart& first_part = parts.front();
   const StreamId& id = first_part.id;
   const OutboundRecord* stream = first_part.outbound;
@@ -220,8 +221,16 @@ std::uint64_t check_stream(const History& history, std::span<const StreamPart> p
     }
   }
   if (stream != nullptr) {
-    const std::uint64_t unreported_count = check_notice(first_part, delivered, withdrawn, required_count,
-                                                        is_alive_at_end(history, id.receiver), findings);
+    // A notice leaves out the calls and replies that the receiver has confirmed.
+    std::uint64_t received_gap_count = 0;
+    notice_gaps.visit_ranges(1, stream->accepted, [&](std::uint64_t first, std::uint64_t last) {
+      received_gap_count += delivered.count_range(first, last) + omitted.count_range(first, last) -
+                            withdrawn.count_range(first, last);
+    });
+    const std::uint64_t unreported_count =
+        subtract_or_zero(check_notice(first_part, delivered, withdrawn, required_count,
+                                      is_alive_at_end(history, id.receiver), findings),
+                         received_gap_count);
     findings.add_violation(Violation::lost, unreported_count,
                            "{}: {} of {} accepted messages are neither confirmed nor in a reset notice", id,
                            unreported_count, stream->accepted);
@@ -302,6 +311,7 @@ std::uint64_t check_streams(const History& history, Findings& findings) {
   const std::map<StreamId, CounterSet> withdrawals = collect_calls(history, EventKind::withdrawal);
   std::map<StreamId, CounterSet> omissions = withdrawals;
   add_dropped_replies(history, omissions);
+  const std::map<StreamId, CounterSet> notice_gaps = collect_calls(history, EventKind::notice_gap);
   const CounterSet empty_set;
   std::uint64_t checked_count = 0;
   for (auto first = parts.begin(); first != parts.end();) {
@@ -311,8 +321,8 @@ std::uint64_t check_streams(const History& history, Findings& findings) {
     const auto find_counters = [&](const std::map<StreamId, CounterSet>& sets) -> const CounterSet& {
       return sets.contains(first->id) ? sets.at(first->id) : empty_set;
     };
-    checked_count +=
-        check_stream(history, {first, last}, find_counters(withdrawals), find_counters(omissions), findings);
+    checked_count += check_stream(history, {first, last}, find_counters(withdrawals),
+                                  find_counters(omissions), find_counters(notice_gaps), findings);
     first = last;
   }
   return checked_count;

@@ -123,6 +123,52 @@ TEST_F(BenchTest, ClientWriteFailsOverFromAPausedReplicaAndIsUnhealthyWhileItWai
   EXPECT_EQ(report.at("session_resets"), 0);
 }
 
+// Without monitors there is no verdict, so only hedges and quorums can end a write before the pause does.
+TEST_F(BenchTest, HedgedAndQuorumWritesPassAPausedReplicaWithoutAVerdict) {
+  const auto format_stream = [](std::string_view name, std::string_view pattern, std::string_view keys) {
+    return fmt::format(
+        "[[traffic]]\nname = '{}'\npattern = '{}'\nrate_per_daemon = 20\nsizes = [[4096, 1]]\n{}\n", name,
+        pattern, keys);
+  };
+  const nlohmann::json report = run_for_report(prepare_command(
+      7, 0,
+      "failover = true\n" + format_stream("unhedged", "request_reply", "failover = true\nhedging = false") +
+          format_stream("quorum", "replicate", "required = 1") +
+          format_stream("client", "client_write", "failover = true\nchannel = 2") +
+          format_fault("pause", "daemons", 6)));
+  const nlohmann::json& traffic = report.at("traffic");
+  const nlohmann::json& fault = report.at("faults").at(0);
+  for (const char* name : {"writes", "quorum", "client"})
+    EXPECT_LT(fault.at("surviving_max_ms").at(name), 4000) << name;
+  EXPECT_GT(fault.at("surviving_max_ms").at("unhedged"), 4000);
+  for (const char* name : {"writes", "client"}) EXPECT_GT(traffic.at(name).at("hedged_percent"), 0) << name;
+  for (const char* name : {"unhedged", "quorum"}) EXPECT_EQ(traffic.at(name).at("retried"), 0) << name;
+  int completed_count = 0;
+  for (const nlohmann::json& stream : traffic) completed_count += stream.at("completed").get<int>();
+  EXPECT_GE(report.at("checked_writes"), completed_count);
+}
+
+// The sender threads stamp their calls while a dispatch thread stamps spares for the same peers.
+TEST_F(BenchTest, CallGroupsOfSeveralThreadsMeetBackpressureAndKeepTheirOrder) {
+  const nlohmann::json report =
+      run_for_report(prepare_command(2, 0, R"(
+    [[traffic]]
+    name = "closed_loop"
+    pattern = "replicate"
+    concurrency = 40
+    sources = 2
+    sizes = [[4096, 1], [262144, 1]]
+    failover = true
+    [application]
+    sender_threads = 2
+    dispatch_threads = 2
+    send_queue_limit_mib = 4
+    )" + format_fault("pause", "daemons", 0.5)),
+                     /*allows_slow_operations=*/!std::string_view(SEQLINK_SANITIZERS).empty());
+  EXPECT_GT(report.at("traffic").at("closed_loop").at("completed"), 0);
+  EXPECT_GT(report.at("would_block_count"), 0);
+}
+
 TEST_F(BenchTest, ClientWriteFailsOverFromAKilledReplicaAndOtherwiseFails) {
   const nlohmann::json traffic =
       run_for_report(prepare_command(3, 3, std::string(kClientWrites) + format_fault("kill", "daemons")))

@@ -99,6 +99,19 @@ TEST(WorkloadTest, ReadsOptionalKeys) {
   EXPECT_TRUE(fault.is_one_way);
 }
 
+TEST(WorkloadTest, OnlyFailoverAndAQuorumReplacePlainMessagesByCallGroups) {
+  const auto parse_traffic = [](const std::string& keys) {
+    return parse_workload(std::string(kMinimalWorkload) + keys, "test.toml").value().traffic.at(0);
+  };
+  EXPECT_FALSE(parse_traffic("required = 2").has_source_groups());
+  EXPECT_TRUE(parse_traffic("required = 1").has_source_groups());
+  EXPECT_FALSE(parse_traffic("required = 1").has_hedging);
+  EXPECT_TRUE(parse_traffic("failover = true").has_hedging);
+  EXPECT_EQ(parse_traffic("failover = true").required_count, 2);
+  EXPECT_TRUE(parse_traffic("failover = true\nhedging = false").has_source_groups());
+  EXPECT_FALSE(parse_traffic("failover = true\nhedging = false").has_hedging);
+}
+
 TEST(WorkloadTest, AcceptsByteOrderMarkAndCrlf) {
   const std::string text =
       "\xEF\xBB\xBF\r\n" + std::regex_replace(std::string(kMinimalWorkload), std::regex("\n"), "\r\n");
@@ -128,6 +141,9 @@ TEST(WorkloadTest, ErrorsNameFileLineAndKey) {
       {"", "[monitors]", "test.toml:11: monitors: unknown key"},
       {"", "fanout = 5", "test.toml:11: traffic.fanout: 5 is out of range 1 to 4"},
       {"", "channel = 8", "test.toml:11: traffic.channel: 8 is out of range 0 to 7"},
+      {"", "required = 3", "test.toml:11: traffic.required: 3 is out of range 1 to 2"},
+      {"", "hedging = true", "test.toml:11: traffic.hedging: needs failover = true"},
+      {"", "channel = 7\nfailover = true", "test.toml:11: traffic.channel: 7 is out of range 0 to 6"},
       {"", "sources = 9", "test.toml:11: traffic.sources: 9 is out of range 1 to 8"},
       {"", "peer_skew = nan", "test.toml:11: traffic.peer_skew: nan is out of range"},
       {"", "concurrency = 4", "test.toml:11: traffic.concurrency: cannot be combined with rate_per_daemon"},

@@ -140,6 +140,12 @@ TEST_F(CallGroupCheckTest, NoticeMayOmitOnlyACallThatWasReportedAsNeverSent) {
   EXPECT_EQ(report["violations"]["call_result"], 0);
 }
 
+TEST_F(CallGroupCheckTest, NoticeMayOmitOnlyACallThatWasDelivered) {
+  const std::vector<Exchange> calls{run_call(1, 1), run_call(1, 2), start_call(1, 3)};
+  recorders[0]->record_reset(call_handles[1], make_notice({calls[0].request}, 0), false);
+  EXPECT_EQ(finish_and_report()["violations"]["lost"], 1);
+}
+
 TEST_F(CallGroupCheckTest, ReportsTheShareOfHedgesWithAndWithoutFaults) {
   add_fault("pause", 5, 1, {1});
   finish_group({}, {.scheduled_time = to_duration(-0.5), .target_count = 7, .hedge_count = 7});

@@ -48,7 +48,7 @@ LoadDaemon::LoadDaemon(const DaemonContext& context, const DaemonTransportFactor
       up_since_(context.workload.cluster.monitor_count == 0 ? Clock::now() : TimePoint::min()),
       transport_(create_transport(context, *this)),
       sessions_(dynamic_cast<SessionTransport*>(transport_.get())),
-      tracker_(context, *transport_, sessions_),
+      tracker_(context, *transport_, sessions_, [this] { return enter_handler(); }),
       generator_(context, *transport_, tracker_),
       abort_fault_number_(slot_.abort_fault_number),
       rebind_fault_number_(slot_.rebind_fault_number) {
@@ -131,7 +131,7 @@ void LoadDaemon::handle_delivery(std::uint32_t peer_index, Delivery& delivery) {
   run_handler(peer_index, delivery.message, &delivery);
 }
 
-void LoadDaemon::run_handler(std::uint32_t peer_index, const Message& message, Delivery* delivery) {
+std::unique_lock<std::mutex> LoadDaemon::enter_handler() {
   const ApplicationSpec& application = context_.workload.application;
   if (const TimePoint blocked_until = slot_.handlers_blocked_until; blocked_until != TimePoint{}) {
     std::this_thread::sleep_until(blocked_until);
@@ -140,6 +140,11 @@ void LoadDaemon::run_handler(std::uint32_t peer_index, const Message& message, D
   std::unique_lock lock(application_mutex_, std::defer_lock);
   if (application.lock_hold_time > Duration::zero()) lock.lock();
   if (application.handler_cpu_time > Duration::zero()) consume_cpu_time(application.handler_cpu_time);
+  return lock;
+}
+
+void LoadDaemon::run_handler(std::uint32_t peer_index, const Message& message, Delivery* delivery) {
+  const std::unique_lock lock = enter_handler();
   tracker_.handle_message(peer_index, message, true, delivery);
 }
 

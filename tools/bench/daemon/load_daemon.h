@@ -47,6 +47,7 @@ class LoadDaemon final : public SessionHandler {
   void handle_peer_map_state(std::uint32_t peer_index, PeerMapState state) override;
   void handle_own_map_state(bool is_up) override;
 
+  [[nodiscard]] std::unique_lock<std::mutex> enter_handler();  // See HandlerModel.
   void run_handler(std::uint32_t peer_index, const Message& message, Delivery* delivery);
   [[nodiscard]] Result<void> start_transport();
   void start_load();

@@ -87,7 +87,9 @@ std::shared_ptr<Operation> LoadGenerator::draw_operation(Share& share, Duration 
   auto& peers = operation->peer_indexes;
   const auto add_peer = [&](std::uint32_t peer_index, bool should_avoid_down_peer) {
     if (peers.size() == stream.traffic.fanout || std::ranges::count(peers, peer_index) > 0) return;
-    if (should_avoid_down_peer && tracker_.is_avoided(peer_index, stream.traffic, current_time)) return;
+    if (should_avoid_down_peer &&
+        tracker_.is_avoided(peer_index, stream.traffic, stream.traffic.channel, current_time))
+      return;
     peers.push_back(peer_index);
   };
   for (std::uint32_t count = 0;

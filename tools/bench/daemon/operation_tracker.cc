@@ -2,18 +2,22 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace seqlink::bench {
 
 using check::OperationOutcome;
 
 OperationTracker::OperationTracker(const DaemonContext& context, Transport& transport,
-                                   SessionTransport* sessions)
+                                   SessionTransport* sessions, HandlerModel enter_handler)
     : context_(context),
       transport_(transport),
       sessions_(sessions),
       links_(context.get_peer_count()),
-      empty_payload_{{}, check::compute_payload_checksum({})} {
+      empty_payload_{{}, check::compute_payload_checksum({})},
+      enter_handler_(std::move(enter_handler)),
+      all_peer_indexes_(links_.size()) {
+  std::iota(all_peer_indexes_.begin(), all_peer_indexes_.end(), 0);
   for (const TrafficSpec& traffic : context.workload.traffic) {
     const WeightedSize size{traffic.reply_bytes, 1};
     reply_pools_.emplace_back(std::span(&size, 1), Random(context.workload.seed, SeedDomain::payloads,
@@ -35,6 +39,34 @@ void OperationTracker::open_session(std::uint32_t peer_index) {
 void OperationTracker::close_session(std::uint32_t peer_index) {
   const std::lock_guard lock(links_[peer_index].mutex);
   if (links_[peer_index].handle != nullptr) sessions_->close_session(peer_index);
+}
+
+void OperationTracker::set_peer_unresponsive(std::uint32_t peer_index, bool is_unresponsive) {
+  std::atomic<TimePoint>& since = links_[peer_index].unresponsive_since;
+  since = is_unresponsive ? std::min(since.load(), Clock::now()) : TimePoint::max();
+  if (is_unresponsive) start_waiting_operations(peer_index);
+}
+
+bool OperationTracker::is_avoided(std::uint32_t peer_index, const TrafficSpec& traffic, Channel channel,
+                                  TimePoint now) {
+  constexpr Duration kAvoidanceDelay = std::chrono::seconds(2);
+  Link& link = links_[peer_index];
+  if (!traffic.has_failover || sessions_ == nullptr)
+    return link.unresponsive_since.load() <= now - kAvoidanceDelay;
+  const std::lock_guard lock(link.mutex);
+  return !is_available(peer_index) ||
+         (traffic.has_hedging && sessions_->get_session(peer_index).is_late(channel));
+}
+
+// unresponsive_since adds the verdict that the peer is slow.
+bool OperationTracker::is_available(std::uint32_t peer_index) const {
+  const Link& link = links_[peer_index];
+  return link.handle != nullptr && link.unresponsive_since.load() == TimePoint::max() &&
+         sessions_->get_session(peer_index).is_available();
+}
+
+bool OperationTracker::can_fail_over(std::uint16_t stream_index) const {
+  return context_.workload.traffic[stream_index].has_failover && context_.get_phase() < Phase::closing;
 }
 
 OperationTracker::StreamQueues& OperationTracker::get_queues(Link& link, std::uint16_t stream_index) const {
@@ -89,16 +121,17 @@ bool OperationTracker::send_reply(std::uint32_t peer_index, const LoadHeader& he
 
 void OperationTracker::start_operation(const std::shared_ptr<Operation>& operation,
                                        std::size_t queue_capacity) {
-  // An open loop cannot slow down, so it drops what the library has no room for. A failover stream measures
-  // how long every write waits.
   const TrafficSpec& traffic = context_.workload.traffic[operation->stream_index];
-  const bool may_shed = sessions_ != nullptr && traffic.concurrency == 0 && !traffic.has_failover;
+  if (sessions_ != nullptr && traffic.has_source_groups())
+    return start_group_operation(operation, queue_capacity);
+  // An open loop cannot slow down, so it drops what the library has no room for.
+  const bool may_shed = sessions_ != nullptr && traffic.concurrency == 0;
   const bool has_full_queue = std::ranges::any_of(operation->peer_indexes, [&](std::uint32_t peer_index) {
     Link& link = links_[peer_index];
     const std::lock_guard lock(link.mutex);
     if (link.queues.empty()) return false;
     StreamQueues& queues = link.queues[operation->stream_index];
-    refuse_expired_writes(peer_index, queues);
+    refuse_expired_writes(peer_index, queues.requests);
     const bool is_full = queues.requests.size() >= queue_capacity ||
                          (may_shed && link.handle != nullptr &&
                           sessions_->get_session(peer_index).is_overloaded(traffic.channel));
@@ -107,31 +140,24 @@ void OperationTracker::start_operation(const std::shared_ptr<Operation>& operati
   });
   if (has_full_queue) return refuse_operation(*operation);
 
-  const bool should_avoid_down_peer = can_fail_over(operation->stream_index);
-  for (const std::uint32_t peer_index : operation->peer_indexes) {
-    if (should_avoid_down_peer) retry_budget_.record_request();
-    if (!submit_request(peer_index, operation, should_avoid_down_peer))
-      fail_over_request(peer_index, operation);
-  }
+  for (const std::uint32_t peer_index : operation->peer_indexes) submit_request(peer_index, operation);
 }
 
-bool OperationTracker::submit_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation,
-                                      bool should_avoid_down_peer) {
+void OperationTracker::submit_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation) {
   Link& link = links_[peer_index];
   const std::lock_guard lock(link.mutex);
-  if (should_avoid_down_peer && link.is_unresponsive()) return false;
   const bool has_waiting_request =
       !link.queues.empty() && !link.queues[operation->stream_index].requests.empty();
   if (has_waiting_request || !send_request(peer_index, operation))
     get_queues(link, operation->stream_index).requests.push_back(operation);
-  return true;
 }
 
 // An open loop above the cluster's capacity would otherwise queue one second of its load for each peer.
-void OperationTracker::refuse_expired_writes(std::uint32_t peer_index, StreamQueues& queues) {
+void OperationTracker::refuse_expired_writes(std::uint32_t peer_index,
+                                             std::list<std::shared_ptr<Operation>>& requests) {
   constexpr Duration kMaxAdmissionDelay = std::chrono::milliseconds(500);
-  for (; !queues.requests.empty(); queues.requests.pop_front()) {
-    Operation& operation = *queues.requests.front();
+  for (; !requests.empty(); requests.pop_front()) {
+    Operation& operation = *requests.front();
     const TrafficSpec& traffic = context_.workload.traffic[operation.stream_index];
     if (traffic.pattern != TrafficPattern::client_write || traffic.concurrency > 0 ||
         context_.get_run_time() <= operation.scheduled_time + kMaxAdmissionDelay)
@@ -180,13 +206,13 @@ void OperationTracker::handle_message(std::uint32_t peer_index, const Message& m
     case LoadHeader::Kind::request:
       if (!is_answerable) break;
       if (context_.workload.traffic[header.stream_index].pattern == TrafficPattern::client_write) {
-        replicate_write(peer_index, header, stamp->payload_checksum, *delivery);
+        replicate_write(peer_index, *stamp, *delivery);
       } else {
         answer_request(peer_index, header);
       }
       break;
     case LoadHeader::Kind::replica_request:
-      if (is_answerable) answer_primary(peer_index, header, *stamp, *delivery);
+      if (is_answerable) answer_call(peer_index, *stamp, *delivery);
       break;
     case LoadHeader::Kind::one_way:
       finish_one_way_operation(peer_index, header, OperationOutcome::completed);
@@ -222,7 +248,7 @@ void OperationTracker::handle_reply(std::uint32_t peer_index, const LoadHeader& 
     Link& link = links_[peer_index];
     const std::lock_guard lock(link.mutex);
     const auto request = link.unanswered_requests.find(header.request_id);
-    // The request has failed over, or the reply is a duplicate, which the recorder reports.
+    // The reply is a duplicate, which the recorder reports.
     if (request == link.unanswered_requests.end()) return;
     operation = std::move(request->second);
     link.unanswered_requests.erase(request);
@@ -231,13 +257,15 @@ void OperationTracker::handle_reply(std::uint32_t peer_index, const LoadHeader& 
   if (header.has_unhealthy_replica) operation->has_unhealthy_replica = true;
   if (header.kind == LoadHeader::Kind::failure_reply)
     return finish_operation(*operation, OperationOutcome::reset, context_.get_run_time());
-  if (++operation->reply_count < operation->peer_indexes.size()) return;
+  const TrafficSpec& traffic = context_.workload.traffic[operation->stream_index];
+  if (++operation->reply_count < std::min(traffic.fanout, traffic.required_count)) return;
   const bool is_receipt = header.kind == LoadHeader::Kind::receipt;
   finish_operation(*operation, OperationOutcome::completed,
                    is_receipt ? header.delivery_time : context_.get_run_time());
 }
 
 void OperationTracker::handle_writable(std::uint32_t peer_index) {
+  start_waiting_operations(peer_index);
   Link& link = links_[peer_index];
   const std::lock_guard lock(link.mutex);
   for (StreamQueues& queues : link.queues) {
@@ -245,7 +273,7 @@ void OperationTracker::handle_writable(std::uint32_t peer_index) {
       queues.replies.pop_front();
   }
   for (StreamQueues& queues : link.queues) {
-    refuse_expired_writes(peer_index, queues);
+    refuse_expired_writes(peer_index, queues.requests);
     while (!queues.requests.empty() && send_request(peer_index, queues.requests.front()))
       queues.requests.pop_front();
   }
@@ -265,14 +293,8 @@ void OperationTracker::handle_reset(std::uint32_t peer_index, const ResetNotice&
   open_session(peer_index);
 
   const Duration now = context_.get_run_time();
-  for (const auto& [request_id, operation] : unanswered_requests) {
-    if (try_acquire_retry(peer_index, operation->stream_index)) {
-      operation->is_retried = true;
-      fail_over_request(peer_index, operation);
-    } else {
-      finish_operation(*operation, OperationOutcome::reset, now);
-    }
-  }
+  for (const auto& [request_id, operation] : unanswered_requests)
+    finish_operation(*operation, OperationOutcome::reset, now);
   for (const ResetNotice::ChannelNotice& channel : notice.channels) {
     for (const UnconfirmedMessage& unconfirmed : channel.unconfirmed) {
       const std::optional<check::Stamp> stamp = check::parse_stamp(unconfirmed.message.header.get_bytes());
@@ -321,16 +343,20 @@ void OperationTracker::finish_operation(Operation& operation, OperationOutcome o
 }
 
 bool OperationTracker::has_backlog(std::uint32_t peer_index, Duration time) {
+  if (const std::lock_guard lock(waiting_mutex_);
+      std::ranges::any_of(waiting_operations_, [&](const auto& entry) {
+        return entry.first.first == peer_index && entry.second.front()->scheduled_time < time;
+      }))
+    return true;
   Link& link = links_[peer_index];
   const std::lock_guard lock(link.mutex);
   const auto is_waiting = [&](const StreamQueues& queues) {
     return !queues.replies.empty() ||
            (!queues.requests.empty() && queues.requests.front()->scheduled_time < time);
   };
-  const bool has_replica_call =
-      !link.replica_calls.empty() &&
-      link.replica_calls.begin()->second.start_time - context_.get_start_time() < time;
-  return has_replica_call || std::ranges::any_of(link.queues, is_waiting) ||
+  const bool has_call =
+      !link.groups.empty() && link.groups.begin()->second->start_time - context_.get_start_time() < time;
+  return has_call || std::ranges::any_of(link.queues, is_waiting) ||
          std::ranges::any_of(link.unanswered_requests,
                              [&](const auto& entry) { return entry.second->scheduled_time < time; });
 }
@@ -358,6 +384,9 @@ void OperationTracker::abandon_operations() {
     for (const StreamQueues& queues : std::exchange(link.queues, {})) {
       for (const auto& operation : queues.requests) refuse_operation(*operation);
     }
+  }
+  for (const auto& [key, operations] : std::exchange(waiting_operations_, {})) {
+    for (const auto& operation : operations) refuse_operation(*operation);
   }
 }
 

@@ -1,11 +1,13 @@
 // Sends the requests of operations, answers peers' requests, and records every message and outcome.
 //
-// Each peer has a mutex, under which a message is stamped, sent and recorded. No other peer's mutex is taken
-// under it, and an operation with on_finished is finished only after it is released. Every function is safe
-// from any thread.
+// Each peer has a mutex, under which a message is stamped, sent and recorded. Those of a group's targets are
+// taken in ascending order. An operation with on_finished is finished only after they are released. Every
+// function is safe from any thread.
 //
-// Except in a client_write, a reply shares its request's channel. If it meets backpressure, it waits as a
-// small record and its request is confirmed, so two daemons that flood each other cannot deadlock.
+// The library's call groups decide when a request needs a spare. This class only chooses the peers.
+//
+// The reply to a plain request shares its channel. If it meets backpressure, it waits as a small record and
+// its request is confirmed, so two daemons that flood each other cannot deadlock.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -24,24 +26,25 @@
 #include "bench/daemon/daemon_context.h"
 #include "bench/daemon/payload_pool.h"
 #include "bench/daemon/session_transport.h"
-#include "seqlink/retry_budget.h"
+#include "seqlink/call_group.h"
 
 namespace seqlink::bench {
+
+using PeerIndexes = absl::InlinedVector<std::uint32_t, 4>;
 
 struct Operation {
   std::uint16_t stream_index = 0;
   Duration scheduled_time{};
   const DaemonSlot* remote_source = nullptr;  // Set if the receiver of a one-way operation records it.
   const CheckedPayload* payload = nullptr;
-  absl::InlinedVector<std::uint32_t, 4> peer_indexes;
-  std::span<const std::uint32_t> candidate_peer_indexes;  // Where a request may fail over to.
-  std::vector<std::uint32_t> replacement_peer_indexes;    // Guarded by the tracker's failover_mutex_.
+  PeerIndexes peer_indexes;
+  std::span<const std::uint32_t> candidate_peer_indexes;  // Its spares are among these.
   const std::function<void()>* on_finished = nullptr;     // Optional. Runs on the dispatch thread.
 
   std::atomic<std::uint32_t> reply_count = 0;
   std::atomic<bool> is_finished = false;
-  std::atomic<bool> is_retried = false;             // A request failed over, here or at its primary.
-  std::atomic<bool> has_unhealthy_replica = false;  // Its primary waited for the target of a fault.
+  std::atomic<bool> is_retried = false;             // A request had a spare, here or at its primary.
+  std::atomic<bool> has_unhealthy_replica = false;  // It or its primary waited for the target of a fault.
 };
 
 struct OperationCounts {
@@ -50,18 +53,23 @@ struct OperationCounts {
   std::uint64_t reset = 0;
 };
 
+// Spends the time that the workload and its faults give a handler. Returns the lock that the handler holds.
+using HandlerModel = std::function<std::unique_lock<std::mutex>()>;
+
 class OperationTracker {
  public:
-  // `sessions` is `&transport`, or null for a comparison transport.
-  OperationTracker(const DaemonContext& context, Transport& transport, SessionTransport* sessions);
+  // `sessions` is `&transport`, or null for a comparison transport. `enter_handler` runs for each reply to a
+  // source's call.
+  OperationTracker(const DaemonContext& context, Transport& transport, SessionTransport* sessions,
+                   HandlerModel enter_handler = {});
 
   // Does nothing if the peer has a session, or once the run is closing.
   void open_session(std::uint32_t peer_index);
   void close_session(std::uint32_t peer_index);
-  // With the verdict, the peer's requests of `failover` streams move to other peers.
   void set_peer_unresponsive(std::uint32_t peer_index, bool is_unresponsive);
-  // Whether new operations of `traffic` should choose another peer, or another replica.
-  [[nodiscard]] bool is_avoided(std::uint32_t peer_index, const TrafficSpec& traffic, TimePoint now) const;
+  // Whether new operations of `traffic` should choose another peer for their request on `channel`.
+  [[nodiscard]] bool is_avoided(std::uint32_t peer_index, const TrafficSpec& traffic, Channel channel,
+                                TimePoint now);
 
   // Refuses the operation if one of its peers already has `queue_capacity` waiting requests of its stream. In
   // an open loop, one is enough while that session is overloaded.
@@ -82,7 +90,7 @@ class OperationTracker {
   bool update_confirmations(std::uint32_t peer_index, bool should_request_confirmation);
   // Records which clients' requests have waited for which replicas. Call once a second.
   void record_replica_waits(TimePoint now);
-  // Fails the writes that wait for a replica. Precondition: the replica is dead, so no reply is dropped.
+  // Fails the writes that wait only for dead replicas, one of which is this.
   void cancel_replica_calls(std::uint32_t replica_index);
   // Ends the remaining operations. Precondition: the transport has stopped.
   void abandon_operations();
@@ -98,7 +106,7 @@ class OperationTracker {
       one_way,  // The receiver records the operation's completion.
       reply,
       probe,
-      replica_request,
+      replica_request,  // A call that its receiver answers by itself.
       replica_reply,
       failure_reply,   // The call to one of the replicas has failed.
       receipt = 0x80,  // Ends a closed-loop one-way operation. The recorder does not count it as a message.
@@ -112,37 +120,61 @@ class OperationTracker {
     Duration scheduled_time{};
     Duration delivery_time{};  // In a receipt.
   };
+  static_assert(offsetof(LoadHeader, request_id) == check::kRequestIdOffset);
 
   struct StreamQueues {
     std::list<LoadHeader> replies;
     std::list<std::shared_ptr<Operation>> requests;
   };
 
-  struct PendingWrite;
-
-  // A primary's call to a replica, until its callback has run.
-  struct ReplicaCall {
-    std::shared_ptr<PendingWrite> write;
-    CallHandle handle;
-    TimePoint start_time;
-    bool is_replaced = false;  // The write has failed over, and ignores the result.
+  // The client's request that a primary's group replicates.
+  struct ClientRequest {
+    DeferredConfirmation confirmation;
+    check::Stamp stamp;
+    std::uint32_t client_index = 0;
+    const check::HandleState* client_handle = nullptr;
   };
 
-  struct Link {
-    [[nodiscard]] bool is_unresponsive() const { return unresponsive_since.load() != TimePoint::max(); }
+  struct Call {
+    std::uint32_t peer_index = 0;
+    check::RecordedCall recorded;
+    bool is_outstanding = true;
+  };
 
+  // A call group of a source, which has `operation`, or of a primary, which has `client_request`.
+  struct Group {
+    LoadHeader header;
+    CheckedPayload payload;
+    Channel channel = 0;
+    std::uint32_t target_count = 0;
+    std::shared_ptr<Operation> operation;
+    std::optional<ClientRequest> client_request;
+    TimePoint start_time;
+    std::atomic<bool> has_ended = false;
+    std::atomic<bool> has_unhealthy_peer = false;
+
+    std::mutex mutex;                    // Guards the members below. Taken after a link's mutex.
+    absl::InlinedVector<Call, 3> calls;  // By call index.
+    CallGroupHandle handle;
+  };
+
+  using WaitingKey = std::pair<std::uint32_t, std::uint16_t>;
+
+  struct Link {
     std::mutex mutex;
-    check::HandleState* handle = nullptr;                          // Null while the peer has no session.
-    std::atomic<TimePoint> unresponsive_since = TimePoint::max();  // Changes under `mutex`.
+    check::HandleState* handle = nullptr;  // Null while the peer has no session.
+    std::atomic<TimePoint> unresponsive_since = TimePoint::max();
     std::uint64_t next_request_id = 1;
     std::unordered_map<std::uint64_t, std::shared_ptr<Operation>> unanswered_requests;
-    std::map<std::uint64_t, ReplicaCall> replica_calls;  // By request ID, so the oldest is first.
+    // The groups with an outstanding call to the peer. By request ID, so the oldest is first.
+    std::map<std::uint64_t, std::shared_ptr<Group>> groups;
     std::vector<StreamQueues> queues;  // What met backpressure, by stream. Empty until something does.
     std::uint32_t unrecorded_refusal_count = 0;  // All were scheduled in the second of refusal_time.
     Duration refusal_time{};
   };
 
-  // These eight require the link's mutex.
+  // These nine require the link's mutex.
+  [[nodiscard]] bool is_available(std::uint32_t peer_index) const;
   bool send_stamped(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
                     Channel channel, absl::FunctionRef<bool(const Message&)> send);
   bool send_message(std::uint32_t peer_index, const LoadHeader& header, const CheckedPayload& payload,
@@ -150,43 +182,53 @@ class OperationTracker {
   bool send_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation);
   bool send_reply(std::uint32_t peer_index, const LoadHeader& header);
   StreamQueues& get_queues(Link& link, std::uint16_t stream_index) const;
-  void refuse_expired_writes(std::uint32_t peer_index, StreamQueues& queues);
+  void refuse_expired_writes(std::uint32_t peer_index, std::list<std::shared_ptr<Operation>>& requests);
   void count_refusal(std::uint32_t peer_index, const Operation& operation);
   void record_refusals(std::uint32_t peer_index);
 
-  // Sends or queues the request. Returns false, and does neither, if the peer is to be avoided.
-  bool submit_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation,
-                      bool should_avoid_down_peer);
+  // operation_tracker_groups.cc
+  [[nodiscard]] Expected<void, ErrorCode> start_group(const std::shared_ptr<Group>& group,
+                                                      const PeerIndexes& peer_indexes);
+  [[nodiscard]] CallGroupOptions make_group_options(const std::shared_ptr<Group>& group);
+  // These two require the link's mutex.
+  [[nodiscard]] CallTarget stamp_call(Group& group, std::uint32_t peer_index);
+  void register_call(const std::shared_ptr<Group>& group, const Call& call);
+  // Returns one of `candidates` that is not among `used_indexes`, and that can answer soon. Unless
+  // `must_be_prompt`, a late or overloaded one is the last choice.
+  [[nodiscard]] std::optional<std::uint32_t> find_spare_peer(std::span<const std::uint32_t> candidates,
+                                                             const PeerIndexes& used_indexes, Channel channel,
+                                                             bool must_be_prompt);
+  // If it returns a spare, that peer's mutex is held until the library has queued it.
+  [[nodiscard]] std::optional<CallTarget> choose_spare(const std::shared_ptr<Group>& group,
+                                                       const SpareRequest& request);
+  Call end_call(Group& group, std::size_t call_index);
+  [[nodiscard]] bool accept_reply(Group& group, std::size_t call_index, const Delivery& reply);
+  void record_other_result(Group& group, std::size_t call_index, const CallResult& result);
+  void update_group_health(Group& group, std::uint32_t peer_index) const;
+  void finish_group(Group& group, const CallGroupResult& result);
+  void answer_call(std::uint32_t caller_index, const check::Stamp& call_stamp, const Delivery& delivery);
+  // Requires the link's mutex.
+  bool send_call_reply(std::uint32_t peer_index, const LoadHeader& header, Channel channel,
+                       const check::Stamp& request_stamp, const DeliveryContext& request);
 
-  // operation_tracker_failover.cc
-  [[nodiscard]] bool can_fail_over(std::uint16_t stream_index) const;
-  // Whether a request that has failed at the peer may be repeated. Without a verdict, that spends
-  // retry_budget_.
-  [[nodiscard]] bool try_acquire_retry(std::uint32_t peer_index, std::uint16_t stream_index);
-  [[nodiscard]] std::optional<std::uint32_t> claim_replacement_peer(Operation& operation);
-  // Submits the request to a responsive peer that has not had it. Without one, it waits for `peer_index`.
-  void fail_over_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation);
+  // operation_tracker_source_groups.cc
+  void start_group_operation(const std::shared_ptr<Operation>& operation, std::size_t queue_capacity);
+  // Returns false if the operation met backpressure.
+  [[nodiscard]] bool try_start_source_group(const std::shared_ptr<Operation>& operation);
+  // Requires waiting_mutex_. Returns the peer in whose queue a new operation must wait, if any.
+  [[nodiscard]] std::optional<std::uint32_t> find_blocking_peer(const Operation& operation) const;
+  // Repeats the waiting operations whose queue's first one has the peer as a target.
+  void start_waiting_operations(std::uint32_t peer_index);
+  void replace_avoided_peers(Operation& operation);
 
   // operation_tracker_client_write.cc
-  void replicate_write(std::uint32_t client_index, const LoadHeader& header, std::uint32_t payload_checksum,
-                       Delivery& delivery);
-  void answer_primary(std::uint32_t primary_index, LoadHeader header, const check::Stamp& call_stamp,
-                      const Delivery& delivery);
-  [[nodiscard]] std::optional<std::uint32_t> claim_replica(PendingWrite& write,
-                                                           bool should_avoid_peers) const;
-  // Calls the replica or, if its session has ended, a replacement.
-  void forward_write(std::uint32_t replica_index, const std::shared_ptr<PendingWrite>& write);
-  [[nodiscard]] Expected<void, ErrorCode> call_replica(std::uint32_t replica_index,
-                                                       const std::shared_ptr<PendingWrite>& write);
-  void handle_replica_result(std::uint32_t replica_index, std::uint64_t request_id, const CallResult& result);
-  // Returns the replica to call instead. Without one, the write fails.
-  [[nodiscard]] std::optional<std::uint32_t> handle_replica_error(std::uint32_t replica_index,
-                                                                  PendingWrite& write, ErrorCode error);
-  [[nodiscard]] std::optional<std::uint32_t> claim_replacement_replica(PendingWrite& write) const;
-  void fail_over_replica_calls(std::uint32_t replica_index);
-  void update_write_health(PendingWrite& write, std::uint32_t replica_index) const;
-  void count_replica_result(PendingWrite& write, bool has_succeeded);
+  void replicate_write(std::uint32_t client_index, const check::Stamp& stamp, Delivery& delivery);
+  // Adds a peer to `replica_indexes`, unless there is none.
+  bool draw_replica(const ClientRequest& request, PeerIndexes& replica_indexes, bool should_avoid_peers);
+  void answer_client(const Group& group, bool has_succeeded, bool is_retried);
 
+  void submit_request(std::uint32_t peer_index, const std::shared_ptr<Operation>& operation);
+  [[nodiscard]] bool can_fail_over(std::uint16_t stream_index) const;
   [[nodiscard]] const CheckedPayload& draw_reply_payload(const LoadHeader& header) const;
   void answer_request(std::uint32_t peer_index, LoadHeader header);
   void handle_reply(std::uint32_t peer_index, const LoadHeader& header);
@@ -200,10 +242,15 @@ class OperationTracker {
   std::vector<Link> links_;
   std::vector<PayloadPool> reply_pools_;  // By stream.
   CheckedPayload empty_payload_;
-  std::atomic<std::uint64_t> verdict_count_ = 0;
-  RetryBudget retry_budget_;
-  std::mutex failover_mutex_;
-  std::size_t failover_cursor_ = 0;  // Guarded by failover_mutex_.
+  const HandlerModel enter_handler_;
+  std::vector<std::uint32_t> all_peer_indexes_;
+  std::atomic<std::uint64_t> next_group_request_id_ = 1;
+  std::atomic<std::size_t> spare_cursor_ = 0;
+  // The operations whose groups met backpressure, by the peer that they wait for and their stream. No list is
+  // empty. waiting_mutex_ guards them, and is taken before a link's mutex.
+  std::map<WaitingKey, std::list<std::shared_ptr<Operation>>> waiting_operations_;
+  std::atomic<bool> has_waiting_operations_ = false;
+  std::mutex waiting_mutex_;
   std::array<std::atomic<std::uint64_t>, 3> outcome_counts_{};
 };
 

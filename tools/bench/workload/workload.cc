@@ -9,6 +9,7 @@
 #include "common/result.h"
 #include "config/toml_reader.h"
 #include "flow/memory_budget.h"
+#include "seqlink/config.h"
 
 namespace seqlink::bench {
 namespace {
@@ -122,7 +123,7 @@ ApplicationSpec read_application(const TomlTable& table) {
       .inbox_limit_bytes = read_limit_bytes("inbox_limit_mib"),
       .lock_hold_time = to_duration(table.get_number("lock_hold_ms", 0, 1e3 * kMaxSeconds).value_or(0) / 1e3),
       .lock_period = to_duration(table.get_number("lock_period_ms", 0, 1e3 * kMaxSeconds).value_or(0) / 1e3),
-      .should_limit_wakeups = table.get_boolean("limit_wakeups").value_or(false),
+      .should_limit_wakeups = table.get_boolean("limit_wakeups").value_or(MessengerConfig().limit_wakeups),
       .has_batch_scheduling = table.get_boolean("batch_scheduling").value_or(false),
       .has_separate_handler_thread = table.get_boolean("separate_handler_thread").value_or(false),
   };
@@ -165,6 +166,11 @@ BurstSpec read_burst(const TomlTable& table) {
           .factor = table.get_number("factor", 0, 1e6).value_or(1)};
 }
 
+int count_channels(const TrafficSpec& traffic) {
+  if (traffic.pattern == TrafficPattern::client_write) return kClientWriteChannelCount;
+  return traffic.has_source_groups() ? 2 : 1;
+}
+
 TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
   table.require_keys({"name", "pattern", "sizes"});
   require_one_of(table, "rate_per_daemon", "concurrency");
@@ -185,7 +191,8 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
   const std::uint32_t max_replica_count = is_client_write ? workload.cluster.peers_per_daemon : 0;
   traffic.replica_count = read_count(table, "replicas", std::min(1U, max_replica_count), max_replica_count,
                                      std::min(2U, max_replica_count));
-  traffic.required_count = std::max(traffic.fanout, traffic.replica_count);
+  const std::uint32_t copy_count = std::max(traffic.fanout, traffic.replica_count);
+  traffic.required_count = read_count(table, "required", 1, copy_count, copy_count);
   traffic.rate_per_daemon = table.get_number("rate_per_daemon", 0, kMaxRate).value_or(0);
   traffic.concurrency = read_count(table, "concurrency", 1, 1000000, 0);
   traffic.sizes = read_sizes(table, max_bytes);
@@ -195,11 +202,13 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
   traffic.target_count = read_count(table, "targets", traffic.fanout, daemon_count, daemon_count);
   traffic.daemon_skew = table.get_number("daemon_skew", 0, kMaxSkew).value_or(0);
   traffic.peer_skew = table.get_number("peer_skew", 0, kMaxSkew).value_or(0);
-  traffic.channel = static_cast<Channel>(
-      read_count(table, "channel", 0, kChannelCount - (is_client_write ? kClientWriteChannelCount : 1), 0));
   traffic.has_failover = table.get_boolean("failover").value_or(false);
   if (traffic.has_failover && traffic.pattern == TrafficPattern::one_way)
     table.report_error("failover", "cannot be combined with the pattern one_way, which has no reply");
+  traffic.has_hedging = table.get_boolean("hedging").value_or(traffic.has_failover);
+  if (traffic.has_hedging && !traffic.has_failover) table.report_error("hedging", "needs failover = true");
+  traffic.channel =
+      static_cast<Channel>(read_count(table, "channel", 0, kChannelCount - count_channels(traffic), 0));
   traffic.start_time =
       read_seconds(table, "start_s", warmup_start, to_seconds(workload.duration), warmup_start);
   traffic.stop_time =
@@ -219,11 +228,11 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
 void fit_channel_maxima(const std::vector<TrafficSpec>& streams, ApplicationSpec& application) {
   std::vector<std::size_t> maxima(kChannelCount);
   for (const TrafficSpec& traffic : streams) {
-    const int hop_count = traffic.pattern == TrafficPattern::client_write ? kClientWriteChannelCount : 1;
+    const int hop_count = count_channels(traffic);
     for (int hop = 0; hop < hop_count; ++hop) {
       std::size_t& max_bytes = maxima[traffic.channel + hop];
       max_bytes = std::max(max_bytes, traffic.reply_bytes);
-      if (hop >= kClientWriteChannelCount / 2) continue;  // These carry only replies.
+      if (2 * hop >= hop_count) continue;  // These carry only replies.
       for (const WeightedSize& size : traffic.sizes) max_bytes = std::max(max_bytes, size.payload_bytes);
     }
   }

@@ -94,9 +94,14 @@ struct TrafficSpec {
   double peer_skew = 0;
   Channel channel = 0;
   bool has_failover = false;
+  bool has_hedging = false;  // Only with has_failover.
   Duration start_time{};
   Duration stop_time{};
   std::optional<BurstSpec> burst;
+
+  // Whether a source's requests are the calls of a group, whose replies need the next channel. Otherwise they
+  // are plain messages, which every transport can carry. The primary of a client_write always uses a group.
+  [[nodiscard]] bool has_source_groups() const { return has_failover || required_count < fanout; }
 };
 
 // Gives each source or each target of a stream cores of its own.
