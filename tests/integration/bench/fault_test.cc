@@ -95,7 +95,7 @@ void expect_retries_after_reset(const nlohmann::json& traffic) {
   EXPECT_TRUE(traffic.at("refused") == 0 || traffic.at("retried") >= 5) << traffic;
 }
 
-// The two streams use separate channels.
+// The two streams' requests use separate channels.
 constexpr std::string_view kClientWrites = R"(
   [[traffic]]
   name = "failing_over"
@@ -108,7 +108,7 @@ constexpr std::string_view kClientWrites = R"(
   pattern = "client_write"
   rate_per_daemon = 20
   sizes = [[4096, 1]]
-  channel = 4
+  channel = 3
 )";
 
 TEST_F(BenchTest, ClientWriteFailsOverFromAPausedReplicaAndIsUnhealthyWhileItWaits) {

@@ -207,8 +207,9 @@ TrafficSpec read_traffic(const TomlTable& table, const Workload& workload) {
     table.report_error("failover", "cannot be combined with the pattern one_way, which has no reply");
   traffic.has_hedging = table.get_boolean("hedging").value_or(traffic.has_failover);
   if (traffic.has_hedging && !traffic.has_failover) table.report_error("hedging", "needs failover = true");
+  // The library's rejections take sequence numbers of the highest channel, which the checker cannot see.
   traffic.channel =
-      static_cast<Channel>(read_count(table, "channel", 0, kChannelCount - count_channels(traffic), 0));
+      static_cast<Channel>(read_count(table, "channel", 0, kChannelCount - 1 - count_channels(traffic), 0));
   traffic.start_time =
       read_seconds(table, "start_s", warmup_start, to_seconds(workload.duration), warmup_start);
   traffic.stop_time =
