@@ -41,6 +41,7 @@ struct Config {
   // Once the leader is suspected, the voters start pre-votes this far apart. Doubles after each attempt.
   Duration failover_timeout = std::chrono::milliseconds(30);
   // A leader whose log write takes this long steps down, so that a monitor with a working disk takes over.
+  // If the followers commit without it, StallDetector decides sooner.
   Duration disk_stall_timeout = std::chrono::seconds(10);
   // An idle monitor rewrites its log metadata this often, so that a hung disk is noticed without client
   // writes.

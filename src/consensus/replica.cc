@@ -11,6 +11,7 @@
 #include "consensus/leader.h"
 #include "consensus/log_retention.h"
 #include "consensus/recovery.h"
+#include "consensus/stall_detector.h"
 
 namespace seqlink::consensus {
 namespace {
@@ -111,11 +112,13 @@ class RaftReplica final : public Replica {
   void handle_tick(TimePoint now) override {
     advance_time(now);
     if (leader_) state_.probe_disk_if_idle();
-    if (const auto* leader = std::get_if<Leader>(&role_)) {
+    if (auto* leader = std::get_if<Leader>(&role_)) {
       const int factor = leader->has_committed_entry() ? 1 : kFirstCommitTimeoutFactor;
       const bool is_disk_stalled = state_.get_write_age() >= factor * state_.config.disk_stall_timeout;
       const bool has_quorum = leader->has_quorum_contact(2 * state_.config.get_silence_timeout());
-      if (is_disk_stalled || !has_quorum) resign_leadership(state_.config.id);
+      if (is_disk_stalled) stalled_term_ = state_.get_term();
+      if (is_disk_stalled || !has_quorum) return resign_leadership(state_.config.id);
+      if (leader->has_committed_entry()) resign_if_stalled(*leader);
     } else if (leader_) {
       if (is_leader_silent()) {
         suspect_leader(*leader_, *leader_);
@@ -157,9 +160,13 @@ class RaftReplica final : public Replica {
   void handle_write_completed(TimePoint now) override {
     advance_time(now);
     const bool was_writing_vote = is_writing_vote();
+    stall_detector_.record_write(state_.get_write_age().value_or(Duration::zero()));
     state_.complete_write();
     // The vote counts only from now on.
-    if (was_writing_vote && !is_writing_vote() && !leader_) reset_election_timer(kVoteTimeoutFactor);
+    if (!was_writing_vote || is_writing_vote() || leader_) return;
+    reset_election_timer(kVoteTimeoutFactor);
+    if (state_.get_metadata().voted_for != state_.config.id)
+      vote_delivery_time_ = state_.now + state_.config.failover_timeout;
   }
 
   void handle_applied(LogIndex index) override {
@@ -272,9 +279,7 @@ class RaftReplica final : public Replica {
     if (leader == nullptr) return make_role_error();
     if (!state_.get_log_identity().is_committed())
       return make_error(ErrorCode::would_block, "the log's ID is not committed yet");
-    const std::uint64_t pending_bytes =
-        state_.log.get_bytes_after(std::min(applied_index_, state_.log.get_durable_index())) +
-        leader->get_queued_bytes();
+    const std::uint64_t pending_bytes = count_pending_bytes(*leader);
     if (pending_bytes >= state_.config.max_pending_bytes) {
       return make_error(ErrorCode::would_block, fmt::format("{} pending bytes reach max_pending_bytes {}",
                                                             pending_bytes, state_.config.max_pending_bytes));
@@ -335,6 +340,7 @@ class RaftReplica final : public Replica {
             .is_syncing = state_.is_syncing(),
             .is_isolated = leader != nullptr && leader->is_isolated(),
             .has_committed_in_term = leader != nullptr && leader->has_committed_entry(),
+            .stalled_term = stalled_term_,
             .copy_provider = get_copy_provider(),
             .base = state_.log.get_base(),
             .last_position = state_.log.get_last_position(),
@@ -386,6 +392,34 @@ class RaftReplica final : public Replica {
     if (std::exchange(last_leader_, leader) == leader)
       record_delay(state_.now - leader_contact_time_ - state_.config.heartbeat_interval);
     leader_contact_time_ = state_.now;
+  }
+
+  [[nodiscard]] std::uint64_t count_pending_bytes(const Leader& leader) const {
+    return state_.log.get_bytes_after(std::min(applied_index_, state_.log.get_durable_index())) +
+           leader.get_queued_bytes();
+  }
+
+  void resign_if_stalled(Leader& leader) {
+    const Config& config = state_.config;
+    const LogIndex commit_index = state_.get_commit_index();
+    if (state_.get_membership().count_voters() < 3) return;  // Every commit needs this disk.
+    // A process that is short of CPU time also completes its writes late.
+    const Duration min_timeout = config.election_timeout / (state_.now < delay_expiry_time_ ? 1 : 3);
+    const StallDetector::Verdict verdict = stall_detector_.evaluate_leader(
+        {.applied_index = applied_index_,
+         .has_waiting_work =
+             applied_index_ < commit_index || count_pending_bytes(leader) >= config.max_pending_bytes,
+         .is_commit_ahead_of_disk = commit_index > state_.log.get_durable_index(),
+         .is_log_committed = commit_index == state_.log.get_last_index(),
+         .write_age = state_.get_write_age().value_or(Duration::zero())},
+        min_timeout, state_.now);
+    if (verdict == StallDetector::Verdict::needs_entry) leader.append_entry({});
+    if (verdict != StallDetector::Verdict::stalled) return;
+    stalled_term_ = state_.get_term();
+    const auto get_rank = [this](const FollowerStatus& follower) {
+      return std::pair(state_.get_membership().has_voter(follower.id), follower.match_index);
+    };
+    resign_leadership(std::ranges::max(leader.get_followers(), {}, get_rank).id);
   }
 
   [[nodiscard]] bool is_halted() const { return is_fenced_ || excluding_fork_; }
@@ -473,6 +507,7 @@ class RaftReplica final : public Replica {
   void follow_leader(MonitorId leader) {
     become_follower();
     leader_ = leader;
+    vote_delivery_time_ = {};
     record_leader_contact(leader);
     silent_term_.reset();
     election_timeout_ = state_.config.election_timeout;
@@ -629,8 +664,9 @@ class RaftReplica final : public Replica {
 
   void handle_pre_vote(MonitorId sender, const PeerMessage& request) {
     const bool has_leader = get_role() == Role::leader || (leader_ && !is_leader_silent());
-    // The reply would leave together with the vote, and end the term that this vote may decide.
-    const bool is_granted = !has_leader && !is_writing_vote() && is_eligible_candidate(request) &&
+    // The reply would leave with the vote or just after it, and end the term that this vote may decide.
+    const bool is_vote_pending = is_writing_vote() || state_.now < vote_delivery_time_;
+    const bool is_granted = !has_leader && !is_vote_pending && is_eligible_candidate(request) &&
                             may_stand_for_election(sender) && !is_holding_pre_vote_of_other(sender);
     if (is_granted) granted_pre_vote_ = {sender, state_.get_covering_write()};
     // In a failover, leave time for the sender's vote request instead of competing with it.
@@ -726,6 +762,7 @@ class RaftReplica final : public Replica {
   Duration election_timeout_{};  // Below config.election_timeout only in a failover.
   TimePoint election_deadline_;
   std::uint64_t vote_write_ = 0;  // The write that holds the last vote.
+  TimePoint vote_delivery_time_;  // By then, a candidate that the last vote has elected has said so.
   struct {
     MonitorId candidate = 0;
     std::uint64_t write_number = 0;  // The reply waits for it.
@@ -736,6 +773,8 @@ class RaftReplica final : public Replica {
   LogIndex applied_index_;
   LogIndex store_durable_index_;
   LogRetention retention_{state_};
+  StallDetector stall_detector_;
+  Term stalled_term_;
 };
 
 Result<void> validate_config(const Config& config) {

@@ -113,6 +113,7 @@ struct ReplicaStatus {
   bool is_syncing = false;
   bool is_isolated = false;            // It leads, but no majority has answered within the isolation timeout.
   bool has_committed_in_term = false;  // It leads, and has committed an entry of its term.
+  Term stalled_term;                   // The last one in which it has resigned because its disk stalled.
   std::optional<MonitorId> copy_provider;  // The peer whose log a recovering monitor is copying.
   Position base;
   Position last_position;

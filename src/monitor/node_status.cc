@@ -55,6 +55,9 @@ void Node::log_role_change(const consensus::ReplicaStatus& status) {
   if (previous.role == Role::recovering && status.role != Role::recovering) {
     write_line(fmt::format("recovery is complete at last_index {}", status.last_position.index.value));
   }
+  if (previous.role == Role::leader && status.stalled_term == previous.term) {
+    environment_.write_log(LogLevel::warning, "resigning: this monitor's disk does not respond");
+  }
   if (previous.role == Role::leader) {
     write_line(status.term == previous.term
                    ? "stepping down, because it has resigned or no majority has answered"
