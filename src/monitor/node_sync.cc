@@ -180,6 +180,12 @@ void Node::send_announcements() {
   }
   announcement.set_revoked_keys_digest(revocations_.get_digest());
   announcement.set_damage_id(disk_repair_.is_store_damaged() ? 1 : 0);
+  for (const auto& [name, peer] : peers_) {
+    if (!peer.announcement.is_catching_up() || !has_recent_announcement(name)) continue;
+    proto::Announcement::Peer& relayed = *announcement.add_catching_up_peers();
+    relayed.set_name(name);
+    relayed.set_applied_index(peer.announcement.state().applied_index());
+  }
   const Message message = make_peer_message(config_.cluster_id, PeerMessageKind::announcement, announcement);
   for (const std::string& name : directory_->list_contacts()) environment_.send_to_monitor(name, message);
 }
@@ -208,7 +214,7 @@ void Node::handle_announcement(consensus::MonitorId sender, const proto::Announc
                           std::chrono::milliseconds(announcement.rollback_remaining_ms()));
   peers_[name] = {announcement, environment_.get_time()};
   if (directory_->is_member(name)) disk_repair_.handle_announcement(sender, announcement);
-  log_retention_.handle_announcement(name, announcement,
+  log_retention_.handle_announcement(config_.name, name, announcement,
                                      environment_.get_time() + config_.sync.retention_timeout);
   if (announcement.can_provide()) requester_.handle_provider_announcement(name);
   if (sender != handled_status_.leader) return;

@@ -2,6 +2,8 @@
 //
 // Every monitor retains, not only the leader, and a peer's silence does not end the retention at once.
 // Otherwise an election or a pause during a sync would trim the log that must follow the copied store.
+// The monitors that hear such a peer name it to the others, since one that cannot hear it may be the next
+// leader.
 #pragma once
 
 #include <algorithm>
@@ -22,8 +24,11 @@ class LogRetention {
     for (const std::string& peer_name : peer_names) requests_[peer_name] = {{}, expiry_time};
   }
 
-  void handle_announcement(const std::string& peer_name, const proto::Announcement& announcement,
-                           TimePoint expiry_time) {
+  void handle_announcement(const std::string& own_name, const std::string& peer_name,
+                           const proto::Announcement& announcement, TimePoint expiry_time) {
+    for (const proto::Announcement::Peer& peer : announcement.catching_up_peers()) {
+      if (peer.name() != own_name) requests_[peer.name()] = {{peer.applied_index()}, expiry_time};
+    }
     if (announcement.is_catching_up()) {
       requests_[peer_name] = {{announcement.state().applied_index()}, expiry_time};
     } else {

@@ -167,6 +167,33 @@ TEST_F(SyncScenarioTest, PeerThatRestartsDuringASlowSyncKeepsTheLogForIt) {
   EXPECT_GT(cluster->get_status(ids[1]).base.index.value, copied_index + 200);
 }
 
+TEST_F(SyncScenarioTest, PeerThatCannotHearASyncingMonitorKeepsTheLogForIt) {
+  settings.consensus.max_retained_log_bytes = 20000 * consensus::kEntryOverheadBytes;
+  start_cluster();
+  const MonitorId requester = ids[4];
+  const MonitorId successor = ids[1];
+  cluster->kill_monitor(requester);
+  put_keys(100);
+  wait_for_trim();
+  cluster->network.set_link(requester, successor, false);
+  cluster->network.held_kinds.set(kSyncChunkKind);
+  cluster->restart_monitor(requester);
+  wait_until([&] { return get_node(requester).get_status().sync_total_keys() > 0; });
+  const std::uint64_t copied_index = cluster->checker.get_commit_index().value;
+  cluster->scheduler.run_for(500ms);
+  put_keys(200);
+  cluster->scheduler.run_for(500ms);
+  EXPECT_LE(cluster->get_status(successor).base.index.value, copied_index);
+
+  cluster->network.set_link(requester, successor, true);
+  cluster->network.held_kinds.reset();
+  verify_cluster();
+  EXPECT_EQ(get_node(requester).get_counters().sync_count, 1);
+  put_keys(100);
+  wait_for_trim();
+  for (const MonitorId id : ids) EXPECT_GT(cluster->get_status(id).base.index.value, copied_index + 200);
+}
+
 TEST_F(SyncScenarioTest, PowerLossAtEachStepOnAnEmptyDiskLeavesNothingOrAWholeStore) {
   interrupt_sync_at_each_step(Damage::empty);
 }
