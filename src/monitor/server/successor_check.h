@@ -9,7 +9,9 @@ namespace seqlink::monitor {
 enum class SuccessorState {
   // A monitor reports a confirmed generation of this name above the own one.
   confirmed,
-  possible,  // The others are a working majority, so another process can recover, and this one is not needed.
+  // The others are a working majority, so this process is not needed, and the other one still reaches enough
+  // of them to recover.
+  possible,
   impossible,
 };
 

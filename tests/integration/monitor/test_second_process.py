@@ -1,4 +1,4 @@
-"""A second process starts under the name of a voter that the quorum needs."""
+"""A second process starts under the name of a voter."""
 
 import json
 import re
@@ -11,15 +11,17 @@ from processes import BINARY_DIRECTORY, SEQLINK, run_program, wait_until
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
 SUPERSESSION_LINE = "another process runs"
+SUCCESSOR_TIMEOUT_SECONDS = 30  # What a voter leaves a running process to replace it.
 
 
 def put_value(directory):
     run_program(SEQLINK, "kv", "put", "key", "value", "--timeout=100", "--directory", directory)
 
 
-def start_second_process(process_group, directory, name):
+def start_second_process(process_group, directory, name, unreachable_names=()):
     config = (directory / name / "seqlink.toml").read_text()
-    config = re.sub(rf'(name = "{name}"\naddress = "127)\.\d+', r"\1.255", config)
+    for moved_name in (name, *unreachable_names):
+        config = re.sub(rf'(name = "{moved_name}"\naddress = "127)\.\d+', r"\1.255", config)
     config_path = directory / name / "second.toml"
     config_path.write_text(config.replace('"data"', '"second_data"'))
     process = process_group.start_program(SEQLINK_MONITOR, "run", "--config", config_path)
@@ -56,6 +58,24 @@ def test_process_with_an_empty_disk_waits_until_it_can_recover(process_group, tm
     voter.assert_exit_status(3)
     wait_until(lambda: "recovery is complete" in second_process.read_errors())
     put_value(directory)
+
+
+def test_voter_returns_once_the_second_process_is_dead(process_group, tmp_path):
+    directory = tmp_path / "cluster"
+    monitors = process_group.start_monitors(directory)
+    leader = json.loads(run_program(SEQLINK, "status", "--wait=100", "--json", "--directory", directory))[
+        "leader"
+    ]
+    index, other_index = (index for index in range(3) if f"monitor.{index}" != leader)
+    # With an empty disk and only one peer, it cannot recover.
+    second_process = start_second_process(
+        process_group, directory, f"monitor.{index}", [f"monitor.{other_index}"]
+    )
+    wait_until(lambda: SUPERSESSION_LINE in monitors[index].read_errors())
+    second_process.kill_process()
+    start_time = time.monotonic()
+    run_program(SEQLINK, "status", "--wait=100", "--directory", directory)
+    assert time.monotonic() - start_time < SUCCESSOR_TIMEOUT_SECONDS * 0.8
 
 
 @known_issue
