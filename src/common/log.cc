@@ -92,6 +92,8 @@ void resume_log() {
   if (LogQueue* queue = find_log_queue()) queue->resume_writing();
 }
 
+void keep_log_thread() { get_or_create_log_queue().keep_thread(); }
+
 std::uint64_t get_dropped_log_line_count() {
   const LogQueue* queue = find_log_queue();
   return queue != nullptr ? queue->get_dropped_count() : 0;

@@ -19,6 +19,8 @@ namespace seqlink {
 void write_log_line(LogLevel level, std::string_view text, std::uint64_t suppressed_count);
 // Starts the log's thread if lines are queued because it could not start.
 void resume_log();
+// Starts the log's thread for the life of the process, which then logs even while it can create no thread.
+void keep_log_thread();
 [[nodiscard]] std::uint64_t get_dropped_log_line_count();
 
 // Lock-free, so that it stays usable in a forked child.

@@ -46,6 +46,13 @@ class LogQueue {
     if (!lines_.empty()) start_thread();
   }
 
+  // Starts the thread, which from now on also stays while it is idle.
+  void keep_thread() {
+    const MutexLock lock(mutex_);
+    is_thread_kept_ = true;
+    start_thread();
+  }
+
   // Waits until the lines that are queued now have been written, or for kFlushTimeout. Returns at once if the
   // sink has written nothing since a flush timed out.
   void flush_lines() {
@@ -101,11 +108,13 @@ class LogQueue {
 
   void write_lines() {
     const MutexLock lock(mutex_);
-    while (!lines_.empty()) {
-      write_first_line();
-      ++written_count_;
-      is_sink_blocked_ = false;
-      condition_.notify_all();
+    while (!lines_.empty() || is_thread_kept_) {
+      if (!lines_.empty()) {
+        write_first_line();
+        ++written_count_;
+        is_sink_blocked_ = false;
+        condition_.notify_all();
+      }
       if (lines_.empty()) mutex_.wait_until(condition_, Clock::now() + kThreadIdleTimeout);
     }
     has_thread_ = false;
@@ -122,6 +131,7 @@ class LogQueue {
   std::uint64_t added_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::uint64_t written_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool has_thread_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_thread_kept_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_sink_blocked_ ABSL_GUARDED_BY(mutex_) = false;
 };
 

@@ -15,6 +15,7 @@
 #include "cli/standard_streams.h"
 #include "common/address.h"
 #include "common/file.h"
+#include "common/log.h"
 #include "common/result.h"
 #include "monitor/directory_owner.h"
 #include "monitor/offline/archive_commands.h"
@@ -104,6 +105,7 @@ Result<void> run_monitor(const Arguments& arguments) {
   sigaddset(&stop_signals, SIGTERM);
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  keep_log_thread();
   const auto server = Server::create(*config, [] { ::kill(::getpid(), SIGTERM); });
   SEQLINK_RETURN_IF_ERROR(server);
   int signal_number = 0;

@@ -380,8 +380,10 @@ class MessengerServer final : public Server, Environment {
       return messenger_->advance_incarnation(supersession.incarnation).map([](Incarnation) { return true; });
     };
     const auto handle_result = [=, this](const Result<bool>& has_reconnected) {
-      if (!has_reconnected) return report_failure(has_reconnected.error());
-      if (!*has_reconnected) return schedule_reconnect(supersession);
+      // The write of an incarnation needs a thread, which a later attempt may get.
+      if (!has_reconnected && has_reconnected.error().code != ErrorCode::resource_exhausted)
+        return report_failure(has_reconnected.error());
+      if (!has_reconnected.value_or(false)) return schedule_reconnect(supersession);
       has_joined_ = false;
     };
     messenger_->schedule_task(Clock::now() + reconnect_delay_, [=, this] {

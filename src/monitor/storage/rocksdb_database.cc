@@ -22,6 +22,7 @@
 #include "monitor/storage/blob_prefetch.h"
 #include "monitor/storage/overlay_scan.h"
 #include "monitor/storage/rocksdb_file_checks.h"
+#include "monitor/storage/storage_threads.h"
 #include "monitor/storage/uncached_file.h"
 
 namespace seqlink::monitor {
@@ -30,8 +31,6 @@ namespace {
 constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 constexpr std::size_t kMinBlobBytes = std::size_t{4} << 10;
 constexpr std::size_t kTableFileBytes = 64 * kMebibyte;
-// Table files that a bulk load flushes, verifies and ingests in parallel.
-constexpr std::size_t kMaxSealingTableCount = 4;
 constexpr std::size_t kVerificationCacheBytes =
     8 * kMebibyte;                                // Holds the index and the filter of one table.
 constexpr std::size_t kRecordOverheadBytes = 32;  // An upper bound, in a rocksdb::WriteBatch.
@@ -74,6 +73,7 @@ rocksdb::DBOptions make_database_options(OpenMode mode) {
   options.bytes_per_sync = 2 * kMebibyte;
   options.allow_fallocate = false;
   options.max_open_files = 1024;
+  options.max_file_opening_threads = 1;  // Each Open would create the others.
   options.max_manifest_file_size = 16 * kMebibyte;
   options.max_bgerror_resume_count = 0;
   // With this option, VerifyChecksum fails an assertion in a read-only database.
@@ -315,6 +315,10 @@ class RocksDatabase::TableLoader final : public BulkLoader {
  public:
   explicit TableLoader(std::shared_ptr<RocksDatabase> owner)
       : owner_(std::move(owner)), options_(owner_->database_->GetOptions()) {}
+  TableLoader(const TableLoader&) = delete;
+  ~TableLoader() override {
+    for (const auto& task : sealing_) task.wait();
+  }
 
   Result<void> add_record(std::string_view key, std::string_view value) override {
     if (key == kMetadataKey) return make_error(ErrorCode::protocol_error, "a record has an empty key");
@@ -327,7 +331,7 @@ class RocksDatabase::TableLoader final : public BulkLoader {
     SEQLINK_RETURN_IF_ERROR(owner_->check_status(writer_->Put(key, value), "write a table in"));
     if (writer_->FileSize() < kTableFileBytes) return {};
     start_sealing();
-    return wait_for_sealing(kMaxSealingTableCount);
+    return wait_for_sealing(StorageThreads::kWriteThreadCount);
   }
 
   Result<Digest> finish_loading() override {
@@ -337,9 +341,10 @@ class RocksDatabase::TableLoader final : public BulkLoader {
 
  private:
   void start_sealing() {
-    sealing_.push_back(std::async(std::launch::async, [this, writer = std::move(writer_), path = path_] {
-      return seal_table(*writer, path);
-    }));
+    sealing_.push_back(StorageThreads::get_instance().submit_write(
+        [this, writer = std::move(writer_), path = path_]() mutable {
+          return seal_table(*std::exchange(writer, nullptr), path);
+        }));
   }
 
   Result<void> wait_for_sealing(std::size_t remaining_count) {
@@ -380,7 +385,7 @@ class RocksDatabase::TableLoader final : public BulkLoader {
   std::string path_;
   std::shared_ptr<rocksdb::SstFileWriter> writer_;
   Digest digest_;
-  std::deque<std::future<Result<Digest>>> sealing_;  // Last, so that the tasks end before other members.
+  std::deque<std::future<Result<Digest>>> sealing_;
 };
 
 Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(const std::filesystem::path& directory,
@@ -399,10 +404,9 @@ Result<std::shared_ptr<RocksDatabase>> RocksDatabase::open(const std::filesystem
   SEQLINK_RETURN_IF_ERROR(result->verify_metadata_exists());
   if (mode == OpenMode::read_only) return result;
   SEQLINK_RETURN_IF_ERROR(result->last_batch_file_.open_file(directory));
-  SEQLINK_RETURN_IF_ERROR(
-      result->garbage_collector_.emplace(*result->database_, garbage_slack_bytes)
-          .start_thread([listener = result->damage_listener_] { return !listener->get_status().ok(); },
-                        [self = result.get()] { std::ignore = self->drain_buffer(); }));
+  result->garbage_collector_.emplace(*result->database_, garbage_slack_bytes)
+      .start_collecting([listener = result->damage_listener_] { return !listener->get_status().ok(); },
+                        [self = result.get()] { std::ignore = self->drain_buffer(); });
   return result;
 }
 
@@ -485,7 +489,7 @@ Result<void> RocksDatabase::verify_metadata_exists() {
 }
 
 RocksDatabase::~RocksDatabase() {
-  insert_thread_ = {};
+  if (drain_task_.valid()) drain_task_.wait();
   garbage_collector_.reset();
   database_.reset();
   // A directory that remains after an error is unreferenced, and the next recovery deletes it.
@@ -526,22 +530,13 @@ Result<void> RocksDatabase::write_batch(const WriteBatch& batch, Durability dura
 }
 
 Result<void> RocksDatabase::request_drain() {
-  if (!insert_thread_.joinable())
-    insert_thread_ = std::jthread(std::bind_front(&RocksDatabase::run_insert_thread, this));
-  const std::lock_guard lock(drain_mutex_);
-  if (!std::exchange(is_drain_requested_, true)) drain_condition_.notify_one();
-  return insert_result_;
-}
-
-void RocksDatabase::run_insert_thread(const std::stop_token& stop_token) {
-  ::pthread_setname_np(::pthread_self(), "monitor-insert");
-  std::unique_lock lock(drain_mutex_);
-  while (drain_condition_.wait(lock, stop_token, [this] { return is_drain_requested_; })) {
-    lock.unlock();
-    std::ignore = drain_buffer();  // The next request or sync returns the error.
-    lock.lock();
-    is_drain_requested_ = false;
+  if (!drain_task_.valid() || drain_task_.wait_for(Duration::zero()) == std::future_status::ready) {
+    if (drain_task_.valid()) drain_task_.get();
+    // The next request or sync returns the error.
+    drain_task_ = StorageThreads::get_instance().submit_write([this] { std::ignore = drain_buffer(); });
   }
+  const std::lock_guard lock(result_mutex_);
+  return insert_result_;
 }
 
 Result<void> RocksDatabase::drain_buffer(const WriteBatch* batch) {
@@ -552,7 +547,7 @@ Result<void> RocksDatabase::drain_buffer(const WriteBatch* batch) {
     changes.reserve(generation->size());
     for (const auto& [key, versions] : *generation) changes.emplace_back(key, &versions.front().value);
     if (Result<void> inserted = insert_changes(changes); !inserted) {
-      const std::lock_guard lock(drain_mutex_);
+      const std::lock_guard lock(result_mutex_);
       return insert_result_ = std::move(inserted);
     }
     buffer_.release_sealed_generation();
@@ -583,6 +578,14 @@ Result<void> RocksDatabase::insert_changes(const ChangeList& changes) {
 
 Result<void> RocksDatabase::sync_writes() {
   return drain_buffer().and_then([this] { return check_status(database_->Flush({}), "sync"); });
+}
+
+std::uint64_t RocksDatabase::get_rewrite_bytes() const {
+  return garbage_collector_ ? garbage_collector_->get_rewrite_bytes() : 0;
+}
+
+void RocksDatabase::set_space_shortage(std::optional<std::uint64_t> available_bytes) {
+  if (garbage_collector_) garbage_collector_->set_space_shortage(available_bytes);
 }
 
 Result<void> RocksDatabase::verify_checksums() { return check_status(database_->VerifyChecksum(), "verify"); }

@@ -8,9 +8,9 @@
 #include <rocksdb/db.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <filesystem>
-#include <thread>
+#include <future>
+#include <mutex>
 
 #include "monitor/storage/garbage_collector.h"
 #include "monitor/storage/last_batch_file.h"
@@ -36,6 +36,8 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   Result<void> write_batch(const WriteBatch& batch, Durability durability) override;
   Result<void> sync_writes() override;
   std::unique_ptr<BulkLoader> create_bulk_loader() override;
+  std::uint64_t get_rewrite_bytes() const override;
+  void set_space_shortage(std::optional<std::uint64_t> available_bytes) override;
   Result<void> verify_checksums() override;
   std::optional<Error> get_compaction_damage() const override;
   Result<void> verify_files(const ReadPacer& pacer) override;
@@ -61,7 +63,6 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   [[nodiscard]] Result<void> drain_buffer(const WriteBatch* batch = nullptr);
   [[nodiscard]] Result<void> insert_changes(const ChangeList& changes);
   [[nodiscard]] Result<void> request_drain();
-  void run_insert_thread(const std::stop_token& stop_token);
   [[nodiscard]] Result<void> check_status(const rocksdb::Status& status, std::string_view operation) const;
 
   std::filesystem::path directory_;
@@ -71,12 +72,10 @@ class RocksDatabase final : public Database, public std::enable_shared_from_this
   std::optional<std::string> unmigrated_metadata_;  // Of a read-only store of format 2 or 3.
   WriteCache write_cache_;
   WriteBuffer buffer_;
-  std::mutex insert_mutex_;  // Held while RocksDB takes a write.
-  std::mutex drain_mutex_;   // Guards the next two.
-  bool is_drain_requested_ = false;
-  Result<void> insert_result_;  // After an error, nothing more is inserted.
-  std::condition_variable_any drain_condition_;
-  std::jthread insert_thread_;  // Starts when the buffer first fills.
+  std::mutex insert_mutex_;       // Held while RocksDB takes a write.
+  std::mutex result_mutex_;       // Guards insert_result_.
+  Result<void> insert_result_;    // After an error, nothing more is inserted.
+  std::future<void> drain_task_;  // Owned by the writer of the batches.
   std::optional<GarbageCollector> garbage_collector_;
   LastBatchFile last_batch_file_;
   std::atomic<bool> is_marked_for_removal_ = false;

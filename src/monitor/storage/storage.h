@@ -105,6 +105,11 @@ class Database {
   // Makes every earlier batch durable.
   [[nodiscard]] virtual Result<void> sync_writes() = 0;
   [[nodiscard]] virtual std::unique_ptr<BulkLoader> create_bulk_loader() = 0;
+  // The temporary disk space that it needs to free the space of deleted and overwritten records.
+  [[nodiscard]] virtual std::uint64_t get_rewrite_bytes() const { return 0; }
+  // While `available_bytes` is set, it frees nearly all of that space, and uses at most so much to do so.
+  // Never blocks.
+  virtual void set_space_shortage(std::optional<std::uint64_t> /*available_bytes*/) {}
   // Reads every block, also those that hold only overwritten records.
   [[nodiscard]] virtual Result<void> verify_checksums() { return {}; }
   // The damage that has ended this database's compactions, if any. Reads and writes continue. Never blocks.

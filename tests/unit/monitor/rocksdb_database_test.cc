@@ -278,7 +278,7 @@ TEST_F(RocksDatabaseTest, CollectionOfLargeOldFilesRewritesAQuarterOfTheLimitAtM
   }
   GarbageCollector collector(*database, /*slack_bytes=*/0);
   collector.set_live_bytes(kLiveBytes);
-  require_value(collector.start_thread());
+  collector.start_collecting();
   ASSERT_TRUE(test::wait_until([&] { return listener->blob_bytes > 0; }));
   EXPECT_LE(listener->blob_bytes, kLiveBytes * 3 / 2 / 4);
 }
@@ -304,7 +304,7 @@ TEST_F(RocksDatabaseTest, CollectionIsRetriedAfterTheDiskWasFull) {
   file_system->is_full = true;
   GarbageCollector collector(*database, /*slack_bytes=*/4 * kValueBytes);
   collector.set_live_bytes(kValueBytes);
-  require_value(collector.start_thread());
+  collector.start_collecting();
   EXPECT_TRUE(test::wait_until([&] {
     std::uint64_t blob_bytes = UINT64_MAX;
     database->GetIntProperty(rocksdb::DB::Properties::kLiveBlobFileSize, &blob_bytes);
