@@ -244,6 +244,11 @@ struct MonitorStatus {
   std::vector<std::uint64_t> archive_names;  // Of the damaged or replaced data that its disk keeps.
   bool has_unreadable_record = false;        // Its store cannot be copied, or cannot apply its next entry.
   bool has_blocking_entry = false;           // Its store has failed to apply the next entry of its log.
+  // The free space of its disk. Absent if it runs release 0.5.1, or has only just started.
+  std::optional<std::uint64_t> available_bytes;
+  std::uint64_t store_bytes = 0;  // Of the keys and values, internal records included.
+  std::string space_warning;      // Empty, or why it is full or nearly full.
+  bool is_full = false;           // Writes that would enlarge the store fail with resource_exhausted.
 };
 
 struct BackupStatus {

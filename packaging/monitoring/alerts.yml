@@ -28,6 +28,24 @@ groups:
           summary: "A monitor of {{ $labels.job }} does not store the leader's writes"
           description: Run `seqlink status` to find it. The cluster now tolerates fewer failures.
 
+      - alert: SeqlinkMonitorFull
+        expr: seqlink_monitor_full > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no space, so writes that enlarge the store are refused"
+          description: Delete keys, enlarge its disk, or raise max_store_mib. See docs/operating/disk-space.md.
+
+      - alert: SeqlinkMonitorSpaceLow
+        expr: seqlink_monitor_space_low > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running out of space"
+          description: >-
+            `seqlink status` names the limit, and `seqlink quota list` the tenants' usage.
+            See docs/operating/disk-space.md.
+
       - alert: SeqlinkMonitorDiskDamaged
         expr: seqlink_monitor_disk_damaged > 0 or seqlink_monitor_disk_quarantined > 0
         labels: {severity: warning}

@@ -82,7 +82,12 @@ MonitorStatus to_monitor_status(const client::proto::MonitorStatus& status) {
           .is_store_behind_log = status.is_store_behind_log(),
           .archive_names = {status.archive_names().begin(), status.archive_names().end()},
           .has_unreadable_record = status.has_unreadable_record(),
-          .has_blocking_entry = status.has_blocking_entry()};
+          .has_blocking_entry = status.has_blocking_entry(),
+          .available_bytes =
+              status.has_available_bytes() ? std::optional(status.available_bytes()) : std::nullopt,
+          .store_bytes = status.store_bytes(),
+          .space_warning = status.space_warning(),
+          .is_full = status.is_full()};
 }
 
 template <typename T, typename Converter>

@@ -219,6 +219,8 @@ class RaftReplica final : public Replica {
     retention_.retain_for_host(index, extra_bytes);
   }
 
+  void limit_log_bytes(std::uint64_t max_bytes) override { retention_.set_max_bytes(max_bytes); }
+
   void trim_log_through(LogIndex index) override {
     index = std::min({index, store_durable_index_, applied_index_, state_.log.get_durable_index()});
     if (index > state_.log.get_base().index) state_.log.trim_through(index);

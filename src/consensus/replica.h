@@ -171,6 +171,9 @@ class Replica {
   virtual void fetch_entries(MonitorId provider, Position previous) = 0;
   // Until the next call, keeps the log after `index`, up to max_retained_log_bytes + `extra_bytes`.
   virtual void retain_log(std::optional<LogIndex> index, std::uint64_t extra_bytes) = 0;
+  // Until the next call, keeps at most `max_bytes` of the log, despite the configuration and any retention,
+  // as far as the durable store allows.
+  virtual void limit_log_bytes(std::uint64_t max_bytes) = 0;
   // Trims through `index` despite any retention, as far as the durable store and log allow.
   virtual void trim_log_through(LogIndex index) = 0;
   // Fences this monitor: it leaves Raft, and its disk abstains, also after a restart. Does nothing for a

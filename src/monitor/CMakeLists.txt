@@ -19,6 +19,7 @@ seqlink_add_library(monitor_core
     node_write_marker.cc
     peer_protocol.cc
     revocation_exchange.cc
+    space_guard.cc
     membership/address_verifier.cc
     membership/member_directory.cc
     membership/member_events.cc
@@ -50,6 +51,7 @@ seqlink_add_library(monitor_core
     service/recent_changes.cc
     service/watch_streams.cc
     service/watch_table.cc
+    service/write_trial.cc
     staging/entry_receiver.cc
     staging/entry_sender.cc
     state/access_policy.cc

@@ -42,6 +42,7 @@ Result<std::unique_ptr<Node>> Node::create(NodeConfig config, Disk& disk, Enviro
     return make_error(ErrorCode::invalid_argument,
                       fmt::format("name {} is not one of the monitors", config.name));
   }
+  config.sync.reserved_bytes = config.space.log_floor_bytes;
   config.consensus.id = consensus::get_monitor_id(config.name);
   config.consensus.configured_membership = consensus::make_initial_membership(config.monitor_addresses);
   if (config.consensus.configured_membership.members.size() != config.monitor_addresses.size()) {
@@ -337,6 +338,7 @@ void Node::handle_tick() {
   requester_.handle_tick();
   map_service_.handle_tick(environment_.get_time());
   send_announcements();
+  update_peer_spaces();
   store_rollback_report_if_due();
   flush_store_if_due();
   expire_retry_records_if_due();

@@ -18,6 +18,7 @@
 #include "monitor/revocation_exchange.h"
 #include "monitor/service/backup_service.h"
 #include "monitor/service/client_service.h"
+#include "monitor/space_guard.h"
 #include "monitor/staging/entry_receiver.h"
 #include "monitor/sync/log_retention.h"
 #include "monitor/sync/sync_provider.h"
@@ -32,6 +33,7 @@ struct NodeConfig {
   consensus::Config consensus;                   // The node sets id, the lists and the functions.
   std::set<std::string> revoked_keys;            // From the files outside the store.
   SyncConfig sync;
+  SpaceConfig space;
   WatchConfig watches;
   std::size_t max_inline_entry_bytes = std::size_t{16} << 10;  // See EntrySender.
   Duration announcement_interval = std::chrono::milliseconds(200);
@@ -124,6 +126,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   [[nodiscard]] const std::set<std::string>& get_revoked_keys() const { return revocations_.get_keys(); }
   [[nodiscard]] const CrossCheck& get_cross_check() const { return cross_check_; }
   [[nodiscard]] const FeatureGate& get_feature_gate() const override { return feature_gate_; }
+  [[nodiscard]] const SpaceGuard& get_space_guard() const override { return space_guard_; }
   [[nodiscard]] const SyncProvider& get_sync_provider() const { return provider_; }
 
  private:
@@ -236,6 +239,8 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   void commit_lost_revocations_if_due();
 
   // Periodic work (node_maintenance.cc).
+  void measure_space();
+  void update_peer_spaces();
   void flush_store_if_due();
   void flush_store() override;
   void expire_retry_records_if_due();
@@ -285,6 +290,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
   SyncRequester requester_;
   LogRetention log_retention_;
   bool is_catching_up_ = false;  // From the start of a sync until the log has reached the leader's store.
+  SpaceGuard space_guard_{config_.space, config_.name, *volume_, environment_};
   CrossCheck cross_check_;
   DiskRepair disk_repair_{config_.disk_verification_interval, config_.consensus, *volume_, environment_,
                           *this};
@@ -311,7 +317,7 @@ class Node final : map::MapHost, ClientServiceHost, SyncProviderHost, DiskRepair
 
   consensus::LogIndex flushed_index_;
   std::uint64_t unflushed_bytes_ = 0;
-  bool is_flushing_store_ = false;
+  std::optional<std::uint64_t> flushing_bytes_;  // Set while the store is flushed.
   TimePoint next_store_flush_time_;
   TimePoint next_announcement_time_;
   TimePoint next_probe_time_;

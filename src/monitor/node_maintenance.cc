@@ -1,4 +1,5 @@
-// The node's periodic work: flushing the store so that the log can be trimmed, and expiring retry records.
+// The node's periodic work: watching the disk's space, flushing the store so that the log can be trimmed,
+// and expiring retry records.
 #include <algorithm>
 
 #include "client/protocol.h"
@@ -31,22 +32,47 @@ void Node::run_maintenance(std::function<Result<void>()> task) {
   });
 }
 
+// This is also the probe of Lane::apply.
+void Node::measure_space() {
+  if (!latency_.start_operation(Lane::apply)) return;
+  const std::uint64_t log_bytes = replica_->get_status().log_bytes;
+  // The log may be the only intact copy of the records, so a shortage then stops the writes instead.
+  const bool is_log_needed = disk_repair_.get_needed_index(*replica_).has_value();
+  space_guard_.start_measurement(
+      {.applied = store_state_.applied,
+       .store_bytes = store_state_.digest.byte_count,
+       .unflushed_bytes = unflushed_bytes_ + flushing_bytes_.value_or(0),
+       .log_bytes = log_bytes,
+       .min_log_bytes = is_log_needed ? log_bytes : config_.consensus.get_trim_step_bytes()},
+      [this] { latency_.finish_operation(Lane::apply); });
+}
+
+void Node::update_peer_spaces() {
+  std::map<std::string, proto::DiskSpace> spaces;
+  for (const consensus::FollowerStatus& follower : replica_->get_followers(environment_.get_time())) {
+    const std::string& name = directory_->get_name(follower.id);
+    if (follower.is_active && has_recent_announcement(name) && peers_.at(name).announcement.has_space())
+      spaces[name] = peers_.at(name).announcement.space();
+  }
+  space_guard_.set_peer_spaces(std::move(spaces));
+}
+
 void Node::flush_store_if_due() {
   // RocksDB compacts after a number of flushes, whatever their size, so a flush needs a minimum of data.
-  const std::uint64_t divisor = environment_.get_time() >= next_store_flush_time_ ? 16 : 2;
+  const bool is_urgent = space_guard_.is_space_short() || environment_.get_time() >= next_store_flush_time_;
+  const std::uint64_t divisor = is_urgent ? 16 : 2;
   if (unflushed_bytes_ >= config_.consensus.retained_log_bytes / divisor) flush_store();
 }
 
 void Node::flush_store() {
-  if (is_flushing_store_ || store_state_.applied.index == flushed_index_) return;
-  is_flushing_store_ = true;
-  unflushed_bytes_ = 0;
+  if (flushing_bytes_ || store_state_.applied.index == flushed_index_) return;
+  flushing_bytes_ = std::exchange(unflushed_bytes_, 0);
   next_store_flush_time_ = environment_.get_time() + config_.store_flush_interval;
   // If a sync replaces the store meanwhile, the new one is durable at a higher index.
   environment_.run_task(
       Lane::maintenance, [&volume = *volume_] { return volume.get_store()->sync_writes(); },
       [this, index = store_state_.applied.index](const Result<void>& result) {
-        is_flushing_store_ = false;
+        flushing_bytes_.reset();
         if (!result) return handle_storage_error(result.error());
         if (index <= flushed_index_ || is_stopped()) return;
         flushed_index_ = index;

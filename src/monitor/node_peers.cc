@@ -29,7 +29,8 @@ void Node::probe_peers_if_due() {
   resign_if_slow();
   // Otherwise this monitor's member list may be outdated.
   if (handled_status_.leader && !handled_status_.is_syncing) directory_->close_unused_sessions();
-  for (const Lane lane : {Lane::apply, Lane::read, Lane::second_read, Lane::third_read}) {
+  measure_space();
+  for (const Lane lane : kReadLanes) {
     if (!latency_.start_operation(lane)) continue;
     environment_.run_in_background(lane, [] {}, [this, lane] { latency_.finish_operation(lane); });
   }

@@ -267,6 +267,12 @@ client::proto::MonitorStatus Node::get_status() const {
   status.set_applied_index(store_state_.applied.index.value);
   status.set_digest(to_string(store_state_.digest));
   status.set_key_count(store_state_.digest.key_count);
+  status.set_store_bytes(store_state_.digest.byte_count);
+  if (space_guard_.is_measured()) {
+    status.set_available_bytes(space_guard_.get_own_space().available_bytes());
+    status.set_space_warning(space_guard_.get_warning());
+    status.set_is_full(space_guard_.is_full());
+  }
   status.set_map_epoch(map_service_.get_summary().epoch.value);
   status.set_wait_reason(describe_wait(replica));
   // A conflict means that the cluster_id has a second history, so `seqlink status` must not count this

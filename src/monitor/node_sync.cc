@@ -156,8 +156,9 @@ void Node::adopt_synced_store(const StoreState& state) {
 
 void Node::update_log_retention() {
   std::optional<consensus::LogIndex> index = log_retention_.get_needed_index(environment_.get_time());
-  if (const auto repair_index = disk_repair_.get_needed_index(*replica_))
-    index = std::min(*repair_index, index.value_or(*repair_index));
+  const std::optional<consensus::LogIndex> repair_index = disk_repair_.get_needed_index(*replica_);
+  if (repair_index) index = std::min(*repair_index, index.value_or(*repair_index));
+  replica_->limit_log_bytes(repair_index ? UINT64_MAX : space_guard_.get_max_log_bytes());
   replica_->retain_log(index, config_.sync.extends_log_limit ? store_state_.digest.byte_count : 0);
 }
 
@@ -165,7 +166,10 @@ void Node::send_announcements() {
   if (environment_.get_time() < next_announcement_time_) return;
   next_announcement_time_ = environment_.get_time() + config_.announcement_interval;
   update_log_retention();
+  if (space_guard_.is_space_short() || !space_guard_.get_warning().empty()) measure_space();
   proto::Announcement announcement;
+  if (space_guard_.is_measured() && !sync_start_time_ && !latency_.is_disk_stalled())
+    *announcement.mutable_space() = space_guard_.get_own_space();
   announcement.set_is_catching_up(is_catching_up_ && !is_stopped());
   *announcement.mutable_state() = encode_store_state(store_state_);
   announcement.set_can_provide(!get_refusal_reason());

@@ -79,6 +79,7 @@ struct SyncConfig {
   // Adds the store's size to max_retained_log_bytes. If the link is faster than the writes, less than that is
   // written during one transfer.
   bool extends_log_limit = false;
+  std::uint64_t reserved_bytes = 0;  // The free space that a copy must leave on the requester's disk.
 };
 
 }  // namespace seqlink::monitor

@@ -37,6 +37,10 @@ Json to_json(const MonitorStatus& monitor) {
                {"disk_damage", monitor.disk_damage},
                {"has_intact_peer", monitor.has_intact_peer},
                {"is_store_behind_log", monitor.is_store_behind_log},
+               {"available_bytes", monitor.available_bytes ? Json(*monitor.available_bytes) : Json()},
+               {"store_bytes", monitor.store_bytes},
+               {"space_warning", monitor.space_warning},
+               {"is_full", monitor.is_full},
                {"archives", monitor.archive_names},
                {"member_names", monitor.member_names},
                {"member_list_mismatch", monitor.member_list_mismatch},
@@ -84,6 +88,7 @@ std::string describe_monitor(const MonitorStatus& monitor, bool is_following) {
   }
   if (monitor.is_disk_unverified && is_serving(monitor)) parts.emplace_back("verifying its disk");
   if (!monitor.disk_damage.empty()) parts.push_back("its disk is damaged: " + monitor.disk_damage);
+  if (!monitor.space_warning.empty()) parts.push_back(monitor.space_warning);
   if (!monitor.session_refusal.empty()) parts.push_back(monitor.session_refusal);
   if (monitor.is_rollback_reported) parts.emplace_back("a client has seen writes that the cluster has lost");
   if (!monitor.member_list_mismatch.empty() && monitor.member_list_mismatch != monitor.wait_reason)
@@ -331,6 +336,7 @@ bool ClusterStatus::is_healthy(const std::vector<std::string>& allowed_down_name
   };
   return daemons && daemons->unheard_daemons.empty() && daemons->unverified_daemons.empty() &&
          std::ranges::none_of(monitors, &MonitorStatus::is_rollback_reported) &&
+         std::ranges::none_of(monitors, &MonitorStatus::is_full) &&
          std::ranges::all_of(monitors, &std::string::empty, &MonitorStatus::session_refusal) &&
          std::ranges::all_of(members->members, is_acceptable) &&
          std::ranges::all_of(daemons->daemons, is_daemon_healthy);
@@ -445,7 +451,7 @@ Report make_status_report(const ClusterStatus& status) {
                             status.members ? "led by " + status.members->leader_name : "none",
                             following_count, voter_count, voter_count / 2 + 1);
   std::vector<std::vector<std::string>> rows{
-      {"MONITOR", "ADDRESS", "STATE", "TERM", "APPLIED", "KEYS", "VERSION", "DETAIL"}};
+      {"MONITOR", "ADDRESS", "STATE", "TERM", "APPLIED", "KEYS", "FREE_MIB", "VERSION", "DETAIL"}};
   for (const MonitorStatus& monitor : status.monitors) {
     const auto format_count = [&](std::uint64_t count) {
       return monitor.state == "unreachable" ? "-" : std::to_string(count);
@@ -454,6 +460,7 @@ Report make_status_report(const ClusterStatus& status) {
     report.json["monitors"].emplace_back(to_json(monitor))["is_following"] = is_following;
     rows.push_back({monitor.name, to_string(monitor.address), monitor.state, format_count(monitor.term),
                     format_count(monitor.applied_index), format_count(monitor.key_count),
+                    monitor.available_bytes ? std::to_string(*monitor.available_bytes >> 20) : "-",
                     monitor.version.empty() ? "-" : monitor.version,
                     describe_monitor(monitor, is_following)});
   }

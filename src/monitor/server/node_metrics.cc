@@ -44,6 +44,12 @@ std::vector<metrics::Metric> collect_metrics(const Node& node, std::uint64_t ref
   add_gauge("seqlink_monitor_store_keys", "Keys in the store, of all families.", status.key_count());
   add_gauge("seqlink_monitor_store_bytes", "Size of the store's keys and values.",
             node.get_store_state().digest.byte_count);
+  add_gauge("seqlink_monitor_disk_available_bytes", "Free space of the data directory's file system.",
+            status.available_bytes());
+  add_gauge("seqlink_monitor_space_low", "1 if the disk is nearly full, or the store is near max_store_mib.",
+            !status.space_warning().empty());
+  add_gauge("seqlink_monitor_full",
+            "1 if this monitor makes the leader refuse writes that enlarge the store.", status.is_full());
   add_gauge("seqlink_monitor_disk_damaged", "1 if the last verification of the disk found damage.",
             !status.disk_damage().empty());
   add_gauge("seqlink_monitor_disk_quarantined", "1 if this process quarantined a damaged disk at its start.",

@@ -30,6 +30,8 @@ void read_monitor_table(const config::TomlTable& table, NodeConfig& config) {
   read_mebibytes("retained_log_mib", consensus.retained_log_bytes);
   read_mebibytes("max_retained_log_mib", consensus.max_retained_log_bytes);
   read_mebibytes("sync_rate_limit_mib_per_s", config.sync.max_bytes_per_second);
+  if (const auto value = table.get_integer("max_store_mib", 1, 1 << 30))
+    config.space.max_store_bytes = static_cast<std::uint64_t>(*value) << 20;
   if (const auto value = table.get_integer("disk_verification_interval_s", 1, 2'592'000))
     config.disk_verification_interval = std::chrono::seconds(*value);
   if (consensus.election_timeout < 3 * consensus.heartbeat_interval) {

@@ -8,6 +8,7 @@
 #include "client/protocol.h"
 #include "common/result.h"
 #include "monitor/offline/overlay_database.h"
+#include "monitor/service/write_trial.h"
 #include "monitor/state/event_log.h"
 #include "monitor/state/stored_bytes.h"
 #include "monitor/storage/encoding.h"
@@ -522,6 +523,24 @@ bool ClientService::needs_trial(const Change& write) const {
          compute_max_read_bytes(write.request.transaction()) == 0;
 }
 
+std::string ClientService::describe_growth_refusal(const Change& write) const {
+  if (write.has_passed_trial || !may_enlarge_store(write.request)) return "";
+  const std::size_t pending_bytes =
+      write_quota_.get_byte_count() + staging_quota_.get_byte_count() + turn_quota_.get_byte_count();
+  return host_.get_space_guard().describe_growth_refusal(store_state_.digest.byte_count + pending_bytes);
+}
+
+bool ClientService::refuse_for_space(const PendingWrite& write) {
+  if (!write.needs_space) return false;
+  const Result<void> checked = host_.get_space_guard().check_write(
+      replica_, write.size_bytes, write_quota_.get_byte_count() - write.size_bytes);
+  if (checked) return false;
+  Response response = client::make_error_response(write.identity, checked.error());
+  if (checked.error().code != ErrorCode::would_block) set_space_refusal(response, checked.error().message);
+  send_response(write.client_name, response);
+  return true;
+}
+
 void ClientService::handle_passed_trial(const PendingRead& read) {
   Request request = read.request;
   request.clear_proposal();
@@ -551,13 +570,15 @@ void ClientService::propose_write(Change write) {
   if (client::is_key_write(request) && client_name != kExpiryClientName) {
     pending.apply_cost = compute_apply_cost(request.transaction());
     pending.is_large = entry_sender_.needs_staging(command);
+    pending.needs_space = pending.is_large || may_enlarge_store(request);
   }
-  if (needs_trial(write)) {
+  if (std::string refusal = describe_growth_refusal(write); !refusal.empty() || needs_trial(write)) {
     return reads_.add_read({.client_name = client_name,
                             .request = std::move(request),
                             .client_deadline = write.deadline,
                             .client_keys = std::move(write.client_keys),
-                            .trial_command = std::move(command)});
+                            .trial_command = std::move(command),
+                            .growth_refusal = std::move(refusal)});
   }
   if (pending.is_large || needs_turn(pending)) {
     Request summary;
@@ -574,7 +595,8 @@ void ClientService::propose_write(Change write) {
 }
 
 void ClientService::append_write(PendingWrite write, Payload command) {
-  const auto& [client_name, position, size_bytes, request, apply_cost, is_large] = write;
+  const auto& [client_name, position, size_bytes, request, apply_cost, is_large, needs_space] = write;
+  if (refuse_for_space(write)) return write_quota_.release_request(client_name, size_bytes);
   // Only a damaged disk is worth blocking reads on the node's thread.
   if (host_.is_disk_damaged()) {
     const auto applied = apply_command_to_overlay(volume_.get_store()->create_snapshot(), command);

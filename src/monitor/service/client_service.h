@@ -22,6 +22,7 @@
 #include "monitor/service/lease_table.h"
 #include "monitor/service/read_queue.h"
 #include "monitor/service/watch_streams.h"
+#include "monitor/space_guard.h"
 #include "monitor/staging/entry_sender.h"
 #include "monitor/state/access_policy.h"
 #include "monitor/state/write_history.h"
@@ -39,6 +40,7 @@ class ClientServiceHost {
   [[nodiscard]] virtual bool can_forward_to(const std::string& leader_name) const = 0;
   [[nodiscard]] virtual client::proto::MonitorStatus get_status() const = 0;
   [[nodiscard]] virtual const FeatureGate& get_feature_gate() const = 0;
+  [[nodiscard]] virtual const SpaceGuard& get_space_guard() const = 0;
   // After corrupt_data, the service keeps running.
   virtual void handle_client_read_error(const Error& error) = 0;
   [[nodiscard]] virtual bool is_disk_damaged() const = 0;
@@ -143,6 +145,7 @@ class ClientService final : ReadQueueHost {
     client::proto::Request identity;  // The echoed fields, change_access, and client_id.
     std::size_t apply_cost = 0;       // 0 if it needs no turn.
     bool is_large = false;            // It needs staging.
+    bool needs_space = false;         // SpaceGuard may refuse it.
   };
 
   struct StagedWrite {
@@ -216,6 +219,10 @@ class ClientService final : ReadQueueHost {
   void fill_proposal(std::string_view certificate_name, client::proto::Request& request);
   void propose_write(Change write);
   [[nodiscard]] bool needs_trial(const Change& write) const;
+  // Empty unless `write` needs a trial, because the store may not grow.
+  [[nodiscard]] std::string describe_growth_refusal(const Change& write) const;
+  // Answers the write and returns true if it does not fit on a disk.
+  bool refuse_for_space(const PendingWrite& write);
   // Precondition: write_quota_ has admitted `write`.
   void append_write(PendingWrite write, Payload command);
   void confirm_write(const PendingWrite& write, const Result<WriteResult>& result);

@@ -7,9 +7,9 @@
 
 #include "client/protocol.h"
 #include "common/result.h"
-#include "monitor/offline/overlay_database.h"
 #include "monitor/service/change_reader.h"
 #include "monitor/service/get_response.h"
+#include "monitor/service/write_trial.h"
 #include "monitor/state/event_log.h"
 #include "monitor/state/stored_bytes.h"
 
@@ -110,16 +110,6 @@ Result<void> read_write_result(const Snapshot& snapshot, const VersionRanges& ra
   }
   *response.mutable_transaction_result() = std::move(*details);
   return {};
-}
-
-// Leaves `response` OK unless the write exceeds its quota.
-Result<void> run_trial(const std::shared_ptr<const Snapshot>& snapshot, const PendingRead& read,
-                       Response& response) {
-  return apply_command_to_overlay(snapshot, read.trial_command).map([&](const AppliedEntry& applied) {
-    if (!applied.exceeds_stored_bytes) return;
-    client::set_quota_refusal(response, "the write", get_certificate_name(read.client_name), "max_bytes",
-                              read.request.proposal().quota_bytes());
-  });
 }
 
 // Any other code would tell the client that its committed transaction had no effect.

@@ -42,7 +42,8 @@ struct PendingRead {
   // Set if a state that may be outdated has refused the request. `request` then has only its identity and the
   // accessed keys.
   RefusalCheck refusal_check;
-  Payload trial_command;  // Set if `request` is a write that its quota probably refuses.
+  Payload trial_command;       // Set if `request` is a write that is probably refused. See run_trial.
+  std::string growth_refusal;  // With trial_command: empty, or why the store may not grow.
 };
 
 // The take functions remove and return watches.

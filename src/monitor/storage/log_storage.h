@@ -35,6 +35,8 @@ class LogStorage : public consensus::LogReader {
   [[nodiscard]] virtual Result<void> sync_end_record() { return {}; }
   // Precondition: a durable write has a base at or above `base_index`.
   [[nodiscard]] virtual Result<void> discard_trimmed_entries(consensus::LogIndex base_index) = 0;
+  // Deletes the files that discard_trimmed_entries has kept for reuse.
+  [[nodiscard]] virtual Result<void> remove_spare_files() { return {}; }
   // Whether a process of disk format 5 or later has written to the log. Call before the first write.
   [[nodiscard]] virtual bool has_directory_id() const { return false; }
   // Whether a write does not continue the one before it, as in a mix of two logs without directory IDs.

@@ -164,12 +164,10 @@ class SegmentLog final : public LogStorage {
       spare_numbers_.push_back(segments_.front().number);
     }
     lock.unlock();
-    while (const std::optional<fs::path> path = take_spare_above(kMaxSpareSegmentCount)) {
-      if (::unlink(path->c_str()) != 0 && errno != ENOENT)
-        return make_system_error("remove " + path->string());
-    }
-    return {};
+    return remove_spares_above(kMaxSpareSegmentCount);
   }
+
+  Result<void> remove_spare_files() override { return remove_spares_above(0); }
 
   Result<void> verify_files(const ReadPacer& pacer) const override {
     for (const auto& [number, byte_count] : copy_durable_bytes()) {
@@ -541,6 +539,14 @@ class SegmentLog final : public LogStorage {
     const SegmentOffset end{durable_bytes.rbegin()->first, durable_bytes.rbegin()->second};
     std::error_code error;
     resize_file(get_path(end.segment_number), end.offset + encode_log_seal(end).size(), error);
+  }
+
+  Result<void> remove_spares_above(std::size_t kept_count) {
+    while (const std::optional<fs::path> path = take_spare_above(kept_count)) {
+      if (::unlink(path->c_str()) != 0 && errno != ENOENT)
+        return make_system_error("remove " + path->string());
+    }
+    return {};
   }
 
   // Returns the oldest spare file if there are more than `kept_count`, or if it is retired.

@@ -218,10 +218,8 @@ Result<void> StoreTransaction::add_to_integer(Family family, std::string_view ke
 }
 
 Result<void> StoreTransaction::commit() && {
-  constexpr std::uint64_t kStoredRecordOverheadBytes = 16;
-  WriteBatch batch{
-      .metadata = encode_store_state(state_).SerializeAsString(),
-      .live_bytes = state_.digest.byte_count + state_.digest.key_count * kStoredRecordOverheadBytes};
+  WriteBatch batch{.metadata = encode_store_state(state_).SerializeAsString(),
+                   .live_bytes = state_.estimate_file_bytes()};
   batch.mutations.reserve(cache_.size());
   for (auto& [key, cached] : cache_) {
     if (cached.is_modified) batch.mutations.push_back({key, std::move(cached.value)});

@@ -58,6 +58,11 @@ struct StoreState {
   [[nodiscard]] std::uint64_t get_map_change_bound() const {
     return applied.index.value - entries_since_map_change;
   }
+  // What its records take in a database without garbage.
+  [[nodiscard]] std::uint64_t estimate_file_bytes() const {
+    constexpr std::uint64_t kStoredRecordOverheadBytes = 16;
+    return digest.byte_count + digest.key_count * kStoredRecordOverheadBytes;
+  }
 
   friend bool operator==(const StoreState&, const StoreState&) = default;
 };

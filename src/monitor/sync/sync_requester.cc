@@ -17,6 +17,7 @@ constexpr std::uint64_t kRequestsPerWindow = 16;
 }  // namespace
 
 struct SyncRequester::Staging {
+  std::uint64_t required_bytes = 0;  // Of free space. Set before the first chunk.
   std::optional<DatabaseId> id;
   // After an error, every later step returns that error.
   Result<std::optional<StoreLoader>> loader;
@@ -31,6 +32,15 @@ struct SyncRequester::Staging {
 
   Result<void> create_loader(Volume& volume) {
     if (id) return {};
+    // A full disk would also fail the next write of the log.
+    if (const auto available_bytes = volume.get_available_bytes();
+        available_bytes.value_or(UINT64_MAX) < required_bytes) {
+      return make_error(
+          ErrorCode::io_error,
+          fmt::format("the copy needs {} MiB, and the disk has {} MiB free; enlarge it, or start "
+                      "this monitor on an empty data directory",
+                      required_bytes >> 20, *available_bytes >> 20));
+    }
     return volume.create_staging_store().map([&](const NumberedDatabase& staging) {
       id = staging.id;
       loader->emplace(staging.database);
@@ -149,6 +159,7 @@ void SyncRequester::handle_manifest(const std::string& provider, const proto::Sy
                     state.applied.term.value, state.applied.index.value, request_.term.value));
   }
   attempt_->manifest = state;
+  attempt_->staging->required_bytes = state.estimate_file_bytes() + config_.reserved_bytes;
   attempt_->silence = {};
   environment_.write_log(LogLevel::info, fmt::format("sync: copying {} keys ({} bytes) at index {} from {}",
                                                      state.digest.key_count, state.digest.byte_count,

@@ -20,6 +20,8 @@ FAULTS = {
         "seqlink_monitor_following_voters": "2x20",
         "seqlink_monitor_members": "3x20",
     },
+    "SeqlinkMonitorFull": {"seqlink_monitor_full": "1x20"},
+    "SeqlinkMonitorSpaceLow": {"seqlink_monitor_space_low": "1x20"},
     "SeqlinkMonitorDiskDamaged": {"seqlink_monitor_disk_damaged": "1x20"},
     "SeqlinkMonitorRefusesSessions": {"seqlink_monitor_refused_sessions_total": "0+1x20"},
     "SeqlinkUnhealthyDaemons": {"seqlink_monitor_unhealthy_daemons": "1x20"},

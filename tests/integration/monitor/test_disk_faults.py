@@ -259,7 +259,7 @@ def test_leftover_store_is_deleted_on_a_full_disk(cluster, tmp_path, mount_volum
     cluster.write_in_one_run("key")
     cluster.data_directory.rename(tmp_path / "initial")
     cluster.data_directory.mkdir()
-    mount_volume("-t", "tmpfs", "-o", "size=8m", "tmpfs", cluster.data_directory)
+    mount_volume("-t", "tmpfs", "-o", "size=128m", "tmpfs", cluster.data_directory)
     shutil.copytree(tmp_path / "initial", cluster.data_directory, dirs_exist_ok=True)
     (find_volume(cluster.data_directory) / "db-3").mkdir()
     fill_file_system(find_volume(cluster.data_directory) / "db-3/load-1.table")

@@ -18,7 +18,7 @@ seqlink_add_test(monitor_simulation_test LABEL simulation
   SOURCES checker_test.cc forced_recovery_scenario_test.cc
           history_scenario_test.cc operator_scenario_test.cc random_run_test.cc restart_scenario_test.cc
           slow_disk_scenario_test.cc slow_leader_scenario_test.cc stale_disk_scenario_test.cc sync_scenario_test.cc watch_scenario_test.cc
-          large_value_scenario_test.cc lease_scenario_test.cc upgrade_scenario_test.cc
+          large_value_scenario_test.cc lease_scenario_test.cc space_scenario_test.cc upgrade_scenario_test.cc
   LIBRARIES seqlink::monitor_simulation)
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)

@@ -8,6 +8,7 @@
 #include <deque>
 #include <vector>
 
+#include "monitor/space_guard.h"
 #include "simulation/monitor/checker.h"
 
 namespace seqlink::monitor_simulation {
@@ -19,6 +20,7 @@ struct ClusterSettings {
   MonitorId min_voter_count = 0;    // Random runs change the member list if this is set.
   bool is_list_initialized = true;  // Otherwise the configured lists form the cluster.
   consensus::Config consensus;      // The processes set `id` and `configured_membership`.
+  monitor::SpaceConfig space;
   Duration tick_interval = std::chrono::milliseconds(10);
   Duration max_disk_latency = std::chrono::milliseconds(2);
   int disk_stall_per_mille = 0;  // A stalled task takes up to 50 times longer.

@@ -158,6 +158,7 @@ void NodeProcess::start_process(const consensus::Membership& configured) {
                                       .extends_log_limit = settings.extends_log_limit},
                              .watches = {.progress_bytes = settings.consensus.retained_log_bytes / 16,
                                          .recent_key_bytes = settings.consensus.cache_bytes}};
+  config.space = settings.space;
   config.max_inline_entry_bytes = settings.max_inline_entry_bytes;
   config.disk_verification_interval =
       settings.disk_verification_interval.value_or(config.disk_verification_interval);

@@ -46,6 +46,7 @@ class NodeProcess final : public Process, monitor::Environment {
     disk_ = monitor::MemoryDisk(static_cast<NodeProcess&>(source).disk_.get_durable_image());
     rollback_model_.forget_images();
   }
+  void set_disk_capacity(std::uint64_t byte_count) { disk_.set_capacity(byte_count); }
   void set_disk_full(bool is_full) override { disk_.set_full(is_full); }
   void fail_next_sync(bool is_data_kept) override { disk_.fail_next_sync(is_data_kept); }
   [[nodiscard]] bool has_sync_failed() const override {

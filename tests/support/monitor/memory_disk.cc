@@ -25,7 +25,8 @@ Result<void> count_write(MemoryDisk::Faults& faults) {
 }
 
 Result<void> check_space(MemoryDisk::Faults& faults) {
-  if (faults.is_full) return make_error(ErrorCode::io_error, "write to memory disk: No space left on device");
+  if (faults.is_full || (faults.exceeds_capacity && faults.exceeds_capacity()))
+    return make_error(ErrorCode::io_error, "write to memory disk: No space left on device");
   return count_write(faults);
 }
 
@@ -248,6 +249,24 @@ MemoryDiskImage MemoryDisk::get_durable_image() const {
   MemoryDiskImage image{.superblock = superblock_, .superblock_copy = superblock_copy_};
   for (const auto& [id, state] : databases_) image.databases[id] = state->durable;
   return image;
+}
+
+std::uint64_t MemoryDisk::count_used_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [id, state] : databases_) {
+    for (const auto& [key, value] : state->current->records) byte_count += key.size() + value.size();
+  }
+  return byte_count;
+}
+
+void MemoryDisk::set_capacity(std::uint64_t byte_count) {
+  capacity_ = byte_count;
+  faults_->exceeds_capacity = [this, byte_count] { return count_used_bytes() > byte_count; };
+}
+
+Result<std::uint64_t> MemoryDisk::get_available_bytes() {
+  if (faults_->is_full) return 0;
+  return capacity_ ? *capacity_ - std::min(*capacity_, count_used_bytes()) : available_bytes_;
 }
 
 void MemoryDisk::corrupt_database(DatabaseId id) {

@@ -33,6 +33,7 @@ class MemoryDisk final : public Disk {
   struct Faults {
     bool is_full = false;
     std::optional<std::size_t> remaining_write_count;  // Later writes and deletions fail.
+    std::function<bool()> exceeds_capacity;
     bool is_open_denied = false;
     std::optional<bool> is_failed_sync_kept;  // Set if the next sync fails.
     bool has_sync_failed = false;             // Since the last crash.
@@ -47,6 +48,9 @@ class MemoryDisk final : public Disk {
   void set_full(bool is_full) { faults_->is_full = is_full; }
   // Changes only the result of get_available_bytes.
   void set_available_bytes(std::uint64_t byte_count) { available_bytes_ = byte_count; }
+  // From now on, the records of all databases count toward `byte_count`. Beyond it, every write fails.
+  // Precondition: this object is not moved afterwards.
+  void set_capacity(std::uint64_t byte_count);
   // Until the next crash, only this many writes and deletions succeed, as if the process ended at the next.
   void limit_write_count(std::optional<std::size_t> count) { faults_->remaining_write_count = count; }
   // While this is set, each verification fails with io_error.
@@ -65,13 +69,14 @@ class MemoryDisk final : public Disk {
   Result<void> write_superblock(std::string_view contents) override;
   Result<std::optional<std::string>> read_superblock_copy() override { return superblock_copy_; }
   Result<void> write_superblock_copy(std::string_view contents) override;
-  Result<std::uint64_t> get_available_bytes() override { return faults_->is_full ? 0 : available_bytes_; }
+  Result<std::uint64_t> get_available_bytes() override;
   Result<std::vector<DatabaseId>> list_databases() override;
   Result<std::unique_ptr<LogStorage>> open_log(DatabaseId id, OpenMode mode) override;
   Result<std::shared_ptr<Database>> open_database(DatabaseId id, OpenMode mode) override;
   Result<void> remove_database(DatabaseId id) override;
 
  private:
+  [[nodiscard]] std::uint64_t count_used_bytes() const;
   void load_image(const MemoryDiskImage& image);
   Result<std::shared_ptr<DatabaseState>> open_state(DatabaseId id, OpenMode mode, bool is_log);
 
@@ -79,6 +84,7 @@ class MemoryDisk final : public Disk {
   std::optional<std::string> superblock_copy_;
   std::map<DatabaseId, std::shared_ptr<DatabaseState>> databases_;
   std::uint64_t available_bytes_ = UINT64_MAX;
+  std::optional<std::uint64_t> capacity_;
   std::shared_ptr<Faults> faults_ = std::make_shared<Faults>();
 };
 

@@ -147,7 +147,7 @@ TEST(StoreRepairTest, LogsOfLostStoresCompleteTheStoreOfALaggingMonitor) {
 class DamagedRecordTest : public testing::Test {
  protected:
   explicit DamagedRecordTest(std::size_t monitor_count = 3) : cluster(monitor_count) {
-    cluster.get_disk(0).set_available_bytes(0);
+    if (monitor_count == 1) cluster.get_disk(0).set_available_bytes(0);
     write_past_retained_log(cluster);
     for (std::size_t id = 0; id < monitor_count; ++id) cluster.start_monitor(id);
     cluster.wait_for_convergence();

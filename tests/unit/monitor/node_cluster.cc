@@ -84,6 +84,8 @@ NodeCluster::NodeCluster(std::size_t monitor_count, const std::function<void(Nod
       4;  // As with the defaults, the padding is a fraction of the retained log.
   config_.sync.chunk_bytes = 512;
   config_.sync.window_chunks = 2;
+  // Tests leave a disk no space for a checkpoint, and still write.
+  config_.space = {.log_floor_bytes = 0, .copy_count = 0};
   if (configure) configure(config_);
   for (std::size_t id = 0; id < monitor_count; ++id) {
     config_.monitor_addresses[get_name(id)] = "192.0.2.1:710" + std::to_string(id);

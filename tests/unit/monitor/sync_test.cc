@@ -381,8 +381,10 @@ TEST(SyncFaultTest, FullDiskDuringSyncIsReportedAndSyncResumesWithSpace) {
   SyncScenario scenario(Requester::empty_disk);
   scenario.wait_for_first_chunk();
   scenario.cluster.get_disk(scenario.requester).set_full(true);
-  scenario.cluster.run_for(4s);
+  scenario.cluster.run_for(1s);
   EXPECT_THAT(scenario.get_status().wait_reason(), HasSubstr("No space left"));
+  scenario.cluster.run_for(3s);
+  EXPECT_THAT(scenario.get_status().wait_reason(), HasSubstr("the disk has 0 MiB free"));
   scenario.cluster.get_disk(scenario.requester).set_full(false);
   scenario.cluster.wait_for_convergence();
 }
