@@ -78,6 +78,7 @@ void Agent::handle_map_changes(const MapChanges& changes, TimePoint now) {
   for (const map::DaemonRow* row : changes.contact_changes) {
     if (row->name == config_.name) continue;
     observer_.handle_contact_change(row->name);
+    probe_reporter_.handle_peer_connection(row->name, now);
     host_.update_peer(row->name,
                       {row->get_address(), row->incarnation, row->get_state() == DaemonState::retired});
   }
@@ -277,6 +278,7 @@ void Agent::handle_connection_change(const std::string& monitor_name, bool is_co
 void Agent::handle_refused_dial(std::string_view peer_name, Incarnation peer_incarnation, TimePoint now) {
   if (!observer_.handle_refused_dial(peer_name, peer_incarnation)) return;
   schedule_urgent_status(map::kRefusalStatusInterval, now);
+  probe_reporter_.handle_refused_dial(peer_name, now);
   refusal_repeats_.push_back({now + map::kRefusalRepeatDelay, std::string(peer_name)});
 }
 
@@ -406,6 +408,8 @@ void Agent::measure_responses(const std::vector<SessionStatus>& sessions, Durati
 void Agent::send_probe_report(TimePoint now) {
   const map::MapEntry* entry = map_.find_entry(config_.name);
   if (state_ != MemberState::up) return probe_reporter_.cancel_report();
+  probe_reporter_.retain_refusals(
+      [this](const std::string& name) { return observer_.is_up_and_refusing(name); });
   probe_reporter_.send_report({entry, peer_count_, connection_wait_.is_waiting()}, now);
 }
 

@@ -62,7 +62,7 @@ void ProbeReporter::check_dials(const std::vector<SessionStatus>& sessions, Time
   std::set<std::string> peers;
   for (const SessionStatus& session : sessions) {
     const ConnectionChange& connection = session.connection;
-    // `silence` omits this process's pauses. A refused dial has its own, faster rule.
+    // `silence` omits this process's pauses. A refused dial is reported sooner.
     if (connection.state == ConnectionState::disconnected && connection.connection_count > 0 &&
         !connection.is_dial_refused && session.queued_messages > 0 &&
         std::min(session.silence, now - connection.changed_at) >= timeout &&
@@ -73,7 +73,19 @@ void ProbeReporter::check_dials(const std::vector<SessionStatus>& sessions, Time
 }
 
 void ProbeReporter::handle_peer_connection(std::string_view peer_name, TimePoint now) {
-  if (!undialable_peers_.empty() && undialable_peers_.erase(std::string(peer_name)) > 0) schedule_check(now);
+  if (undialable_peers_.empty() && refusing_peers_.empty()) return;
+  const std::string name(peer_name);
+  if (undialable_peers_.erase(name) + refusing_peers_.erase(name) > 0) schedule_check(now);
+}
+
+void ProbeReporter::handle_refused_dial(std::string_view peer_name, TimePoint now) {
+  const auto refusal =
+      refusing_peers_.try_emplace(std::string(peer_name), now + host_.get_probe_timeout()).first;
+  schedule_check(std::max(now, refusal->second));
+}
+
+void ProbeReporter::retain_refusals(const std::function<bool(const std::string&)>& is_still_refusing) {
+  std::erase_if(refusing_peers_, [&](const auto& refusal) { return !is_still_refusing(refusal.first); });
 }
 
 void ProbeReporter::schedule_check(TimePoint now) {
@@ -115,6 +127,9 @@ bool ProbeReporter::has_urgent_change(const std::set<std::string>& peers) const 
 std::set<std::string> ProbeReporter::list_reportable_peers(const Witness& witness, TimePoint now) {
   std::set<std::string> peers = host_.list_unanswered_peers();
   peers.insert(undialable_peers_.begin(), undialable_peers_.end());
+  for (const auto& [name, report_time] : refusing_peers_) {
+    if (now >= report_time) peers.insert(name);
+  }
   if (witness.entry != nullptr &&
       std::exchange(state_epoch_, witness.entry->state_epoch) != witness.entry->state_epoch)
     discarded_peers_ = peers;
@@ -137,6 +152,9 @@ void ProbeReporter::send_report(const Witness& witness, TimePoint now) {
   const bool should_repeat = is_flagged || !peers.empty();
   const bool has_change = has_urgent_change(peers);
   check_time_ = TimePoint::max();
+  for (const auto& [name, report_time] : refusing_peers_) {
+    if (report_time > now) schedule_check(report_time);
+  }
   if (!should_repeat) repeat_time_ = TimePoint::max();
   if (should_repeat) repeat_time_ = std::min(repeat_time_, now + map::kStatusInterval);
   const bool is_urgent = has_change || is_query_unanswered_ || (should_repeat && is_repeat_urgent_);

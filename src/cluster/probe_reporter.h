@@ -3,6 +3,7 @@
 // one thread.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -38,6 +39,12 @@ class ProbeReporter {
   // Call it once a status interval. A session without a connection has no probes, so a message that has
   // waited long for a dial takes their place, until handle_peer_connection.
   void check_dials(const std::vector<SessionStatus>& sessions, TimePoint now);
+  // A refusal usually ends in the verdict `crash`, but that needs the peer's monitor, which can fail with it.
+  // So after a probe's timeout it counts as an unanswered probe too, until handle_peer_connection.
+  void handle_refused_dial(std::string_view peer_name, TimePoint now);
+  // Call it before send_report.
+  void retain_refusals(const std::function<bool(const std::string&)>& is_still_refusing);
+  // Also call it when the peer's address or incarnation changes.
   void handle_peer_connection(std::string_view peer_name, TimePoint now);
   [[nodiscard]] bool is_awaiting_connection() const { return !undialable_peers_.empty(); }
   // After a new connection to a monitor, or a change of the process's own entry.
@@ -62,6 +69,7 @@ class ProbeReporter {
   std::uint64_t sequence_ = 0;
   std::set<std::string> reported_peers_;
   std::set<std::string> undialable_peers_;
+  std::map<std::string, TimePoint> refusing_peers_;  // With the time from which each is reported.
   std::vector<AddressProbe> neighbor_probes_;
   std::map<std::string, TimePoint> unanswered_neighbors_;  // With the expiry of that result.
   std::map<std::string, TimePoint> answering_neighbors_;   // Likewise.

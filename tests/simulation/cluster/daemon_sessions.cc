@@ -194,7 +194,7 @@ std::vector<std::size_t> DaemonProcess::list_unanswering_daemons() const {
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     const Peer& peer = peers_[index];
-    if (peer.is_unanswered ||
+    if (peer.is_unanswered || (peer.is_open && peer.is_dial_refused) ||
         (peer.is_open && peer.remote == nullptr && has_traffic(index) && peer.connection_count > 0 &&
          get_local_time() - peer.disconnect_time >= kMinDialWait))
       indexes.push_back(index);

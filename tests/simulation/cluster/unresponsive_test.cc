@@ -185,6 +185,19 @@ TEST_P(UnresponsiveTest, SubscribersOfAFailedFollowerLearnTheVerdict) {
   EXPECT_TRUE(world->run_until([&] { return have_all_survivors_learned(3); }, kFlagBound));
 }
 
+// Bug 930. No monitor reports the closed connections of the daemons that had the failed one.
+TEST_P(UnresponsiveTest, DaemonsThatCrashWithTheirMonitorAreFlagged) {
+  for (const Machine offset : {0, 1, 2, 3, 4}) {
+    start_cluster({.host_count = 8, .daemons_per_host = 3});
+    world->restart_monitor((get_leader() + offset) % 5, 20s);
+    for (const std::size_t index : make_indexes(6)) world->kill_daemon(index);
+    EXPECT_TRUE(
+        world->run_until([&] { return have_all_survivors_learned(6); }, offset == 0 ? 1500ms : kFlagBound))
+        << "offset " << offset;
+    EXPECT_EQ(world->get_environment().get_violation(), std::nullopt);
+  }
+}
+
 TEST_P(UnresponsiveTest, ZoneThatFailsWithTheLeaderIsFlaggedRightAfterTheElection) {
   start_cluster({.host_count = 8, .daemons_per_host = 2, .hosts_per_zone = 3});
   world->pause_monitor((get_leader() + 1) % 5, 20s);
