@@ -71,6 +71,7 @@ void bind_events(py::module_& module) {
       .def_property_readonly("session", [](Self self) { return self.session; })
       .def_property_readonly("peer_incarnation", [](Self self) { return self.peer_incarnation.value; })
       .def_property_readonly("is_call", [](Self self) { return self.confirmation.is_call(); })
+      .def_property_readonly("is_fenced", [](Self self) { return self.confirmation.is_fenced(); })
       .def_property_readonly("deadline", &get_deadline_seconds)
       .def("confirm", [](Self self) { self.confirmation.confirm(); })
       .def("send_or_defer", expand_message(send_or_defer), "target"_a, "payload"_a, py::kw_only(), header,

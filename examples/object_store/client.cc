@@ -37,7 +37,7 @@ Client::Client(const seqlink::ProcessConfig& config, std::vector<std::string> da
     while (!stop_token.stop_requested()) {
       const seqlink::MapEpoch epoch = cluster_->get_map_epoch();
       probe_lagging_daemons();
-      std::ignore = write_placement(/*is_forced=*/false);  // After a failure, the next round tries again.
+      std::ignore = write_placement();  // After a failure, the next round tries again.
       std::ignore = cluster_->wait_for_map_epoch(epoch.get_next(), kRetryDelay);
     }
   });
@@ -55,52 +55,22 @@ seqlink::Result<std::string> Client::get_lock_prefix(const std::string& certific
   return *prefix->value;
 }
 
-// This process can pause between any two steps, for longer than the lock lasts. It fences only the ID of an
-// earlier holder, and it writes nothing before a later holder can find its own ID.
 seqlink::Result<void> Client::take_over(const std::string& key_prefix) {
-  if (!lock_) {
-    auto lock = monitors_->acquire_lock(key_prefix + "lock", cluster_->get_client_id(), {.ttl = kLockTtl});
-    if (!lock) return tl::unexpected(lock.error());
-    lock_ = std::move(*lock);
+  if (!take_over_) {
+    auto take_over = monitors_->take_over_locks({key_prefix + "lock"}, {.lock = {.ttl = kLockTtl}});
+    if (!take_over) return tl::unexpected(take_over.error());
+    take_over_ = std::move(*take_over);
   }
-  fencing_token_ = lock_->get_fencing_token();
-  const auto commit_if_held =
-      [&, is_held = seqlink::KeyVersionEquals{lock_->get_key(), fencing_token_}](
-          const seqlink::Transaction::Operation& operation) -> seqlink::Result<seqlink::TransactionResult> {
-    auto result = monitors_->commit_transaction({{is_held}, {operation}});
-    if (!result || result->is_applied) return result;
-    lock_.reset();
-    return make_retry_error("the lock is lost");
-  };
-  const std::string writer_key = key_prefix + "writer";  // Unlike the lock, it outlives its holder.
-
-  const auto previous = commit_if_held(seqlink::GetValue{writer_key});
-  if (!previous) return tl::unexpected(previous.error());
-  std::uint64_t previous_token = 0;
-  seqlink::ClientId previous_id;
-  if (const auto& entry = previous->entries[0])
-    std::istringstream(entry->value) >> previous_token >> previous_id;
-  if (previous_id == cluster_->get_client_id()) {
-    // A holder between the two tokens may have read this ID, and can fence it at any time.
-    if (previous_token != fencing_token_) exit_as_fenced();
-  } else if (!previous_id.empty()) {
-    if (const auto fence = monitors_->blocklist_client(previous_id); !fence)
-      return tl::unexpected(fence.error());
-  }
-
-  const std::string writer = std::to_string(fencing_token_) + ' ' + cluster_->get_client_id();
-  if (const auto registration = commit_if_held(seqlink::PutValue{writer_key, writer}); !registration)
-    return tl::unexpected(registration.error());
-
-  // The new table follows the fence. A daemon that has it also rejects what a primary forwards for the old
-  // one.
-  const auto placement = write_placement(/*is_forced=*/true);
+  if (const auto result = cluster_->wait_for_map_epoch(take_over_->fence_epoch, kCallTimeout); !result)
+    return result;
+  const auto placement = write_placement();
   if (!placement) return tl::unexpected(placement.error());
+  if (!placement->is_applied) return make_retry_error("the map has changed");
   while (get_placement_epoch() < placement->epoch) std::this_thread::sleep_for(1ms);
   return {};
 }
 
-seqlink::Result<seqlink::MapValueResult> Client::write_placement(bool is_forced) {
+seqlink::Result<seqlink::MapValueResult> Client::write_placement() {
   const seqlink::DaemonList map = cluster_->list_daemons();
   const auto is_available_in_map = [&](const std::string& name) {
     const auto daemon = std::ranges::find(map.daemons, name, &seqlink::DaemonInfo::name);
@@ -115,9 +85,8 @@ seqlink::Result<seqlink::MapValueResult> Client::write_placement(bool is_forced)
       ++index;
     table += daemon_names_[index % daemon_names_.size()] + '\n';
   }
-  if (is_forced) return monitors_->set_map_value(kPlacementKey, table);
   const auto current = std::ranges::find(map.values, kPlacementKey, &seqlink::MapValue::key);
-  if (current != map.values.end() && current->value == table) return seqlink::MapValueResult{};
+  if (current != map.values.end() && current->value == table) return seqlink::MapValueResult{current->epoch, true};
   return monitors_->set_map_value(kPlacementKey, table, {.map_epoch = map.epoch});
 }
 
@@ -129,13 +98,13 @@ seqlink::MapEpoch Client::get_placement_epoch() {
 Client::Reply Client::write_object(const std::string& name, const Object& object) {
   std::unique_lock lock(mutex_);
   return call_daemon(lock, {placement_.get_primary(name), name},
-                     make_message(kClientRequest, Kind::write, name, object, placement_.epoch));
+                     make_message(kClientRequest, Kind::write, name, object, get_request_epoch()));
 }
 
 Client::Reply Client::read_object(const std::string& daemon_name, Kind kind, const std::string& name) {
   std::unique_lock lock(mutex_);
   if (!is_available(daemon_name)) return tl::unexpected(seqlink::ErrorCode::unavailable);
-  return call_daemon(lock, {daemon_name}, make_message(kClientRequest, kind, name, {}, placement_.epoch));
+  return call_daemon(lock, {daemon_name}, make_message(kClientRequest, kind, name, {}, get_request_epoch()));
 }
 
 // The call starts under the lock, so that handle_map_change sees each one that has chosen its daemon.
@@ -176,9 +145,13 @@ void Client::probe_lagging_daemons() {
       }
     };
     const auto session = cluster_->get_messenger().open_session(daemon_name);
-    const auto request = make_message(kClientRequest, Kind::get_version, "probe", {}, placement_.epoch);
+    const auto request = make_message(kClientRequest, Kind::get_version, "probe", {}, get_request_epoch());
     is_probe_pending = session && session->call(request, kCallTimeout, handle_reply);
   }
+}
+
+seqlink::MapEpoch Client::get_request_epoch() const {
+  return std::max(placement_.epoch, take_over_->fence_epoch);
 }
 
 bool Client::is_available(const std::string& daemon_name) const {

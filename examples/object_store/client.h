@@ -25,7 +25,7 @@ class Client {
   // Waits for the lock, and fences its previous holder.
   Client(const seqlink::ProcessConfig& config, std::vector<std::string> daemon_names);
 
-  [[nodiscard]] std::uint64_t get_fencing_token() const { return fencing_token_; }
+  [[nodiscard]] std::uint64_t get_fencing_token() const { return take_over_->locks[0].get_fencing_token(); }
   [[nodiscard]] seqlink::MapEpoch get_placement_epoch();
   // Goes to the object's primary, and ends as soon as the table names another one.
   [[nodiscard]] Reply write_object(const std::string& name, const Object& object);
@@ -41,17 +41,17 @@ class Client {
 
   [[nodiscard]] seqlink::Result<std::string> get_lock_prefix(const std::string& certificate_name);
   [[nodiscard]] seqlink::Result<void> take_over(const std::string& key_prefix);
-  // With `is_forced`, also if the table stays the same.
-  [[nodiscard]] seqlink::Result<seqlink::MapValueResult> write_placement(bool is_forced);
+  // Changes nothing if the table stays the same.
+  [[nodiscard]] seqlink::Result<seqlink::MapValueResult> write_placement();
   [[nodiscard]] Reply call_daemon(std::unique_lock<std::mutex>& lock, PendingCall call,
                                   const seqlink::Message& request);
   void probe_lagging_daemons();
-  // Requires mutex_.
+  // These two require mutex_.
+  [[nodiscard]] seqlink::MapEpoch get_request_epoch() const;
   [[nodiscard]] bool is_available(const std::string& daemon_name) const;
   void handle_map_change(const seqlink::DaemonList& changes);
 
   const std::vector<std::string> daemon_names_;
-  std::uint64_t fencing_token_ = 0;
 
   std::mutex mutex_;
   Placement placement_;           // Guarded by mutex_.
@@ -62,7 +62,7 @@ class Client {
   // Both have the same ClientId, so one entry of the blocklist fences both.
   std::unique_ptr<seqlink::MonitorClient> monitors_;
   std::unique_ptr<seqlink::ClusterClient> cluster_;
-  std::optional<seqlink::Lock> lock_;
+  std::optional<seqlink::TakeOver> take_over_;  // Constant after the constructor.
   std::jthread placement_thread_;
 };
 

@@ -79,11 +79,15 @@ class Daemon {
       delivery.reject(seqlink::ErrorCode::invalid_argument);
       return;
     }
-    // This daemon's map is never behind the request's. It can be ahead, as when a primary resumes from a
-    // pause and forwards the writes of a client that has been fenced since.
+    // As when a primary resumes from a pause, and forwards the writes of a client that has been fenced since.
+    if (delivery.is_fenced()) {
+      std::cerr << "rejected a stale write of " + name + " from " + delivery.session.get_peer_name() + '\n';
+      delivery.reject(seqlink::ErrorCode::fenced);
+      return;
+    }
+    // This daemon's map is never behind the request's. It can be ahead, and name another primary.
     const seqlink::MapEpoch epoch = delivery.message.min_map_epoch;
     if (header.kind == Kind::write && epoch < placement_.epoch) {
-      std::cerr << "rejected a stale write of " + name + " from " + delivery.session.get_peer_name() + '\n';
       delivery.reject(seqlink::ErrorCode::stale_map_epoch);
       return;
     }
@@ -109,7 +113,7 @@ class Daemon {
     if (!is_from_daemon)
       return replicate_write(delivery.session.get_messenger(), request, name, object, epoch);
     write_thread_.post_task([=, this] {
-      if (files_.write_object(name, object)) return finish_request(request, kReplicaReply, {});
+      if (!request.is_fenced() && files_.write_object(name, object)) return finish_request(request, kReplicaReply, {});
       request.reject(seqlink::ErrorCode::fenced);
     });
   }

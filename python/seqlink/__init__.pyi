@@ -202,6 +202,7 @@ class Delivery(_Message):
     session: Session  # The session that carried the message, so a reply cannot cross a reset.
     peer_incarnation: int
     is_call: bool  # The peer waits for a reply.
+    is_fenced: bool  # Like Session.is_fenced, and also for a forward whose client has been blocklisted since.
     deadline: float | None  # The time.monotonic() at which the call's timeout has expired.
     def confirm(self) -> None:
         """Required with confirm_on_receive=False: destroying an unconfirmed Delivery resets its session."""

@@ -38,7 +38,7 @@ class Service {
         std::cerr << "delaying a write\n";
         resumption_.acquire();
       }
-      std::ignore = apply_write(request, message.min_map_epoch, message.payload.get_text());
+      std::ignore = apply_write(request, message.payload.get_text());
       if (message.metadata.get_text() == "delay") std::cerr << "finished the delayed write\n";
       finish_part();
     }).detach();
@@ -65,7 +65,6 @@ class Service {
 
  private:
   seqlink::Expected<void, seqlink::ErrorCode> apply_write(const seqlink::DeferredConfirmation& request,
-                                                          seqlink::MapEpoch min_map_epoch,
                                                           std::string_view value) {
 #include "is_fenced.inc"
     if (!value.empty()) object.value = value;

@@ -3,6 +3,7 @@
 import contextlib
 import re
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import seqlink
@@ -61,11 +62,11 @@ def cluster(process_group, tmp_path):
     return Cluster(process_group, tmp_path / "cluster")
 
 
-@pytest.fixture
-def take_over():
-    names = {"seqlink": seqlink}
-    exec(read_python_block("fencing", "def take_over"), names)
-    return names["take_over"]
+def take_over(client):
+    """Runs the guide's take-over, without its call."""
+    names = {"monitors": client.get_monitor_client(), "session": mock.Mock(), "data": b""}
+    exec(read_python_block("fencing", "take_over_locks"), names)
+    return names["locks"], names["fence_epoch"]
 
 
 def call_daemon(client, daemon_name, epoch, payload=b"", **options):
@@ -94,15 +95,18 @@ def test_worker_rejects_a_forwarded_write_of_the_previous_holder(cluster):
         seqlink.ClusterClient(config_path) as old_holder,
         seqlink.ClusterClient(config_path, client_index=1) as new_holder,
     ):
-        epoch = monitors.set_map_value("placement", "table").epoch
+        monitors.set_map_value("placement", "table")
+        old_locks, epoch = take_over(old_holder)
         for name in ("daemon.0", "daemon.1"):
             call_daemon(old_holder, name, epoch)
         old_holder.open_session("daemon.0").start_call(
             b"old", metadata=b"delay", min_map_epoch=epoch, timeout=TIMEOUT_SECONDS
         )
         wait_until(lambda: "delaying a write" in replica.read_errors())
-        monitors.blocklist_client(old_holder.client_id)
-        epoch = monitors.set_map_value("placement", "table").epoch
+        for lock in old_locks:
+            monitors.delete_key(lock.key)
+        new_locks, epoch = take_over(new_holder)
+        assert [lock.is_held for lock in new_locks] == [True] * 2
         call_daemon(new_holder, "daemon.0", epoch, b"new")
         call_daemon(new_holder, "daemon.1", epoch, metadata=b"resume")
         wait_until(lambda: "finished the delayed write" in replica.read_errors())
@@ -121,49 +125,20 @@ def test_daemon_that_starts_in_a_later_epoch_accepts_the_current_table(cluster):
         assert call_daemon(client, "daemon.0", epoch) == b""
 
 
-def test_holder_that_pauses_in_its_take_over_never_fences_a_writer(cluster, take_over):
-    first, second, third = (cluster.create_monitor_client(client_index=index) for index in range(3))
-
-    def acquire_lock(monitors):
-        return monitors.acquire_lock("volume/7/owner", ttl=TIMEOUT_SECONDS)
-
-    class PausingClient:
-        """Loses the lock between its read of the stored ID and its fence."""
-
-        def __getattr__(self, name):
-            return getattr(second, name)
-
-        def blocklist_client(self, client_id):
-            second_lock.release()
-            with acquire_lock(first) as lock:
-                assert take_over(first, lock) is None
-            with acquire_lock(third) as lock:
-                assert take_over(third, lock) is not None
-            return second.blocklist_client(client_id)
-
-    with first, second, third:
-        with acquire_lock(first) as lock:
-            assert take_over(first, lock) is not None
-            assert take_over(first, lock) is not None
-        second_lock = acquire_lock(second)
-        assert take_over(PausingClient(), second_lock) is None
-        third.put_value("volume/7/size", "4096")
-        with pytest.raises(seqlink.FencedError):
-            first.put_value("volume/7/size", "0")
-
-
-def test_take_over_returns_an_epoch_that_has_the_fence(cluster, take_over):
+def test_holder_that_hands_its_locks_over_is_not_fenced(cluster):
+    config_path = cluster.get_config_path("client.0")
     with (
-        cluster.create_monitor_client("admin.0") as administrator,
-        cluster.create_monitor_client() as first,
-        cluster.create_monitor_client(client_index=1) as second,
+        seqlink.ClusterClient(config_path) as first,
+        seqlink.ClusterClient(config_path, client_index=1) as second,
     ):
-        with first.acquire_lock("volume/7/owner", ttl=TIMEOUT_SECONDS) as lock:
-            take_over(first, lock)
-        earlier_epoch = administrator.set_map_value("placement", "table").epoch
-        with second.acquire_lock("volume/7/owner", ttl=TIMEOUT_SECONDS) as lock:
-            # The second call is the repetition after a timeout, which fences nobody.
-            assert min(take_over(second, lock), take_over(second, lock)) > earlier_epoch
+        locks, _ = take_over(first)
+        for lock in locks:
+            lock.hand_over()
+        take_over(second)  # It drops the locks without a hand-over.
+        assert not first.get_monitor_client().list_blocklist()
+        _, epoch = take_over(first)
+        entries = first.get_monitor_client().list_blocklist()
+        assert [(entry.client_id, entry.epoch) for entry in entries] == [(second.client_id, epoch)]
 
 
 def test_lease_examples_need_only_the_grants_of_their_guide(cluster):

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/client_id.h"
+#include "map/blocklist_operations.h"
 #include "simulation/cluster/world.h"
 
 namespace seqlink::cluster::simulation {
@@ -64,6 +65,11 @@ class BlocklistRun {
     call.request.set_request_id(calls_.size());
     call.request.set_key(make_client_id(kClientName, 1 + environment_.draw_index(kClientCount)));
     if (environment_.draw_index(5) != 0) call.request.set_duration_ms(1000 + 20 * calls_.size());
+    if (call.request.duration_ms() != 0 && environment_.draw_index(3) == 0) {
+      call.request.set_operation(AdminRequest::TAKE_OVER);
+      call.request.add_client_ids(std::exchange(*call.request.mutable_key(), {}));
+      call.request.add_client_ids(make_client_id(kClientName, 1 + environment_.draw_index(kClientCount)));
+    }
     send_copies(call);
   }
 
@@ -108,7 +114,7 @@ class BlocklistRun {
               ? duration == Duration::zero()
               : duration != Duration::zero() &&
                     entry->duration == std::max(duration, previous_entry ? previous_entry->duration : 0s);
-      return has_effect && call.request.key() == client_id && call.request.has_prepared_epoch() &&
+      return has_effect && std::ranges::count(map::list_client_ids(call.request), client_id) > 0 && call.request.has_prepared_epoch() &&
              call.request.prepared_epoch() < epoch.value && call.epoch.value_or(epoch) == epoch &&
              previous.find_entry(make_client_id(kClientName, call.caller_number)) == nullptr;
     };
@@ -134,11 +140,13 @@ class BlocklistRun {
     }
     for (const Call& call : calls_) {
       if (!call.epoch || call.request.duration_ms() == 0) continue;
-      const BlocklistEntry* entry =
-          history.at(call.epoch->value).get_blocklist().find_entry(call.request.key());
-      environment_.require_invariant(entry != nullptr && entry->epoch == *call.epoch,
-                                     "epoch {} lacks the entry that its reply has promised",
-                                     call.epoch->value);
+      for (const std::string_view id : map::list_client_ids(call.request)) {
+        const BlocklistEntry* entry = history.at(call.epoch->value).get_blocklist().find_entry(id);
+        environment_.require_invariant(
+            entry != nullptr && entry->epoch == *call.epoch &&
+                entry->duration >= std::chrono::milliseconds(call.request.duration_ms()),
+            "epoch {} lacks the entry that its reply has promised", call.epoch->value);
+      }
     }
   }
 
