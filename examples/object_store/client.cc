@@ -86,7 +86,8 @@ seqlink::Result<seqlink::MapValueResult> Client::write_placement() {
     table += daemon_names_[index % daemon_names_.size()] + '\n';
   }
   const auto current = std::ranges::find(map.values, kPlacementKey, &seqlink::MapValue::key);
-  if (current != map.values.end() && current->value == table) return seqlink::MapValueResult{current->epoch, true};
+  if (current != map.values.end() && current->value == table)
+    return seqlink::MapValueResult{current->epoch, true};
   return monitors_->set_map_value(kPlacementKey, table, {.map_epoch = map.epoch});
 }
 

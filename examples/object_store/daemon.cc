@@ -113,7 +113,8 @@ class Daemon {
     if (!is_from_daemon)
       return replicate_write(delivery.session.get_messenger(), request, name, object, epoch);
     write_thread_.post_task([=, this] {
-      if (!request.is_fenced() && files_.write_object(name, object)) return finish_request(request, kReplicaReply, {});
+      if (!request.is_fenced() && files_.write_object(name, object))
+        return finish_request(request, kReplicaReply, {});
       request.reject(seqlink::ErrorCode::fenced);
     });
   }

@@ -11,8 +11,9 @@
 //
 // One client writes at a time, and others wait for its lock. The holder keeps a table in the cluster map that
 // names each object's primary, and changes it when a primary is unavailable. A new holder fences the previous
-// one, and reads from a majority. It misses no acknowledged write, because a daemon that has answered it takes
-// no further write of the previous holder, whether that comes from the client or from a primary with an old map.
+// one, and reads from a majority. It misses no acknowledged write, because a daemon that has answered it
+// takes no further write of the previous holder, whether that comes from the client or from a primary with an
+// old map.
 //
 // The lock is a key under the first client's certificate name. To share the store with another name, grant
 // that name `write client.store/`, and let each of the two blocklist the other.

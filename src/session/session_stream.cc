@@ -22,7 +22,7 @@ bool has_urgent_frame(const ChannelState& channel) {
 
 TimePoint get_deadline(const wire::Frame& frame, TimePoint now) {
   const auto* call = std::get_if<wire::CallData>(&frame);
-  if (const auto* data = std::get_if<wire::EpochData>(&frame);
+  if (const auto* data = wire::get_epoch_data(frame);
       data != nullptr && data->timeout_ns != wire::EpochData::kNoTimeout)
     call = data;
   if (call == nullptr) return TimePoint::max();
@@ -48,7 +48,7 @@ wire::Resume SessionStream::make_resume(bool is_early, std::uint64_t record_toke
 void SessionStream::write_early_messages(wire::FrameWriter& writer, TimePoint now) {
   for (ChannelState& channel : context_.session->channels) {
     context_.counters.messages_replayed += channel.sender.write_early_messages(
-        writer, flow_.get_standing_credit(channel.index), now, &context_.session->calls);
+        writer, flow_.get_standing_credit(channel.index), now, &context_.session->calls, may_send_origin_);
   }
 }
 
@@ -133,10 +133,10 @@ Result<void> SessionStream::handle_frame(const wire::Frame& frame, bool is_early
       return {};
     }
     is_skipping_early_message_ = false;
-    const auto* epoch_data = std::get_if<wire::EpochData>(&frame);
-    SEQLINK_RETURN_IF_ERROR(
-        receiver.handle_data(*data, get_deadline(frame, now), context_.settings.receive_buffers,
-                             epoch_data != nullptr ? epoch_data->min_map_epoch : MapEpoch{}));
+    const auto* epoch_data = wire::get_epoch_data(frame);
+    SEQLINK_RETURN_IF_ERROR(receiver.handle_data(
+        *data, get_deadline(frame, now), context_.settings.receive_buffers,
+        epoch_data != nullptr ? epoch_data->min_map_epoch : MapEpoch{}, wire::get_origin(frame)));
     receiver.record_arrival(now);
     if (epoch_data != nullptr) context_.update_epoch_wait(receiver.get_epoch_wait());
     ++context_.session->received_fragment_count;  // Not after a failure: the count shows progress.
@@ -248,7 +248,7 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
     channel->sender.get_watchdog().record_write(now);
     liveness_.get_peer_probe().record_sent_message(channel->sender.get_next_message(), now);
     const auto [cost, is_replay] =
-        channel->sender.write_fragment(writer, now, budget_bytes, &context_.session->calls);
+        channel->sender.write_fragment(writer, now, budget_bytes, &context_.session->calls, may_send_origin_);
     budget_bytes -= std::min(budget_bytes, cost);
     channels.charge_channel(Resource::connection, *channel, cost,
                             context_.settings.channel_weights[channel->index]);

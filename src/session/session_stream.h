@@ -17,6 +17,9 @@ class SessionStream {
   void set_peer_frame_types(std::uint64_t frame_types) {
     may_announce_plain_ =
         context_.settings.is_client && wire::has_frame_type<wire::PlainCreditRequest>(frame_types);
+    // A peer that follows no map lists no EpochData.
+    may_send_origin_ = !context_.is_peer_client && wire::has_frame_type<wire::EpochData>(frame_types) &&
+                       wire::has_frame_type<wire::ForwardData>(frame_types);
   }
   // Counts the credit in the result as granted.
   [[nodiscard]] wire::Resume make_resume(bool is_early, std::uint64_t record_token, TimePoint now);
@@ -70,6 +73,7 @@ class SessionStream {
   FlowController& flow_;
   std::unique_ptr<ReplayLimiter> replay_limiter_;
   Duration base_round_trip_time_ = Duration::max();  // TCP's minimum, over the peer's connections.
+  bool may_send_origin_ = false;
   bool may_announce_plain_ = false;
   bool is_skipping_early_message_ = false;  // It has found no credit, so the peer replays it.
 };

@@ -114,8 +114,9 @@ class BlocklistRun {
               ? duration == Duration::zero()
               : duration != Duration::zero() &&
                     entry->duration == std::max(duration, previous_entry ? previous_entry->duration : 0s);
-      return has_effect && std::ranges::count(map::list_client_ids(call.request), client_id) > 0 && call.request.has_prepared_epoch() &&
-             call.request.prepared_epoch() < epoch.value && call.epoch.value_or(epoch) == epoch &&
+      return has_effect && std::ranges::count(map::list_client_ids(call.request), client_id) > 0 &&
+             call.request.has_prepared_epoch() && call.request.prepared_epoch() < epoch.value &&
+             call.epoch.value_or(epoch) == epoch &&
              previous.find_entry(make_client_id(kClientName, call.caller_number)) == nullptr;
     };
     return std::ranges::any_of(calls_, matches);

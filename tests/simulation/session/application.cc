@@ -214,6 +214,7 @@ bool Application::try_send(const Send& send) {
                                           send.metadata_bytes, send.remaining_hops);
   if (world.options.has_calls || world.options.tenant_limits) message.call_tag = {};
   message.min_map_epoch = world.fencing.draw_min_map_epoch();
+  message.origin = world.fencing.make_origin(message);
   SendResult result;
   get_link(*send.session).update_peer([&](Peer& peer) {
     // A quarter of the sizes take the path of another shard.

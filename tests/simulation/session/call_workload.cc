@@ -43,6 +43,7 @@ Message CallWorkload::make_message(const SessionRecord& session, Channel channel
   payload_bytes = std::min<std::size_t>(payload_bytes, process_.settings.limits.payload_bytes[channel]);
   Message message = Checker::make_message(session, channel, payload_bytes, 0, replica_count);
   message.min_map_epoch = process_.world.fencing.draw_min_map_epoch();
+  message.origin = process_.world.fencing.make_origin(message);
   return message;
 }
 

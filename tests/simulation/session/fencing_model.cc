@@ -1,6 +1,7 @@
 #include "simulation/session/fencing_model.h"
 
 #include "common/client_id.h"
+#include "common/fnv.h"
 #include "simulation/session/process.h"
 
 namespace seqlink::session::simulation {
@@ -58,6 +59,27 @@ MapEpoch FencingModel::draw_min_map_epoch() {
   return world_.has_faults && scheduler.draw_percent(2) ? MapEpoch{~std::uint64_t{0}} : committed_epoch_;
 }
 
+MessageOrigin FencingModel::make_origin(const Message& message) const {
+  const std::span<const std::byte> header = message.header.get_bytes();
+  const std::uint64_t hash = hash_fnv1a({reinterpret_cast<const char*>(header.data()), header.size()});
+  if (!world_.options.has_fencing || hash % 3 == 0) return {};
+  return {{hash, ~hash}, {1 + hash % 1000}};
+}
+
+// An origin passes unchanged between daemons, whatever the connections do. A client's is its daemon's word.
+void FencingModel::check_origin(const Link& link, const Message& message) const {
+  MessageOrigin expected;
+  if (const ClientId client_id = get_client_id(link.peer_name); !client_id.empty()) {
+    expected = {make_client_key(client_id), link.get_received_map_epoch()};
+  } else if (!link.owner.is_client && !is_reply_tag(message.call_tag)) {
+    expected = make_origin(message);
+  }
+  if (expected) expected.min_map_epoch = message.min_map_epoch;
+  check_that(message.origin == expected || (!expected && !message.origin),
+             "fencing: {} dispatches a message of {} with the origin epoch {}, expected {} and its client",
+             link.owner.label, link.peer_name, message.origin.map_epoch.value, expected.map_epoch.value);
+}
+
 void FencingModel::fetch_map_epoch(Link& link) {
   Process& process = link.owner;
   link.awaits_map_epoch = true;
@@ -74,6 +96,7 @@ void FencingModel::fetch_map_epoch(Link& link) {
 }
 
 void FencingModel::check_dispatch(const Link& link, const Event& event) const {
+  check_origin(link, event.message);
   const MapEpoch epoch = event.message.min_map_epoch;
   check_that(!link.is_fenced, "fencing: {} dispatches a message of the blocklisted {}", link.owner.label,
              link.peer_name);

@@ -17,6 +17,8 @@ class FencingModel {
   // Reschedules itself until the faults end.
   void inject_fault();
   [[nodiscard]] MapEpoch draw_min_map_epoch();
+  // Follows from the header, so that the receiver can check it. Clients send one too, which must not count.
+  [[nodiscard]] MessageOrigin make_origin(const Message& message) const;
   // See PeerHost::fetch_map_epoch.
   void fetch_map_epoch(Link& link);
   [[nodiscard]] bool is_blocklisted(const Process& daemon, std::string_view peer_name) const;
@@ -25,6 +27,7 @@ class FencingModel {
 
  private:
   void fence_client(Process& client);
+  void check_origin(const Link& link, const Message& message) const;
 
   World& world_;
   MapEpoch committed_epoch_{1};

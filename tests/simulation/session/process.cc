@@ -54,7 +54,8 @@ std::string format_frames(wire::Bytes frames) {
       "EpochData",
       "QueueReport",
       "ShortAck",
-      "PlainCreditRequest"};
+      "PlainCreditRequest",
+      "ForwardData"};
   std::string text;
   while (!frames.empty()) {
     wire::Frame frame = wire::decode_frame(frames).value();

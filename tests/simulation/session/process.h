@@ -73,6 +73,7 @@ class Link final : public PeerHost, public LinkRecord {
   [[nodiscard]] bool may_connect() const override;
   ProbeTimers* get_probe_timers() override;
   [[nodiscard]] std::optional<MapEpoch> get_map_epoch() const override { return process->map_epoch; }
+  [[nodiscard]] MapEpoch get_received_map_epoch() const override { return process->map_epoch; }
   void fetch_map_epoch(MapEpoch known_epoch, MapEpoch awaited_epoch) override;
   void schedule_wakeup() override;
   void handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) override;
