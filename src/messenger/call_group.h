@@ -38,7 +38,6 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
   std::size_t scheduler_index = 0;
 
  private:
-  using Lock = std::unique_lock<Mutex>;
   class AcceptanceHold;
 
   struct Call {
@@ -65,33 +64,41 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
   // Returns false if the messenger has shut down.
   [[nodiscard]] bool start_targets(std::span<const CallTarget> targets, PendingDelivery* source);
   // Follows the call's addition to state_.
-  void add_timed_call(const CallTarget& target, TimePoint now);
-  // These release `lock` meanwhile. The calls of `targets` have consecutive indexes.
-  void start_calls(Lock& lock, std::size_t first_index, std::span<const CallTarget> targets,
-                   PendingDelivery* source, TimePoint now);
-  void defer_call(Lock& lock, std::size_t index, const CallTarget& target, PendingDelivery* source,
-                  TimePoint now);
-  void start_spare(Lock& lock, const session::CallGroupState::SpareNeed& need, const CallTarget& spare);
+  void add_timed_call(const CallTarget& target, TimePoint now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
+  // These four release the mutex meanwhile. The calls of `targets` have consecutive indexes.
+  void start_calls(std::size_t first_index, std::span<const CallTarget> targets, PendingDelivery* source,
+                   TimePoint now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
+  void defer_call(std::size_t index, const CallTarget& target, PendingDelivery* source, TimePoint now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
+  void start_spare(const session::CallGroupState::SpareNeed& need, const CallTarget& spare)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
   // Ends a call that its session does not have as never sent.
-  void refuse_call(Lock& lock, std::size_t index, Channel channel, ErrorCode error);
-  void post_refusal(std::size_t index, ErrorCode error);
+  void refuse_call(std::size_t index, Channel channel, ErrorCode error)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
+  void post_refusal(std::size_t index, ErrorCode error) ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
   [[nodiscard]] CallCallback make_call_callback(std::size_t index);
 
-  // call_group.cc. A function with `lock` can release it meanwhile.
+  // call_group.cc
   void handle_result(std::size_t index, CallResult& result);
+  void report_other_result(std::size_t index, CallResult& result)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
   // `reply_channel` is empty for a failure.
-  void end_timing(Call& call, std::optional<Channel> reply_channel, TimePoint now);
+  void end_timing(Call& call, std::optional<Channel> reply_channel, TimePoint now)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
   void handle_acceptance(std::size_t index);
-  // Returns with `lock` released. The caller must own the group.
-  void advance_group(Lock& lock);
-  void start_spares(Lock& lock);
+  // The caller must own the group. The functions from here on can release the mutex meanwhile, except for
+  // schedule_advance.
+  void advance_and_unlock() ABSL_UNLOCK_FUNCTION(scheduler_.mutex);
+  void start_spares() ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
   // Returns false if the application has none.
-  [[nodiscard]] bool ask_for_spare(Lock& lock, const session::CallGroupState::SpareNeed& need);
-  void schedule_advance(TimePoint time);
-  void run_callback(Lock& lock, session::GroupOutcome outcome);
-  void release_source(Lock& lock);
+  [[nodiscard]] bool ask_for_spare(const session::CallGroupState::SpareNeed& need)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
+  void schedule_advance(TimePoint time) ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
+  void run_callback(session::GroupOutcome outcome) ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
+  void release_source() ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
   // Applies a cancellation or a release to the call's session.
-  void update_call(Lock& lock, std::size_t index);
+  void update_call(std::size_t index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
 
   CallGroupScheduler& scheduler_;
   const ForkDetector fork_detector_;

@@ -84,9 +84,7 @@ Result<CallGroupHandle> CallGroup::start_group(const DeliveryContext* context,
     return make_allocation_error();
   SEQLINK_RETURN_IF_ERROR(check_targets(targets, source));
   if (source == nullptr && !try_admit_group(targets, options)) {
-    return make_error(ErrorCode::would_block,
-                      fmt::format("call_group: fewer than {} of the {} targets have room",
-                                  options.required_count, targets.size()));
+    return make_error(ErrorCode::would_block, "call_group: fewer than required_count targets have room");
   }
   Runtime& runtime = get_handle(targets[0].session).link->get_runtime();
   Shard* shard = Shard::get_current();
@@ -155,7 +153,7 @@ bool CallGroup::try_admit_group(std::span<const CallTarget> targets, const CallG
 }
 
 bool CallGroup::start_targets(std::span<const CallTarget> targets, PendingDelivery* source) {
-  Lock lock(scheduler_.mutex);
+  const MutexLock lock(scheduler_.mutex);
   if (!scheduler_.try_begin_start()) return false;
   scheduler_.add_group(shared_from_this(), targets.size());
   for (const CallTarget& target : targets) {
@@ -163,7 +161,7 @@ bool CallGroup::start_targets(std::span<const CallTarget> targets, PendingDelive
     add_timed_call(target, start_time_);
   }
   if (record_verdicts()) schedule_advance({});
-  start_calls(lock, 0, targets, source, start_time_);
+  start_calls(0, targets, source, start_time_);
   scheduler_.end_start();
   return true;
 }
@@ -178,7 +176,7 @@ void CallGroup::add_timed_call(const CallTarget& target, TimePoint now) {
 }
 
 // Only calls with room start at first, so that the others hold the source only if the group needs them.
-void CallGroup::start_calls(Lock& lock, std::size_t first_index, std::span<const CallTarget> targets,
+void CallGroup::start_calls(std::size_t first_index, std::span<const CallTarget> targets,
                             PendingDelivery* source, TimePoint now) {
   struct Start {
     CallIdResult id;
@@ -187,7 +185,7 @@ void CallGroup::start_calls(Lock& lock, std::size_t first_index, std::span<const
   std::vector<Start, RecyclingAllocator<Start>> starts;
   starts.reserve(targets.size());
   const bool needs_every_call = first_index > 0 || targets.size() == options_.required_count;
-  lock.unlock();
+  scheduler_.mutex.unlock();
   for (const CallTarget& target : targets) {
     CallAttempt attempt(target.request, now, deadline_, make_call_callback(first_index + starts.size()),
                         source);
@@ -195,7 +193,7 @@ void CallGroup::start_calls(Lock& lock, std::size_t first_index, std::span<const
     attempt.is_source_waiting = needs_every_call;
     starts.push_back({get_handle(target.session).try_start_call(attempt), attempt.is_session_connected});
   }
-  lock.lock();
+  scheduler_.mutex.lock();
   for (std::size_t offset = 0; offset < starts.size(); ++offset) {
     Call& call = calls_[first_index + offset];
     call.is_sample = starts[offset].is_session_connected;
@@ -206,19 +204,19 @@ void CallGroup::start_calls(Lock& lock, std::size_t first_index, std::span<const
   for (std::size_t offset = 0; offset < starts.size(); ++offset) {
     const std::size_t index = first_index + offset;
     if (const CallIdResult& id = starts[offset].id; !id && flow::is_refusal(id.error())) {
-      defer_call(lock, index, targets[offset], source, now);
+      defer_call(index, targets[offset], source, now);
     } else if (!id) {
-      refuse_call(lock, index, targets[offset].request.channel, id.error());
+      refuse_call(index, targets[offset].request.channel, id.error());
     }
-    update_call(lock, index);
+    update_call(index);
   }
-  release_source(lock);
+  release_source();
 }
 
-void CallGroup::defer_call(Lock& lock, std::size_t index, const CallTarget& target, PendingDelivery* source,
+void CallGroup::defer_call(std::size_t index, const CallTarget& target, PendingDelivery* source,
                            TimePoint now) {
   const bool is_holding = state_.try_hold_source(index);
-  lock.unlock();
+  scheduler_.mutex.unlock();
   SessionHandle& handle = get_handle(target.session);
   handle.record_refusal(target.request.channel);
   CallAttempt attempt(target.request, now, deadline_, make_call_callback(index),
@@ -232,19 +230,18 @@ void CallGroup::defer_call(Lock& lock, std::size_t index, const CallTarget& targ
   } else {
     id = handle.defer_optional_call(attempt);
   }
-  lock.lock();
-  if (!id) return refuse_call(lock, index, target.request.channel, id.error());
+  scheduler_.mutex.lock();
+  if (!id) return refuse_call(index, target.request.channel, id.error());
   calls_[index].id = *id;
 }
 
-void CallGroup::start_spare(Lock& lock, const session::CallGroupState::SpareNeed& need,
-                            const CallTarget& spare) {
+void CallGroup::start_spare(const session::CallGroupState::SpareNeed& need, const CallTarget& spare) {
   const Runtime& runtime = get_handle(calls_[0].session).link->get_runtime();
-  lock.unlock();
+  scheduler_.mutex.unlock();
   const Result<void> validity = check_target(spare, &runtime, source_.get());
   const bool is_overloaded =
       validity && need.needs_budget() && spare.session.is_overloaded(spare.request.channel);
-  lock.lock();
+  scheduler_.mutex.lock();
   std::optional<ErrorCode> error;
   if (!validity) {
     error = validity.error().code;
@@ -260,25 +257,24 @@ void CallGroup::start_spare(Lock& lock, const session::CallGroupState::SpareNeed
     const std::size_t index = state_.add_spare(need, {});
     const bool has_channel = spare.session && spare.request.channel < kChannelCount;
     calls_.push_back({.session = spare.session});
-    return has_channel ? refuse_call(lock, index, spare.request.channel, *error)
-                       : post_refusal(index, *error);
+    return has_channel ? refuse_call(index, spare.request.channel, *error) : post_refusal(index, *error);
   }
   scheduler_.record_spare(need.cause == SpareCause::late);
   const std::size_t index = state_.add_spare(need, spare.session.get_peer_name());
   const TimePoint now = Clock::now();
   add_timed_call(spare, now);
   std::ignore = record_verdicts();
-  start_calls(lock, index, {&spare, 1}, source_.get(), now);
+  start_calls(index, {&spare, 1}, source_.get(), now);
 }
 
-void CallGroup::refuse_call(Lock& lock, std::size_t index, Channel channel, ErrorCode error) {
+void CallGroup::refuse_call(std::size_t index, Channel channel, ErrorCode error) {
   SessionHandle& handle = get_handle(calls_[index].session);
-  lock.unlock();
+  scheduler_.mutex.unlock();
   bool is_withdrawn = false;
   handle.link->update_peer([&](session::Peer& peer) {
     is_withdrawn = peer.add_withdrawn_call(handle, channel, make_call_callback(index), error);
   });
-  lock.lock();
+  scheduler_.mutex.lock();
   if (!is_withdrawn) post_refusal(index, error);
 }
 

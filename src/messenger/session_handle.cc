@@ -133,7 +133,7 @@ CallIdResult SessionHandle::try_start_call(CallAttempt& attempt) {
 }
 
 CallIdResult SessionHandle::defer_call(CallAttempt& attempt, Duration max_wait,
-                                       std::shared_ptr<void> acceptance_hold) {
+                                       const std::shared_ptr<void>& acceptance_hold) {
   std::shared_ptr<ConfirmationHold> confirmation_hold;
   session::DeferralHolds holds;
   if (attempt.source != nullptr) {

@@ -63,7 +63,7 @@ class SessionHandle : public session::SessionState, public std::enable_shared_fr
   // accepted, its holds are released, or its callback has run.
   [[nodiscard]] CallIdResult try_start_call(CallAttempt& attempt);
   [[nodiscard]] CallIdResult defer_call(CallAttempt& attempt, Duration max_wait,
-                                        std::shared_ptr<void> acceptance_hold = nullptr);
+                                        const std::shared_ptr<void>& acceptance_hold = nullptr);
   // In place of defer_call, for a call that nothing waits for. See Peer::release_call_holds.
   [[nodiscard]] CallIdResult defer_optional_call(CallAttempt& attempt);
   // Peer::try_admit_call. It takes the mutex only from a record_refusal until the channel has recovered.

@@ -1,11 +1,11 @@
 // Finds the late calls among one sender's calls of one channel and size class. Sans-I/O, and not thread-safe.
 // journal/call-groups.md has the measurements.
 //
-// A call is late only by comparison. Its age must exceed the delay, which is a multiple of the recent 90th
-// percentile, and it needs a witness: a call that is no older, and was answered in half that age. Without a
-// witness the delay may be the sender's own, and hedging would double the load of a slow host. A sender that
-// has started no call for a whole delay cannot get a witness, so its oldest call is late without one. That
-// wait doubles until a reply arrives.
+// A call is late only by comparison. Its age must exceed the delay, which is twice the recent 90th percentile
+// and at least the 98th, and it needs a witness: a call that is no older, and was answered in half that age.
+// Without a witness the delay may be the sender's own, and hedging would double the load of a slow host. A
+// sender that has started no call for a whole delay cannot get a witness, so its oldest call is late without
+// one. That wait doubles until a reply arrives.
 //
 // Both conditions hold for an older call whenever they hold for a newer one. So the calls are one queue, and
 // only its first needs a timer.
@@ -15,7 +15,7 @@
 
 #include "common/ring_queue.h"
 #include "flow/peer_condition.h"
-#include "session/latency_quantile.h"
+#include "session/latency_quantiles.h"
 
 namespace seqlink::session {
 
@@ -28,14 +28,14 @@ class LateCallDetector {
   struct Ticket {
     std::uint64_t position = 0;
     TimePoint start_time;
-    Duration max_sample{};  // So that the replies after an outage can at most double the estimate.
+    Duration base_delay{};  // At the start.
   };
 
   [[nodiscard]] Ticket add_call(Call call, TimePoint now) {
     // Another thread may have read its clock earlier.
     newest_start_time_ = std::max(newest_start_time_, now);
     entries_.push_back({call, newest_start_time_});
-    return {first_position_ + entries_.size() - 1, now, get_direct_delay()};
+    return {first_position_ + entries_.size() - 1, now, get_base_delay()};
   }
 
   // Has no effect on a call that has been removed or taken.
@@ -62,9 +62,18 @@ class LateCallDetector {
     return latency <= get_delay();
   }
 
-  // For a reply that shows the peer's usual latency.
-  void add_sample(const Ticket& ticket, TimePoint now) {
-    quantile_.add_sample(std::min(now - ticket.start_time, ticket.max_sample));
+  // `overlaps_late_call`: the call is late, and so is another one to its peer that has not ended.
+  //
+  // A reply soon after the delay shows that a hedge gains little, as under overload. Such replies count in
+  // full, so that the 98th percentile keeps them from being late. A later one shows a fault. It counts as the
+  // base delay, so that the length of an outage has no effect, and those that overlap count once.
+  void add_sample(const Ticket& ticket, TimePoint now, bool overlaps_late_call) {
+    const Duration latency = now - ticket.start_time;
+    if (latency <= kFaultFactor * ticket.base_delay) {
+      quantiles_.add_sample(latency, now);
+    } else if (!overlaps_late_call) {
+      quantiles_.add_sample(ticket.base_delay, now);
+    }
   }
 
   // Removes and returns the oldest call, if that is late.
@@ -89,22 +98,25 @@ class LateCallDetector {
   }
 
   // A peer that forwards needs time for its own hedge: its delay, and then the spare's latency.
-  [[nodiscard]] Duration get_delay() const { return (is_forwarded_ ? 3 : 1) * get_direct_delay(); }
+  [[nodiscard]] Duration get_delay() const {
+    const Duration base_delay = get_base_delay();
+    return std::clamp(quantiles_.get_p98(), (is_forwarded_ ? 3 : 1) * base_delay, kFaultFactor * base_delay);
+  }
   [[nodiscard]] std::size_t get_entry_count() const { return entries_.size(); }
 
  private:
   // Before the first sample. A delay that is too short costs few hedges, because it doubles with each round
   // trip.
   static constexpr Duration kInitialDelay = 10 * kMinHedgeDelay;
+  static constexpr int kFaultFactor = 4;
 
   struct Entry {
     std::optional<Call> call;  // Empty once it has been removed. The first entry has one.
     TimePoint start_time;
   };
 
-  [[nodiscard]] Duration get_direct_delay() const {
-    const std::optional<Duration> quantile = quantile_.get_quantile();
-    return quantile ? std::max(kMinHedgeDelay, 2 * *quantile) : kInitialDelay;
+  [[nodiscard]] Duration get_base_delay() const {
+    return quantiles_.has_sample() ? std::max(kMinHedgeDelay, 2 * quantiles_.get_p90()) : kInitialDelay;
   }
 
   RingQueue<Entry> entries_;
@@ -116,7 +128,7 @@ class LateCallDetector {
   Duration witness_latency_{};
   int backoff_factor_ = 1;
   bool is_forwarded_ = false;
-  LatencyQuantile quantile_;
+  LatencyQuantiles quantiles_;
 };
 
 }  // namespace seqlink::session

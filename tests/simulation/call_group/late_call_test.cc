@@ -39,7 +39,7 @@ class LateCallTest : public testing::Test {
         const Ticket ticket = replies.extract(replies.begin()).mapped();
         detector.remove_call(ticket);
         detector.record_reply(ticket, now, is_forwarded);
-        detector.add_sample(ticket, now);
+        detector.add_sample(ticket, now, /*overlaps_late_call=*/false);
       } else if (const std::optional<TimePoint> start_time = detector.take_late_call(now)) {
         late_ages.push_back(now - *start_time);
       }
@@ -80,23 +80,23 @@ TEST_F(LateCallTest, FewCallsAreLateWithoutAFault) {
   }
 }
 
-TEST_F(LateCallTest, SendersOwnOutageMakesNoCallLateAndAtMostDoublesTheDelay) {
+TEST_F(LateCallTest, SendersOwnOutageMakesNoCallLateAndRaisesTheDelayOnlyBriefly) {
   warm_up();
   const Duration delay = detector.get_delay();
   const TimePoint outage_end = now + 2s;
   std::vector<Duration> ages = run_calls(20'000, 100us, [&] { return outage_end - now + kLatency; });
   advance_time(outage_end + 2 * kLatency, ages);
   EXPECT_TRUE(ages.empty());
-  EXPECT_LE(detector.get_delay(), 2 * delay * 5 / 4);
+  EXPECT_LE(detector.get_delay(), 8 * delay);
   warm_up();
-  EXPECT_EQ(detector.get_delay(), delay);
+  EXPECT_LE(detector.get_delay(), delay * 5 / 4);
 }
 
 TEST_F(LateCallTest, DelayFollowsALastingChangeInBothDirections) {
   warm_up();
   EXPECT_LT(run_calls(2000, 1ms, [] { return 50 * kLatency; }).size(), 20U);
   EXPECT_GE(detector.get_delay(), 2 * 50 * kLatency);
-  warm_up();
+  run_calls(3000, 1ms, [] { return kLatency; });
   EXPECT_LE(detector.get_delay(), 2 * kLatency * 5 / 4);
 }
 
@@ -121,12 +121,43 @@ TEST_F(LateCallTest, ForwardingPeerGetsTimeForItsOwnHedge) {
   EXPECT_TRUE(run_calls(1000, 1ms, [&] { return (++call_count % 50 == 0 ? 4 : 1) * kLatency; }).empty());
 }
 
-TEST(LatencyQuantileTest, RoundsUpByAtMostAQuarter) {
-  for (Duration latency = 100us; latency < 30s; latency = latency * 21 / 20) {
-    LatencyQuantile quantile;
-    for (int index = 0; index < 320; ++index) quantile.add_sample(index % 20 == 0 ? 1h : index % 2 * latency);
-    ASSERT_GT(quantile.get_quantile(), latency);
-    ASSERT_LE(quantile.get_quantile(), latency * 5 / 4);
+TEST_F(LateCallTest, FewCallsAreLateIfManyTakeSeveralTimesTheQuantile) {
+  warm_up();
+  std::uniform_int_distribution<int> factor(3, 6);
+  const auto ages =
+      run_calls(20'000, 100us, [&] { return (random() % 100 < 7 ? factor(random) : 1) * kLatency; });
+  EXPECT_LT(ages.size(), 20'000U / 50);
+}
+
+// Under overload, each peer's replies arrive in bursts that are far longer than 256 samples.
+TEST_F(LateCallTest, BurstOfOneFastPeerDoesNotMakeTheOtherPeersLate) {
+  std::size_t call_count = 0;
+  const auto draw_latency = [&] { return call_count++ / 2000 % 2 == 0 ? 50 * kLatency : kLatency; };
+  const auto draw_batched_latency = [&] {
+    const Duration latency = draw_latency();
+    return latency - (now + latency).time_since_epoch() % (latency / 2);
+  };
+  run_calls(100'000, 10us, draw_batched_latency);
+  EXPECT_LT(run_calls(100'000, 10us, draw_batched_latency).size(), 100'000U / 50);
+}
+
+TEST_F(LateCallTest, MuchSlowerPeerDoesNotRaiseTheDelay) {
+  warm_up();
+  std::size_t call_count = 0;
+  const auto ages = run_calls(20'000, 1ms, [&] { return (call_count++ % 20 == 0 ? 20 : 1) * kLatency; });
+  EXPECT_EQ(ages.size(), 1000U);
+  EXPECT_LE(std::ranges::max(ages), 3 * kLatency);
+}
+
+TEST(LatencyQuantilesTest, RoundsUpByAtMostAQuarter) {
+  for (Duration latency = 100us; latency < 10s; latency = latency * 21 / 20) {
+    LatencyQuantiles quantiles;
+    for (int index = 0; index < 320; ++index)
+      quantiles.add_sample((index % 20 == 0 ? 3 : index % 2) * latency, {});
+    ASSERT_GT(quantiles.get_p90(), latency);
+    ASSERT_LE(quantiles.get_p90(), latency * 5 / 4);
+    ASSERT_GT(quantiles.get_p98(), 3 * latency);
+    ASSERT_LE(quantiles.get_p98(), 3 * latency * 5 / 4);
   }
 }
 
