@@ -8,8 +8,8 @@
 
 #include "transport/authenticator.h"
 #include "transport/name_query.h"
-#include "transport/send_rate.h"
 #include "transport/socket.h"
+#include "transport/tcp_sampler.h"
 
 namespace seqlink::cluster {
 namespace {
@@ -80,7 +80,7 @@ void AddressProber::extend_timeout(RunningProbe& running) {
 void AddressProber::record_round_trip_time(const RunningProbe& running, TimePoint now) {
   constexpr Duration kLongRoundTripTime = kProbeTimeout / kRoundTripsPerTimeout;
   if (running.probe.kind == AddressKind::source) return;
-  const Duration round_trip_time = transport::get_send_rate(running.socket.get()).round_trip_time;
+  const Duration round_trip_time = transport::sample_tcp(running.socket.get()).round_trip_time;
   if (round_trip_time == Duration::zero()) return;  // The connect has failed.
   MeasuredPath& path = measured_paths_[running.probe.address.ip];
   // A long time stays until it expires, because a queue on the path can return.
@@ -98,7 +98,7 @@ void AddressProber::keep_overdue_connect(RunningProbe& running) {
     return other.probe.address == probe.address;
   };
   if (std::ranges::none_of(overdue_connects_, has_same_address))
-    overdue_connects_.push_back({probe, std::move(running.socket), running.start_time});
+    overdue_connects_.push_back(std::move(running));
 }
 
 void AddressProber::poll_overdue_connects(AddressChecker& checker, TimePoint now) {
@@ -108,6 +108,7 @@ void AddressProber::poll_overdue_connects(AddressChecker& checker, TimePoint now
     if (!transport::has_connect_ended(running.socket.get()))
       return now - running.start_time >= kMaxProbeTimeout;
     if (transport::is_connected(running.socket.get())) {
+      transport::set_abortive_close(running.socket.get());
       record_round_trip_time(running, now);
       checker.handle_late_connect(running.probe, now);
     }
@@ -129,7 +130,8 @@ std::optional<ProbeResult> AddressProber::advance_probe(RunningProbe& running, c
     if (running.is_answer_overdue && probe.purpose != ProbePurpose::observed_peer)
       return ProbeResult::no_answer;
     if (running.is_answer_overdue && age < kOverloadAnswerTimeout) return std::nullopt;
-  } else if (transport::has_connect_ended(socket)) {
+  } else if (running.repeater.poll_connect(now)) {
+    transport::set_abortive_close(socket);  // Leaves no socket in TIME_WAIT.
     record_round_trip_time(running, now);
     const std::string query = probe.should_query_keys ? transport::make_key_query(probe.query_bytes)
                                                       : std::string(transport::kNameQuery);
@@ -161,9 +163,10 @@ void AddressProber::start_probes(AddressChecker& checker, TimePoint now) {
       checker.handle_probe_result(probe, classify_connect_error(socket.error()));
       continue;
     }
-    transport::set_abortive_close(socket->get());  // Leaves no socket in TIME_WAIT.
+    // The first poll is the first chance for a repetition.
+    transport::ConnectRepeater repeater(socket->get(), *address, kMinPollDelay / 2, now);
     const Duration timeout = probe.timeout;
-    probes_.push_back({std::move(probe), std::move(*socket), now, timeout});
+    probes_.push_back({std::move(probe), std::move(*socket), now, timeout, std::move(repeater)});
   }
 }
 

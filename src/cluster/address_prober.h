@@ -13,6 +13,7 @@
 #include "cluster/local_networks.h"
 #include "common/file.h"
 #include "seqlink/messenger.h"
+#include "transport/connect_repeater.h"
 
 namespace seqlink::cluster {
 
@@ -41,6 +42,7 @@ class AddressProber {
     FileDescriptor socket;
     TimePoint start_time;  // Of the connect, and then of the query.
     Duration timeout = kProbeTimeout;
+    transport::ConnectRepeater repeater;
     bool has_sent_query = false;
     bool is_answer_overdue = false;  // Although TCP has delivered the query.
   };

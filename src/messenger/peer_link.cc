@@ -5,8 +5,8 @@
 #include "common/log.h"
 #include "messenger/runtime.h"
 #include "seqlink/send_batch.h"
-#include "transport/send_rate.h"
 #include "transport/socket.h"
+#include "transport/tcp_sampler.h"
 
 namespace seqlink::detail {
 PeerLink::PeerLink(std::shared_ptr<Runtime> runtime, Shard& shard, std::string peer_name,
@@ -84,10 +84,10 @@ std::optional<SessionStatus> PeerLink::make_status(const session::SessionState* 
   status.peer_address = address_;
   if (active_ != nullptr && include_round_trip_time) {
     const int socket = active_->connection.get_socket();
-    const transport::SendRate rate = transport::get_send_rate(socket);
-    status.round_trip_time = rate.round_trip_time;
-    status.transferred_bytes = rate.acked_bytes + rate.received_bytes;
-    status.received_bytes = rate.received_bytes;
+    const TcpSample sample = transport::sample_tcp(socket);
+    status.round_trip_time = sample.round_trip_time;
+    status.transferred_bytes = sample.acked_bytes + sample.received_bytes;
+    status.received_bytes = sample.received_bytes;
     status.remote_ip = transport::get_remote_address(socket).value_or(Address{}).ip;
   }
   return status;

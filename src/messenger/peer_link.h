@@ -33,8 +33,7 @@ struct LinkConnection {
   bool is_accepted = false;
   bool closes_gracefully = false;
   bool is_polling_write = false;
-  bool is_receiving_bulk = false;   // The last read exceeded one full record. Owned by the polling thread.
-  bool has_collapsed_rate = false;  // Its replacement has been requested.
+  bool is_receiving_bulk = false;  // The last read exceeded one full record. Owned by the polling thread.
   std::unique_ptr<Address> dialer_address;  // Of an accepted connection, until it becomes active.
   transport::Connection connection;
 };
@@ -195,14 +194,15 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void cancel_dial() override;
   TimePoint get_time() const override { return Clock::now(); }
   TimePoint get_running_time(TimePoint now) const override;
-  Duration get_send_idle_time() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  session::SendPosition get_send_position() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Duration get_max_ack_delay(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  TcpSample sample_tcp() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Duration get_round_trip_time() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void send_frames(session::ConnectionId id, wire::Bytes frames) override
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_graceful_close(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     find_connection(id)->closes_gracefully = true;
   }
+  void set_abortive_close(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void close_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_active_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void handle_session_resumed() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -248,7 +248,6 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void queue_transmit(Shard& shard) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void receive_frames(LinkConnection& connection) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void flush_frames() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void replace_collapsed_connection() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Who writes: that decides how much, and who continues if output remains.
   enum class Writer { loop, io_thread, caller, closing_caller };
   Outcome write_records(Writer writer) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -4,8 +4,8 @@
 #include "common/log.h"
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
-#include "transport/send_rate.h"
 #include "transport/socket.h"
+#include "transport/tcp_sampler.h"
 
 namespace seqlink::detail {
 namespace {
@@ -28,7 +28,7 @@ void PeerLink::abort_connection(const SessionHandle* session) {
     // Unlike active_, this includes a first flight, on which the peer may already be connected.
     const session::ConnectionId id = peer.get_active_connection();
     if (id.value == 0 || (session != nullptr && session->reset_reason)) return;
-    transport::set_abortive_close(find_connection(id)->connection.get_socket());
+    set_abortive_close(id);
     peer.handle_connection_error(id, {ErrorCode::cancelled, "aborted by the application"}, Clock::now());
   });
 }
@@ -137,11 +137,13 @@ LinkConnection* PeerLink::find_connection(session::ConnectionId id) const {
 }
 
 void PeerLink::start_dial(Duration delay, bool is_urgent) {
-  runtime_->get_connector().start_dial(get_name(), *address_, delay, is_urgent);
+  runtime_->get_connector().start_dial(get_name(), *address_, delay, is_urgent,
+                                       peer_.get_dial_round_trip_time());
 }
 
 std::optional<session::DialedConnection> PeerLink::dial_now() {
-  auto established = runtime_->get_connector().dial_now(get_name(), *address_);
+  auto established =
+      runtime_->get_connector().dial_now(get_name(), *address_, peer_.get_dial_round_trip_time());
   if (!established) return std::nullopt;
   if (const LinkConnection* added = register_connection(std::move(established->connection)))
     return session::DialedConnection{added->id, runtime_->get_listen_port()};
@@ -149,34 +151,26 @@ std::optional<session::DialedConnection> PeerLink::dial_now() {
   return std::nullopt;
 }
 
-Duration PeerLink::get_send_idle_time() {
-  wait_for_running_send();
-  const transport::Connection& connection = active_->connection;
-  return connection.has_unsent_bytes() ? Duration::zero()
-                                       : transport::get_send_idle_time(connection.get_socket());
+Duration PeerLink::get_max_ack_delay(session::ConnectionId id) {
+  return transport::get_max_ack_delay(find_connection(id)->connection.get_socket());
 }
 
-session::SendPosition PeerLink::get_send_position() {
+TcpSample PeerLink::sample_tcp() {
   wait_for_running_send();
-  const int socket = active_->connection.get_socket();
-  const transport::SendRate rate = transport::get_send_rate(socket);
-  return {rate.acked_bytes,
-          rate.acked_bytes + transport::count_unacked_bytes(socket),
-          static_cast<std::uint32_t>(rate.sent_segment_count),
-          static_cast<std::uint32_t>(rate.retransmitted_segment_count),
-          rate.sacked_bytes,
-          rate.min_round_trip_time,
-          rate.round_trip_time,
-          rate.round_trip_deviation};
+  return active_->connection.sample_tcp();
 }
 
 // The caller may be the running send, so this must not wait for it.
 Duration PeerLink::get_round_trip_time() {
   if (active_ == nullptr) return {};
-  return transport::get_send_rate(active_->connection.get_socket()).get_current_round_trip_time();
+  return transport::sample_tcp(active_->connection.get_socket()).get_current_round_trip_time();
 }
 
 void PeerLink::cancel_dial() { runtime_->get_connector().cancel_dial(get_name()); }
+
+void PeerLink::set_abortive_close(session::ConnectionId id) {
+  transport::set_abortive_close(find_connection(id)->connection.get_socket());
+}
 
 void PeerLink::close_connection(session::ConnectionId id) {
   LinkConnection* connection = find_connection(id);

@@ -4,8 +4,6 @@
 #include "messenger/peer_link.h"
 #include "messenger/runtime.h"
 #include "seqlink/send_batch.h"
-#include "transport/send_rate.h"
-#include "transport/socket.h"
 
 namespace seqlink::detail {
 namespace {
@@ -63,21 +61,12 @@ void PeerLink::handle_tick(TimePoint now, Duration dispatch_stall) {
     mutex_.get_submissions().close_channels();  // So that an idle session reserves no memory.
     if (active_ != nullptr && peer_.is_keepalive_expected(now)) receive_frames(*active_);
     peer_.handle_tick(now, dispatch_stall);
-    replace_collapsed_connection();
     write_records(Writer::loop);
     set_deadline(peer_.get_next_deadline());
     queue_events();
     if (!peer_.is_removable() || is_dispatch_queued_ || backlog_channels_ != 0) return;
   }
   runtime_->remove_link(shared_from_this());
-}
-
-void PeerLink::replace_collapsed_connection() {
-  constexpr Duration kMinMessageAge = std::chrono::seconds(3);  // Above that of a delayed ack.
-  if (active_ == nullptr || active_->has_collapsed_rate || peer_.get_unconfirmed_age() < kMinMessageAge)
-    return;
-  active_->has_collapsed_rate = transport::get_send_rate(active_->connection.get_socket()).is_collapsed();
-  if (active_->has_collapsed_rate) peer_.replace_connection();
 }
 
 void PeerLink::handle_local_pause(Duration duration, TimePoint now) {
@@ -124,6 +113,8 @@ Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFET
     send_mutex_.lock();
     ++socket_write_count_;
     transport::Connection& connection = active_->connection;
+    const session::ConnectionId id = active_->id;
+    const std::uint64_t offset = connection.get_written_bytes();
     const auto write_record = [&](wire::FrameWriter& frames) ABSL_NO_THREAD_SAFETY_ANALYSIS {
       peer_.write_frames(frames, Clock::now());
       if (--record_count > 0 && peer_.has_output()) return true;
@@ -131,9 +122,11 @@ Transmitter::Outcome PeerLink::write_records(Writer writer) ABSL_NO_THREAD_SAFET
       return false;
     };
     outcome.sent_bytes += connection.send_records(write_record);
+    const std::uint64_t end_offset = connection.get_written_bytes();
     send_mutex_.unlock();
     if (!keeps_mutex) mutex_.lock();
     is_sending_ = was_sending;
+    peer_.record_write(id, {offset, end_offset}, Clock::now());
     if (active_ == nullptr) return outcome;  // Another thread has closed the connection during the send.
     if (writer == Writer::io_thread) break;  // It requeues the link, which collects more output meanwhile.
   }

@@ -10,6 +10,8 @@ seqlink_add_library(session
     handshake.cc
     held_messages.cc
     liveness_tracker.cc
+    path.cc
+    path_replacement.cc
     payload_compactor.cc
     peer.cc
     peer_events.cc

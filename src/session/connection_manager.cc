@@ -26,7 +26,7 @@ void send_frame(PeerHost& host, ConnectionId connection, FrameType frame) {
 }
 
 std::vector<std::byte> encode_parameters(const PeerContext& context, const Handshake& handshake,
-                                         TimePoint now) {
+                                         ConnectionId connection, TimePoint now) {
   const PeerSettings& settings = context.settings;
   wire::Parameters parameters{std::string(kVersion), settings.connection_timeout, settings.limits};
   if (settings.target_queueing_delay == Duration::zero())
@@ -34,6 +34,7 @@ std::vector<std::byte> encode_parameters(const PeerContext& context, const Hands
   if (!context.host.get_map_epoch())
     parameters.frame_types &= ~(std::uint64_t{1} << wire::kFrameType<wire::EpochData>);
   parameters.allows_idle_client = allows_idle_client(settings);
+  parameters.max_ack_delay = context.host.get_max_ack_delay(connection);
   if (settings.is_client) {
     if (const auto start = handshake.get_peer_start_time())
       (start->is_upper_bound ? parameters.min_receiver_age : parameters.receiver_age) = now - start->time;
@@ -76,10 +77,11 @@ Error make_refusal(std::string cause) { return {ErrorCode::session_reset, std::m
 
 }  // namespace
 
-ConnectionManager::ConnectionManager(PeerContext& context, LivenessTracker& liveness, FlowController& flow,
-                                     SessionStream& stream, SessionLifecycle& sessions, Identity identity,
-                                     std::uint64_t random_seed)
+ConnectionManager::ConnectionManager(PeerContext& context, Path& path, LivenessTracker& liveness,
+                                     FlowController& flow, SessionStream& stream, SessionLifecycle& sessions,
+                                     Identity identity, std::uint64_t random_seed)
     : context_(context),
+      path_(path),
       liveness_(liveness),
       flow_(flow),
       stream_(stream),
@@ -109,6 +111,11 @@ bool ConnectionManager::add_candidate(ConnectionId connection, TimePoint started
 
 void ConnectionManager::add_dialed_connection(ConnectionId connection, std::uint16_t listen_port,
                                               TimePoint started_at, TimePoint now) {
+  // An ACK that has arrived before the answer to the connect cancels the dial: the path was only delayed.
+  if (path_.is_stalled()) {
+    path_.take_sample(now);
+    if (get_replacement_cause() == ReplacementCause::none) update_dial();
+  }
   // Otherwise the dial finished before its cancellation took effect: the session has ended or is connected.
   if (!dialer_.is_dialing()) return context_.host.close_connection(connection);
   if (!add_candidate(connection, started_at)) return;
@@ -128,7 +135,7 @@ void ConnectionManager::add_dialed_connection(ConnectionId connection, std::uint
     handshake_.open_connection(nullptr);
     activate_connection(connection, ActiveConnection::State::awaiting_resume, Origin::own_first_flight);
   } else {
-    writer.write_frame(handshake_.make_hello(true, encode_parameters(context_, handshake_, now)));
+    writer.write_frame(handshake_.make_hello(true, encode_parameters(context_, handshake_, connection, now)));
     activate_connection(connection, ActiveConnection::State::awaiting_accept, Origin::own_first_flight);
   }
   if (has_waiting_message()) dialer_.limit_delay({});  // If this flight fails, it still waits.
@@ -155,7 +162,8 @@ void ConnectionManager::write_request(wire::FrameWriter& writer, Candidate& cand
   if (handshake_.is_controller()) {
     writer.write_frame(wire::HelloRequest{});
   } else {
-    writer.write_frame(handshake_.make_hello(false, encode_parameters(context_, handshake_, now)));
+    writer.write_frame(
+        handshake_.make_hello(false, encode_parameters(context_, handshake_, candidate.id, now)));
   }
 }
 
@@ -169,7 +177,7 @@ void ConnectionManager::send_request(Candidate& candidate, TimePoint now) {
 // The controller's Resume always follows an Accept.
 void ConnectionManager::write_resume(wire::FrameWriter& writer, bool is_early, TimePoint now) {
   if (handshake_.is_controller())
-    writer.write_frame(handshake_.make_accept(encode_parameters(context_, handshake_, now)));
+    writer.write_frame(handshake_.make_accept(encode_parameters(context_, handshake_, active_.id, now)));
   writer.write_frame(stream_.make_resume(is_early, record_token_, now));
 }
 
@@ -185,10 +193,13 @@ void ConnectionManager::send_pending_resume(TimePoint now) {
         context_.session->get_transmit_stall(now) < liveness_.get_keepalive_interval())
       stream_.write_frames(writer, now);
     context_.host.send_frames(active_.id, writer.get_written_bytes());
+    if (is_streaming()) path_.record_write({}, now);
   }
   // Closed only after the follower's Resume, so that the follower reports no outage.
-  if (replaced_connection_.value != 0 && is_streaming())
+  if (replaced_connection_.value != 0 && is_streaming()) {
+    context_.host.set_abortive_close(replaced_connection_);
     context_.host.close_connection(std::exchange(replaced_connection_, {}));
+  }
 }
 
 void ConnectionManager::finish_handshake_record(TimePoint now) {
@@ -265,7 +276,7 @@ Result<void> ConnectionManager::handle_offer(Candidate& candidate, const wire::H
     // A Reject has no room for the age of the process that this client knows.
     if (hello != nullptr && parameters->sender_age && handshake_.get_peer_start_time()) {
       send_frame(context_.host, connection,
-                 handshake_.make_accept(encode_parameters(context_, handshake_, now)));
+                 handshake_.make_accept(encode_parameters(context_, handshake_, connection, now)));
     } else {
       send_frame(context_.host, connection, wire::Reject{handshake_.get_peer_incarnation()});
     }
@@ -389,8 +400,7 @@ void ConnectionManager::open_connection(ConnectionId connection, const wire::Acc
   // Dispatch threads read this without a lock once the session is open.
   if (!handshake_.is_epoch_open()) context_.session->peer_incarnation = handshake_.get_peer_incarnation();
   handshake_.open_connection(accept);
-  liveness_.set_peer_parameters(peer_parameters_.connection_timeout, peer_parameters_.allows_idle_client);
-  liveness_.set_peer_frame_types(peer_parameters_.frame_types);
+  liveness_.set_peer_parameters(peer_parameters_);
   stream_.set_peer_frame_types(peer_parameters_.frame_types);
   flow_.set_peer_limits(peer_parameters_.limits);
   flow_.get_admission().set_peer_frame_types(peer_parameters_.frame_types);
@@ -403,6 +413,7 @@ void ConnectionManager::activate_connection(ConnectionId connection, ActiveConne
   const Candidate candidate = *find_candidate(connection);
   std::erase_if(candidates_, [&](const Candidate& other) { return other.id == connection; });
   if (const ConnectionId previous = active_.id; previous.value != 0) {
+    if (path_.is_stalled()) context_.host.handle_bad_path();
     deactivate_connection();
     replaced_connection_ = previous;
   }
@@ -412,7 +423,7 @@ void ConnectionManager::activate_connection(ConnectionId connection, ActiveConne
 }
 
 void ConnectionManager::deactivate_connection() {
-  stream_.end_connection();
+  stream_.end_connection(context_.host.get_time());
   active_ = {};
   context_.host.set_active_connection({});
   if (replaced_connection_.value != 0)

@@ -56,7 +56,7 @@ class ConnectionManager {
   // What a reset does with the active connection.
   enum class Disposal { close, keep_as_spare };
 
-  ConnectionManager(PeerContext& context, LivenessTracker& liveness, FlowController& flow,
+  ConnectionManager(PeerContext& context, Path& path, LivenessTracker& liveness, FlowController& flow,
                     SessionStream& stream, SessionLifecycle& sessions, Identity identity,
                     std::uint64_t random_seed);
 
@@ -89,6 +89,13 @@ class ConnectionManager {
   void handle_dial_failure(const Error& error);
   void set_dial_enabled(bool is_enabled, TimePoint now);
   void replace_connection();
+  // Calls update_dial if the decision to replace the active connection has changed.
+  void update_replacement() {
+    if (get_replacement_cause() != replacement_cause_) update_dial();
+  }
+  [[nodiscard]] bool is_replacing_stalled_connection() const {
+    return replacement_cause_ == ReplacementCause::ack_stall;
+  }
   void use_spare_connection(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const {
     return !candidates_.empty() || (context_.session && !is_streaming()) ? kNextTick : TimePoint::max();
@@ -160,6 +167,7 @@ class ConnectionManager {
   void close_handshakes();
   void close_candidates(std::initializer_list<Candidate::State> states);
   [[nodiscard]] bool has_waiting_message() const;
+  [[nodiscard]] ReplacementCause get_replacement_cause() const;
   [[nodiscard]] DialScheduler::Side get_dial_side() const;
   void plan_redial(const Error& error, TimePoint now);
   void handle_deferred_frame(Candidate& spare, TimePoint now);
@@ -167,6 +175,7 @@ class ConnectionManager {
   ActiveConnection active_;
   std::vector<Candidate> candidates_;
   PeerContext& context_;
+  Path& path_;
   LivenessTracker& liveness_;
   FlowController& flow_;
   SessionStream& stream_;
@@ -180,7 +189,8 @@ class ConnectionManager {
   ConnectionId last_established_connection_;
   std::uint64_t fragment_count_at_close_ = 0;  // Received and arrived, when the last connection ended.
   bool is_stopped_ = false;
-  bool needs_replacement_ = false;
+  bool needs_replacement_ = false;                               // After a rebind.
+  ReplacementCause replacement_cause_ = ReplacementCause::none;  // As of the last update_dial.
   // No attempt has failed since the session's last connection, so the same process is likely to answer. Early
   // data to a restarted one would turn never_sent messages into maybe_delivered ones.
   bool may_send_early_data_ = false;

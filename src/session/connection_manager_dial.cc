@@ -65,22 +65,40 @@ void ConnectionManager::plan_redial(const Error& error, TimePoint now) {
   // Acks are piggybacked, so most sessions have an unconfirmed message that arrived long ago. If TCP has
   // delivered it, it is lost only if the peer closed without reading it, and the delay then at most doubles
   // its wait.
-  if (context_.session->has_data_in_flight())
-    dialer_.limit_delay(liveness_.is_silent() ? Duration::zero() : context_.host.get_send_idle_time());
+  if (context_.session->has_data_in_flight()) {
+    const TcpSample sample = path_.take_sample(now);
+    dialer_.limit_delay(liveness_.is_silent() || sample.has_backlog() ? Duration::zero()
+                                                                      : sample.last_send_age);
+  }
   if (liveness_.is_closely_observed() && error.code != ErrorCode::cancelled)
     dialer_.limit_delay(dialer_.draw_duration(kObserverRedialWindow));
 }
 
+ReplacementCause ConnectionManager::get_replacement_cause() const {
+  if (!has_active_connection()) return ReplacementCause::none;
+  PathCondition condition = path_.get_condition();
+  condition.silence = liveness_.get_connection_stall();
+  condition.is_rebound = needs_replacement_;
+  return decide_replacement(condition);
+}
+
 void ConnectionManager::update_dial() {
   const bool is_connected = has_active_connection();
-  const bool is_failing = liveness_.is_connection_failing();
+  const ReplacementCause cause = get_replacement_cause();
+  if (const ReplacementCause previous = std::exchange(replacement_cause_, cause);
+      is_streaming() && cause != previous) {
+    dialer_.clear_delay_limit();
+    // The failures before this connection say nothing about the next dial.
+    if (previous == ReplacementCause::none) dialer_.reset_backoff();
+  }
   const bool is_in_handshake = std::ranges::any_of(
       candidates_, [](const Candidate& candidate) { return candidate.state != Candidate::State::spare; });
-  if (!context_.session || is_in_handshake || (is_connected && !needs_replacement_ && !is_failing))
+  if (!context_.session || is_in_handshake || (is_connected && cause == ReplacementCause::none))
     return dialer_.cancel_dial();
   if (!candidates_.empty()) return use_spare_connection(context_.host.get_time());
   // The silence has been the delay, and it began at a different time on each session.
-  if (is_failing) dialer_.limit_delay(dialer_.draw_duration(DialSpread::kMinWindow));
+  if (cause == ReplacementCause::silence) dialer_.limit_delay(dialer_.draw_duration(DialSpread::kMinWindow));
+  if (cause == ReplacementCause::ack_stall) dialer_.limit_delay({});
   if (const auto dialed = dialer_.request_dial(get_dial_side(), !is_connected && has_waiting_message())) {
     const TimePoint now = context_.host.get_time();
     add_dialed_connection(dialed->id, dialed->listen_port, now, now);
@@ -119,6 +137,7 @@ void ConnectionManager::handle_deferred_frame(Candidate& spare, TimePoint now) {
 
 void ConnectionManager::handle_dial_failure(const Error& error) {
   dialer_.handle_dial_failure();
+  if (error.code == ErrorCode::timed_out) path_.record_dial_timeout();
   ++context_.counters.failed_handshakes;
   last_connection_error_ = error;
   may_send_early_data_ = false;

@@ -40,13 +40,17 @@ void LivenessTracker::start_session(bool keeps_probe, TimePoint now) {
   long_outage_at_ = TimePoint::min();
 }
 
-void LivenessTracker::set_peer_parameters(Duration timeout, bool peer_allows_idle_client) {
+void LivenessTracker::set_peer_parameters(const wire::Parameters& parameters) {
+  const Duration timeout = parameters.connection_timeout;
+  may_send_short_ack_ = wire::has_frame_type<wire::ShortAck>(parameters.frame_types);
   connection_timeout_ = get_effective_timeout(context_.settings.connection_timeout, timeout);
   const Duration peer_timeout = get_effective_timeout(timeout, context_.settings.connection_timeout);
   keepalive_interval_ = std::min(connection_timeout_, peer_timeout) / kKeepalivesPerConnectionTimeout;
   const bool has_client = context_.settings.is_client || context_.is_peer_client;
-  const bool may_idle = !has_client || (peer_allows_idle_client && allows_idle_client(context_.settings));
-  checks_writes_ = may_idle && context_.settings.is_client;
+  const bool may_idle =
+      !has_client || (parameters.allows_idle_client && allows_idle_client(context_.settings));
+  path_.set_parameters(connection_timeout_, parameters.max_ack_delay,
+                       /*checks_all_writes=*/may_idle && context_.settings.is_client);
   idle_interval_ = keepalive_interval_ * (may_idle ? kKeepaliveIntervalsPerIdleInterval : 1);
   spread_interval_ = keepalive_interval_ +
                      (idle_interval_ - keepalive_interval_) / 256 * static_cast<int>(context_.random() % 256);
@@ -56,7 +60,6 @@ void LivenessTracker::set_peer_parameters(Duration timeout, bool peer_allows_idl
 void LivenessTracker::start_streaming(TimePoint now) {
   condition_.is_connected = true;
   connection_.last_written_at = now;
-  schedule_write_check(now);
   connection_.inherited_stall = context_.session->get_transmit_stall(now);
   // The messages of a first flight did not pass write_frames, which would have started the wait.
   if (is_waiting_for_peer()) waiting_since_ = std::min(waiting_since_, now);
@@ -85,7 +88,6 @@ Result<void> LivenessTracker::handle_pong(const wire::Pong& pong) {
 
 void LivenessTracker::write_frames(wire::FrameWriter& writer, TimePoint now) {
   connection_.last_written_at = now;
-  schedule_write_check(now);
   connection_.is_spreading = connection_.keepalive == Keepalive::due_in_burst;
   if (waiting_since_ > now && is_waiting_for_peer()) waiting_since_ = now;
   if (std::exchange(connection_.is_observing, needs_observation_) != needs_observation_)
@@ -97,6 +99,7 @@ void LivenessTracker::write_frames(wire::FrameWriter& writer, TimePoint now) {
     writer.write_frame(ping);
     if (std::exchange(connection_.is_ping_pending, false)) connection_.awaited_pong = ping.identifier;
     peer_probe_.record_ping_write();
+    path_.expect_answer();
   }
   if (connection_.unanswered_ping) {
     writer.write_frame(wire::Pong{std::exchange(connection_.unanswered_ping, std::nullopt)->identifier,
@@ -171,23 +174,21 @@ void LivenessTracker::advance_probe(Duration elapsed) {
 }
 
 TimePoint LivenessTracker::get_next_deadline() const {
-  if (!is_streaming() || is_silent_ || dispatch_stall_ > Duration::zero() || has_send_backlog())
-    return kNextTick;
-  return std::min({get_keepalive_send_time(), get_keepalive_read_time(), connection_.write_check.due_at});
+  if (!is_streaming() || is_silent_ || dispatch_stall_ > Duration::zero()) return kNextTick;
+  return std::min({get_keepalive_send_time(), get_keepalive_read_time(), path_.get_next_deadline()});
 }
 
 Duration LivenessTracker::handle_tick(TimePoint now) {
   const Duration elapsed = std::max(Duration::zero(), now - std::exchange(last_tick_at_, now));
   update_silence(now);
   update_send_progress(now);
-  check_writes(now);
-  count_congestion_refusals();
+  count_congestion_refusals(now);
   if (is_silent_) record_outage(now);
   return elapsed;
 }
 
 Result<void> LivenessTracker::check_connection(TimePoint now) {
-  if (is_streaming() && get_connection_stall() >= connection_timeout_)
+  if (get_connection_stall() >= connection_timeout_)
     return make_error(ErrorCode::timed_out, "connection_timeout expired");
   if (update_data_stall(now) >= connection_timeout_ && !is_silent_) {
     // The peer is in a record that does not end: its size is corrupted, or a proxy hides a slow link.
@@ -204,19 +205,7 @@ void LivenessTracker::handle_local_pause(Duration duration, TimePoint now) {
   if (waiting_since_ != TimePoint::max()) exclude_pause(waiting_since_, duration, now);
   exclude_pause(last_heard_at_, duration, now);
   exclude_pause(last_tick_at_, duration, now);
-  exclude_pause(connection_.send_position_at, duration, now);
-  exclude_pause(connection_.send_progress_at, duration, now);
-}
-
-bool LivenessTracker::is_connection_failing() const {
-  // A connection in TCP's retransmission backoff can stay nearly silent long after the path has recovered.
-  // If only this direction fails, the peer's keepalives still arrive, and TCP acknowledges nothing.
-  const Duration send_stall =
-      is_streaming() && connection_.send_position.has_backlog() && context_.session->has_data_in_flight()
-          ? context_.session->get_transmit_stall(last_tick_at_) - connection_.inherited_stall
-          : Duration::zero();
-  return connection_.write_check.is_write_lost ||
-         (is_streaming() && std::max(get_connection_stall(), send_stall) >= connection_timeout_ / 12 * 7);
+  path_.handle_local_pause(duration, now);
 }
 
 void LivenessTracker::add_status(TimePoint now, SessionStatus& status) const {
@@ -291,25 +280,16 @@ void LivenessTracker::update_send_progress(TimePoint now) {
   const bool has_data = context_.session->has_data_in_flight();
   const Duration stall = has_data ? context_.session->get_transmit_stall(now) : Duration::zero();
   // An idle peer's keepalive takes nearly a whole interval, and a sample costs two system calls.
-  const bool needs_early_sample = has_data || base_round_trip_time_ == Duration::max();
+  const bool needs_early_sample = has_data || !path_.has_round_trip_time();
   if (!is_streaming() || std::max(silence_, stall) < keepalive_interval_ / (needs_early_sample ? 2 : 1)) {
-    connection_.send_position = {};
-    return;
+    path_.clear_progress();
+  } else if (const std::optional<TimePoint> previous_time = path_.sample_progress(now)) {
+    context_.session->exclude_from_transmit_stall(*previous_time, now);
   }
-  const SendPosition previous = connection_.send_position;
-  const SendPosition position = context_.host.get_send_position();
-  base_round_trip_time_ = position.min_round_trip_time;
-  if (previous.has_backlog() && position.acked_bytes == previous.acked_bytes) return;
-  if (previous.has_backlog() && position.acked_bytes < previous.written_bytes) {
-    context_.session->exclude_from_transmit_stall(connection_.send_position_at, now);
-    connection_.send_progress_at = now;
-  }
-  connection_.send_position = position;
-  connection_.send_position_at = now;
 }
 
 // Admission keeps the queue so short that all of it can be in the socket.
-void LivenessTracker::count_congestion_refusals() {
+void LivenessTracker::count_congestion_refusals(TimePoint now) {
   const std::uint64_t total_count = context_.counters.overload_refusal_count;
   const std::uint64_t new_count = total_count - std::exchange(overload_refusal_count_, total_count);
   if (new_count == 0 || !is_streaming()) return;
@@ -319,28 +299,10 @@ void LivenessTracker::count_congestion_refusals() {
     queued_bytes += channel.sender.get_account().get_used_bytes();
     has_credited_message |= channel.sender.has_credited_message();
   }
-  const SendPosition position = context_.host.get_send_position();
-  if (position.has_backlog() &&
-      (has_credited_message || 2 * (position.written_bytes - position.acked_bytes) >= queued_bytes))
+  const TcpSample sample = path_.take_sample(now);
+  if (sample.has_backlog() &&
+      (has_credited_message || 2 * (sample.written_bytes - sample.acked_bytes) >= queued_bytes))
     congestion_refusal_count_ += new_count;
-}
-
-// With the idle interval, a tick for each and the dial's delay, this time is within P3's 10 s.
-void LivenessTracker::schedule_write_check(TimePoint now) {
-  if (checks_writes_ && connection_.write_check.due_at == TimePoint::max())
-    connection_.write_check.due_at = now + connection_timeout_ / 2;
-}
-
-void LivenessTracker::check_writes(TimePoint now) {
-  WriteCheck& check = connection_.write_check;
-  if (now < check.due_at) return;
-  const SendPosition position = context_.host.get_send_position();
-  const bool is_stuck = position.has_backlog() && position.acked_bytes == check.acked_bytes;
-  // The transmit stall covers messages.
-  check.is_write_lost = is_stuck && !context_.session->has_data_in_flight();
-  if (is_stuck) return;
-  check = {.acked_bytes = position.acked_bytes};
-  if (position.has_backlog()) schedule_write_check(now);
 }
 
 Duration LivenessTracker::update_data_stall(TimePoint now) {
@@ -358,7 +320,7 @@ void LivenessTracker::update_keepalive(TimePoint now) {
   } else {
     connection_.keepalive = record_idle_keepalive(now) ? Keepalive::due_in_burst : Keepalive::due;
     // The peer would not read an Idle on time: this one is early, or a slow link has delayed the last record.
-    if (connection_.is_spreading || connection_.send_progress_at > connection_.last_written_at)
+    if (connection_.is_spreading || path_.get_progress_time() > connection_.last_written_at)
       connection_.sent_keepalive.reset();
   }
 }

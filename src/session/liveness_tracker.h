@@ -9,6 +9,7 @@
 #pragma once
 
 #include "flow/peer_condition.h"
+#include "session/path.h"
 #include "session/peer_probe.h"
 
 namespace seqlink::session {
@@ -21,17 +22,16 @@ inline constexpr Duration kMaxTickInterval = std::chrono::milliseconds(250);
 
 class LivenessTracker {
  public:
-  explicit LivenessTracker(PeerContext& context)
-      : context_(context), condition_{.wakeup_handler = context.host, .is_client = context.is_peer_client} {}
+  LivenessTracker(PeerContext& context, Path& path)
+      : context_(context),
+        path_(path),
+        condition_{.wakeup_handler = context.host, .is_client = context.is_peer_client} {}
 
   // Sessions and connections.
 
   // With `keeps_probe`, a peer that was stuck stays stuck.
   void start_session(bool keeps_probe, TimePoint now);
-  void set_peer_parameters(Duration timeout, bool peer_allows_idle_client);
-  void set_peer_frame_types(std::uint64_t frame_types) {
-    may_send_short_ack_ = wire::has_frame_type<wire::ShortAck>(frame_types);
-  }
+  void set_peer_parameters(const wire::Parameters& parameters);
   // The peer's Resume has arrived.
   void start_streaming(TimePoint now);
   void end_connection();
@@ -132,12 +132,10 @@ class LivenessTracker {
   // True while no frame has arrived for half of connection_timeout.
   [[nodiscard]] bool is_silent() const { return is_silent_; }
   [[nodiscard]] bool is_input_overdue() const { return probe_started_at_ > last_heard_at_; }
-  // Whether an answer is late, and TCP has not delivered everything.
-  [[nodiscard]] bool has_send_backlog() const {
-    return connection_.send_position.has_backlog() || connection_.write_check.is_write_lost;
+  // For how long the active connection has moved nothing that it should have, as of the last tick.
+  [[nodiscard]] Duration get_connection_stall() const {
+    return is_streaming() ? std::min(silence_, last_tick_at_ - path_.get_progress_time()) : Duration::zero();
   }
-  // Whether a replacement should be dialed beside the active connection.
-  [[nodiscard]] bool is_connection_failing() const;
   // The backlog of a short outage cannot delay other packets for longer than the outage lasted.
   [[nodiscard]] bool has_recent_outage(TimePoint now) const {
     return now <= long_outage_at_ + connection_timeout_;
@@ -146,21 +144,11 @@ class LivenessTracker {
   [[nodiscard]] TimePoint get_last_input_time() const { return last_heard_at_; }
   [[nodiscard]] TimePoint get_last_tick_time() const { return last_tick_at_; }
   [[nodiscard]] Duration get_keepalive_interval() const { return keepalive_interval_; }
-  // TCP's minimum when an answer was last late, or the maximum Duration.
-  [[nodiscard]] Duration get_base_round_trip_time() const { return base_round_trip_time_; }
   void add_status(TimePoint now, SessionStatus& status) const;
 
  private:
   // A keepalive that is due gets a record of its own.
   enum class Keepalive : std::uint8_t { none, piggybacked, due, due_in_burst };
-
-  // A server cannot dial its client, and its keepalives hide a failure of the other direction for too long.
-  // So a client that may idle checks that TCP delivers whatever it writes.
-  struct WriteCheck {
-    TimePoint due_at = TimePoint::max();  // The maximum while all writes are known to be delivered.
-    std::uint64_t acked_bytes = 0;        // At the last check.
-    bool is_write_lost = false;
-  };
 
   // What ends with the active connection.
   struct Connection {
@@ -178,10 +166,6 @@ class LivenessTracker {
     TimePoint expected_at;  // When the last record would have been read first, had it been a keepalive.
     std::optional<wire::Keepalive> sent_keepalive;
     Duration inherited_stall{};  // The part of the transmit stall that is not this connection's fault.
-    SendPosition send_position;  // Sampled only while the peer's answer is late.
-    TimePoint send_position_at;
-    TimePoint send_progress_at;  // When TCP last delivered a part of a backlog.
-    WriteCheck write_check;
   };
 
   [[nodiscard]] bool is_streaming() const { return condition_.is_connected; }
@@ -209,10 +193,6 @@ class LivenessTracker {
     return get_silence_start(waiting_since) + get_keepalive_delay(keepalive_interval_) -
            (connection_.is_arrival_time_known ? Duration::zero() : tick_interval_);
   }
-  // For how long the active connection has moved nothing that it should have, as of the last tick.
-  [[nodiscard]] Duration get_connection_stall() const {
-    return std::min(silence_, last_tick_at_ - connection_.send_progress_at);
-  }
   [[nodiscard]] std::uint8_t get_ready_channels() const;
   void clear_probe() {
     has_probe_ = false;
@@ -221,9 +201,7 @@ class LivenessTracker {
   void update_observation();
   void update_silence(TimePoint now);
   void update_send_progress(TimePoint now);
-  void schedule_write_check(TimePoint now);
-  void check_writes(TimePoint now);
-  void count_congestion_refusals();
+  void count_congestion_refusals(TimePoint now);
   // Returns for how long the peer has received none of the message bytes on the active connection.
   [[nodiscard]] Duration update_data_stall(TimePoint now);
   [[nodiscard]] wire::Keepalive make_keepalive() const;
@@ -231,11 +209,11 @@ class LivenessTracker {
   void write_keepalive(wire::FrameWriter& writer);
 
   PeerContext& context_;
+  Path& path_;
   flow::PeerCondition condition_;
   bool is_closely_observed_ = false;
   bool needs_observation_ = false;  // This side requests keepalives while the session is idle.
   bool is_silent_ = false;
-  bool checks_writes_ = false;
   bool may_send_short_ack_ = false;
   bool has_probe_ = false;                    // condition_.unanswered_time is running.
   bool has_first_ping_ = false;               // Since stop_probing.
@@ -260,7 +238,6 @@ class LivenessTracker {
   TimePoint long_outage_at_ = TimePoint::min();  // When one was last seen.
   Duration silence_{};                           // From get_silence_start to the last tick.
   Duration peer_dispatch_stall_{};
-  Duration base_round_trip_time_ = Duration::max();
 };
 
 }  // namespace seqlink::session

@@ -33,7 +33,7 @@ Peer::Peer(const PeerSettings& settings, PeerHost& host, std::string peer_name, 
                .is_peer_client = get_certificate_name(peer_name) != peer_name,
                .random = std::minstd_rand(static_cast<std::minstd_rand::result_type>(random_seed)),
                .peer_name = std::move(peer_name)},
-      connections_(context_, liveness_, flow_, stream_, sessions_, identity, random_seed) {}
+      connections_(context_, path_, liveness_, flow_, stream_, sessions_, identity, random_seed) {}
 
 wire::FragmentPlacement Peer::predict_placement(ConnectionId connection) const {
   if (connection != get_active_connection() || !connections_.is_streaming()) return {};
@@ -70,6 +70,8 @@ void Peer::handle_frames(ConnectionId connection, wire::Bytes frames, TimePoint 
     flow_.sample_delays(now);
     if (is_prompt_record) liveness_.get_peer_probe().record_answer(now);
     if (liveness_.record_probe_answer()) flow_.update_channels(now);
+    if (is_prompt_record) path_.record_input(now);
+    if (connections_.is_replacing_stalled_connection()) connections_.update_replacement();
   }
   calls_.update_deferrals(now);
   if (was_established && connection == get_active_connection() &&
@@ -177,10 +179,10 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   liveness_.set_dispatch_stall(dispatch_stall);
   connections_.expire_candidates(now);
   if (!context_.session) return;
-  const bool was_late = liveness_.is_silent() || liveness_.has_send_backlog();
+  const bool was_late = liveness_.is_silent() || path_.has_send_backlog();
   const Duration elapsed = liveness_.handle_tick(now);
   // If a connection fails during a limited replay, the next one is limited too.
-  if (stream_.is_replay_limited()) liveness_.record_outage(now);
+  if (path_.get_replay_limiter() != nullptr) liveness_.record_outage(now);
   const Result<void> result =
       connections_.is_streaming() ? liveness_.check_connection(now) : connections_.check_handshake(now);
   if (!result) connections_.handle_connection_error(get_active_connection(), result.error(), now);
@@ -243,6 +245,10 @@ void Peer::handle_wakeup(TimePoint now) {
     connections_.use_spare_connection(now);  // Also beside a handshake, which may be half-open.
   if (is_probe_timer_expired()) liveness_.get_peer_probe().handle_expiry(now);
   update_replay_budget(now);
+  if (connections_.is_streaming()) {
+    path_.check_acks(now);
+    connections_.update_replacement();
+  }
   flow_.update_channels(now);
   calls_.update_deferrals(now);
 }

@@ -7,6 +7,7 @@
 //   SessionStream       The frames of the active connection, and the replay.
 //   FlowController      The memory limits.
 //   LivenessTracker     Keepalives and probes.
+//   Path                What TCP shows of the active connection, and its budget for a replay.
 //
 // Sans-I/O: time and randomness are parameters, and sockets are behind PeerHost. The host serializes all
 // calls on one Peer. After any call it writes frames while has_output(), and dispatches while has_event().
@@ -81,8 +82,6 @@ class Peer {
   [[nodiscard]] bool is_disconnected() const {
     return !connections_.has_active_connection() && !connections_.has_candidates();
   }
-  // SessionStatus::unconfirmed_age of the current session, as of the last tick.
-  [[nodiscard]] Duration get_unconfirmed_age() const;
   [[nodiscard]] const std::string& get_name() const { return context_.peer_name; }
   [[nodiscard]] SessionState* get_current_session() const { return context_.session.get(); }
   // Whether this is a client instance of which nothing remains, so that the host drops the record.
@@ -193,6 +192,8 @@ class Peer {
   void update_dial() { connections_.update_dial(); }
   // After a rebind: dials while the active connection keeps carrying traffic.
   void replace_connection() { connections_.replace_connection(); }
+  // For the connects of a dial.
+  [[nodiscard]] Duration get_dial_round_trip_time() const { return path_.get_dial_round_trip_time(); }
   // Whether the peer's Resume has arrived on it, which shows that the peer has activated it too.
   [[nodiscard]] bool is_established(ConnectionId connection) const {
     return connection == get_active_connection() && connections_.is_streaming();
@@ -230,6 +231,11 @@ class Peer {
   [[nodiscard]] bool has_output() const { return connections_.is_streaming() && stream_.has_output(); }
   // Fills one record for the active connection. Precondition: has_output(), and at least 1 KiB of space.
   void write_frames(wire::FrameWriter& writer, TimePoint now) { stream_.write_frames(writer, now); }
+  // The socket of `connection` has taken `bytes`, which hold the records of write_frames.
+  // `now` follows that, so that a wait of this thread for a CPU does not count against the path.
+  void record_write(ConnectionId connection, ByteRange bytes, TimePoint now) {
+    if (is_established(connection)) path_.record_write(bytes, now);
+  }
 
   // Timers.
 
@@ -252,9 +258,12 @@ class Peer {
   void handle_wakeup(TimePoint now);
   // A time at which handle_wakeup is needed, and which cannot wait for a tick. Each is returned once. The
   // host calls this after any other call.
-  [[nodiscard]] std::optional<TimePoint> take_wakeup_time() { return stream_.take_replay_deadline(); }
+  [[nodiscard]] std::optional<TimePoint> take_wakeup_time() {
+    ReplayLimiter* limiter = path_.get_replay_limiter();
+    return limiter != nullptr ? limiter->take_poll_time() : std::nullopt;
+  }
   // The part of handle_wakeup that is due at that time.
-  void update_replay_budget(TimePoint now) { stream_.update_replay_budget(now); }
+  void update_replay_budget(TimePoint now) { path_.update_replay_budget(now); }
   // Whether the peer's next keepalive may have arrived. If not, a tick needs no read of the active
   // connection.
   [[nodiscard]] bool is_keepalive_expected(TimePoint now) const {
@@ -276,12 +285,15 @@ class Peer {
   void discard_ended_sessions_messages();
   [[nodiscard]] std::unique_ptr<ResetNotice> make_reset_notice(SessionState& session);
   void record_message_ages(TimePoint now);
+  // SessionStatus::unconfirmed_age of the current session, as of the last tick.
+  [[nodiscard]] Duration get_unconfirmed_age() const;
   void add_age_metrics(MessengerMetrics& metrics) const;
 
   PeerContext context_;
-  LivenessTracker liveness_{context_};
+  Path path_{context_};
+  LivenessTracker liveness_{context_, path_};
   FlowController flow_{context_, liveness_};
-  SessionStream stream_{context_, liveness_, flow_};
+  SessionStream stream_{context_, path_, liveness_, flow_};
   SessionLifecycle sessions_{context_, liveness_, flow_};
   ConnectionManager connections_;
   CallTracker calls_{context_, flow_, stream_, connections_};

@@ -23,16 +23,17 @@ class PeerProbe {
     ++new_message_count_;
     if (is_reply_tag(tag)) call_timer_.record_reply(tag, now);
   }
-  // A fragment of `message` is being written.
-  void record_sent_message(const Message& message, TimePoint now) {
+  // A fragment of `message` is being written. Returns true if it expects an answer.
+  bool record_sent_message(const Message& message, TimePoint now) {
     const bool is_ahead = balance_.record_send(context_.counters.messages_accepted, now);
     if (is_request_tag(message.call_tag) && state_ != State::unanswered)
       call_timer_.record_request(message.call_tag, now);
     if (is_plain_tag(message.call_tag) ? !is_ahead : is_reply_tag(message.call_tag)) {
       sample_.has_answered_peer = true;
-    } else if (state_ == State::idle) {
-      start_wait(is_plain_tag(message.call_tag), now);
+      return false;
     }
+    if (state_ == State::idle) start_wait(is_plain_tag(message.call_tag), now);
+    return true;
   }
   void record_refused_call() { call_timer_.record_refused_request(); }
   // Sends a Ping at once, unless one is unanswered. Precondition: the connection is streaming.

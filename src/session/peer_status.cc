@@ -8,7 +8,7 @@ namespace seqlink::session {
 namespace {
 
 constexpr Duration kMinStallDuration = std::chrono::seconds(5);
-constexpr Duration kMinCompactionAge = std::chrono::seconds(3);  // Above that of a delayed ack.
+constexpr Duration kMinOverdueAge = std::chrono::seconds(3);  // Above that of a delayed ack.
 constexpr Duration kWarningInterval = std::chrono::seconds(60);
 
 void add_delivery_status(const ChannelState& channel, TimePoint now, SessionStatus& status) {
@@ -113,22 +113,25 @@ void Peer::add_metrics(MessengerMetrics& metrics) const {
 }
 
 void Peer::record_message_ages(TimePoint now) {
+  const bool has_send_backlog = connections_.is_streaming() && get_unconfirmed_age() >= kMinOverdueAge &&
+                                path_.check_send_rate(now).has_backlog();
   for (ChannelState& channel : context_.session->channels) {
     const SequenceNumber oldest_waiting = channel.receiver.get_oldest_waiting();
     channel.send_ages.record_range(channel.sender.get_confirmed().get_next(),
                                    channel.sender.get_last_accepted(), now);
-    if (channel.get_unconfirmed_age(now) >= kMinCompactionAge) {
+    if (channel.get_unconfirmed_age(now) >= kMinOverdueAge) {
       channel.sender.compact_payloads();
       CallTracker::compact_deferred_payloads(*context_.session, channel.index);
     }
-    // A backlog that has credit waits for the connection, and not for the peer's application.
+    // A backlog that has credit waits for the connection, and not for the peer's application. So does one
+    // whose request for credit is behind the socket's backlog, as after a replacement.
     const SequenceNumber confirmed = channel.sender.get_confirmed();
     if (std::exchange(channel.last_tick_confirmed, confirmed) != confirmed &&
-        !channel.sender.has_credited_message())
+        !channel.sender.has_credited_message() && !has_send_backlog)
       channel.confirmation_progress_at = now;
     channel.receive_ages.record_range(oldest_waiting, oldest_waiting, now);
     const Duration age = channel.get_delivery_stall(now);
-    if (age >= kMinCompactionAge)
+    if (age >= kMinOverdueAge)
       channel.receiver.compact_payloads(static_cast<bool>(context_.settings.receive_buffers));
     if (age < kMinStallDuration || now < channel.next_warning_at) continue;
     channel.next_warning_at = now + kWarningInterval;

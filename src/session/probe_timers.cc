@@ -16,14 +16,19 @@ constinit thread_local char thread_marker = 0;
 
 void ProbeTimers::start_timer(Timer& timer, Kind kind, flow::WakeupHandler& handler, TimePoint now) {
   const MutexLock lock(mutex_);
-  if (timer.index_ != kStopped) remove_entry(timer.index_);
-  entries_.push_back({&timer, &handler, now, kind});
-  timer.index_ = static_cast<std::uint32_t>(entries_.size() - 1);
-  timer.has_expired_.store(false, std::memory_order_relaxed);
-  add_running_count(1);
+  add_entry({&timer, &handler, now, kind});
   if (kind == Kind::ping) return;
   ++new_wait_count_;
   has_new_foreign_wait_ |= polling_thread_ != &thread_marker;
+}
+
+void ProbeTimers::start_ack_timer(Timer& timer, flow::WakeupHandler& handler, TimePoint expiry) {
+  const MutexLock lock(mutex_);
+  add_entry({&timer, &handler, expiry - kPingDelay, Kind::ack});
+  next_scan_time_.store(std::min(get_next_scan_time(), expiry), std::memory_order_relaxed);
+  if (polling_thread_ == &thread_marker) return;
+  has_new_foreign_wait_ = true;
+  if (!expects_foreign_wait_) handler.schedule_wakeup();
 }
 
 void ProbeTimers::stop_timer(Timer& timer) {
@@ -35,6 +40,15 @@ void ProbeTimers::stop_timer(Timer& timer) {
 void ProbeTimers::detach_polling_thread() {
   const MutexLock lock(mutex_);
   polling_thread_ = nullptr;
+}
+
+void ProbeTimers::add_entry(const Entry& entry) {
+  Timer& timer = *entry.timer;
+  if (timer.index_ != kStopped) remove_entry(timer.index_);
+  entries_.push_back(entry);
+  timer.index_ = static_cast<std::uint32_t>(entries_.size() - 1);
+  timer.has_expired_.store(false, std::memory_order_relaxed);
+  add_running_count(1);
 }
 
 void ProbeTimers::remove_entry(std::uint32_t index) {
@@ -68,7 +82,7 @@ void ProbeTimers::expire_waits(Kind kind, double min_ping_budget) {
 void ProbeTimers::scan_timers(TimePoint now) {
   const TimePoint previous_scan_time = std::exchange(last_scan_time_, now);
   const Duration elapsed = now - previous_scan_time;
-  next_scan_time_ = now + kScanInterval;
+  TimePoint next_scan_time = now + kScanInterval;
 
   const MutexLock lock(mutex_);
   const std::uint32_t wait_count = std::exchange(new_wait_count_, 0);
@@ -87,15 +101,16 @@ void ProbeTimers::scan_timers(TimePoint now) {
     const TimePoint expiry =
         entry.start_time + (entry.kind == Kind::ping ? results_.get_timeout() : kPingDelay);
     if (now < expiry) {
-      if (entry.kind != Kind::one_way_wait) next_scan_time_ = std::min(next_scan_time_, expiry);
-    } else if (entry.kind == Kind::ping) {
-      ++ping_budget_;
+      if (entry.kind != Kind::one_way_wait) next_scan_time = std::min(next_scan_time, expiry);
+    } else if (entry.kind == Kind::ping || entry.kind == Kind::ack) {
+      if (entry.kind == Kind::ping) ++ping_budget_;
       expire_entry(index);
     } else {
       entry.is_limited = true;
       add_running_count(-1);
     }
   }
+  next_scan_time_.store(next_scan_time, std::memory_order_relaxed);
   ping_budget_ = std::min(ping_budget_, kMaxPingBurst);
   expire_waits(Kind::wait, 0);
   expire_waits(Kind::one_way_wait, kMaxPingBurst * 3 / 4);

@@ -21,7 +21,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "session/peer_host.h"
+#include "common/tcp_sample.h"
 
 namespace seqlink::session {
 
@@ -31,10 +31,10 @@ class ReplayLimiter {
   static constexpr std::size_t kMinBacklogBytes = 16 << 10;
   static constexpr Duration kMaxDuration = std::chrono::seconds(120);
 
-  [[nodiscard]] static bool has_congestion(Duration base_round_trip_time, SendPosition position);
+  [[nodiscard]] static bool has_congestion(Duration base_round_trip_time, const TcpSample& sample);
 
   // `base_round_trip_time` includes earlier connections, because this one may never see an empty queue.
-  ReplayLimiter(std::size_t backlog_bytes, Duration base_round_trip_time, SendPosition position,
+  ReplayLimiter(std::size_t backlog_bytes, Duration base_round_trip_time, const TcpSample& sample,
                 TimePoint now);
 
   // The cost of the messages that the next record may hold.
@@ -51,7 +51,7 @@ class ReplayLimiter {
   void finish_record(bool has_message, Duration max_hold_time, TimePoint now);
   // A connection that has written its backlog keeps the limit while it loses packets to the other replays.
   [[nodiscard]] bool is_finished(bool has_backlog, TimePoint now) const {
-    const bool has_recent_loss = halving_count_ > 0 && position_.retransmission_count > 0;
+    const bool has_recent_loss = halving_count_ > 0 && sample_.retransmission_count > 0;
     return (!has_backlog && !has_recent_loss && !is_congested_) || now >= ends_at_;
   }
 
@@ -59,7 +59,7 @@ class ReplayLimiter {
   // each poll's time once.
   [[nodiscard]] std::optional<TimePoint> take_poll_time();
   [[nodiscard]] bool is_poll_due(TimePoint now) const { return is_poll_scheduled_ && now >= next_poll_at_; }
-  void update_budget(SendPosition position, TimePoint now);
+  void update_budget(TcpSample sample, TimePoint now);
 
  private:
   // The queueing delays of a few round trips.
@@ -75,16 +75,16 @@ class ReplayLimiter {
     TimePoint time;
   };
 
-  [[nodiscard]] Duration get_delay_limit(SendPosition position) const;
+  [[nodiscard]] Duration get_delay_limit(const TcpSample& sample) const;
   [[nodiscard]] bool is_within_standing_delay(Duration queueing_delay) const;
-  [[nodiscard]] double get_window_bytes(SendPosition position) const;
+  [[nodiscard]] double get_window_bytes(const TcpSample& sample) const;
   // One of these two sets the budget and the next poll's time. The second is for a congested path.
-  void grant_free_window(SendPosition position, double min_rate, TimePoint now);
-  void grant_burst(SendPosition position, double min_rate, TimePoint now);
-  void measure_round_trip(SendPosition& position, TimePoint now);
-  void update_delivery_rate(SendPosition position, TimePoint now);
-  void update_halving_count(SendPosition position, TimePoint now);
-  void update_standing_delay(SendPosition position, double min_rate, TimePoint now);
+  void grant_free_window(const TcpSample& sample, double min_rate, TimePoint now);
+  void grant_burst(const TcpSample& sample, double min_rate, TimePoint now);
+  void measure_round_trip(TcpSample& sample, TimePoint now);
+  void update_delivery_rate(const TcpSample& sample, TimePoint now);
+  void update_halving_count(const TcpSample& sample, TimePoint now);
+  void update_standing_delay(const TcpSample& sample, double min_rate, TimePoint now);
   [[nodiscard]] double update_min_rate(Duration queueing_delay, TimePoint now);
 
   const std::size_t backlog_bytes_;  // At the start.
@@ -105,7 +105,7 @@ class ReplayLimiter {
   // These two are empty unless the path is congested.
   std::optional<TimedWrite> timed_write_;
   std::optional<Duration> measured_round_trip_time_;
-  SendPosition position_;  // At polled_at_.
+  TcpSample sample_;  // At polled_at_.
   TimePoint polled_at_;
   TimePoint granted_at_;                // The last poll that left a budget.
   std::uint64_t burst_end_offset_ = 0;  // Of what was written with that budget.

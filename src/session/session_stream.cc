@@ -76,35 +76,27 @@ void SessionStream::start_streaming(const wire::Resume& resume, TimePoint now) {
   context_.session->connection.established_at = now;
   context_.session->set_connection_state(
       context_.session->is_replaying() ? ConnectionState::replaying : ConnectionState::connected, now);
-  if (liveness_.has_recent_outage(now)) start_limit_if_needed(now);
-}
-
-void SessionStream::start_limit_if_needed(TimePoint now) {
-  // Linux forgets a connection's minimum after this time, so a path that has become longer is learned too.
-  constexpr Duration kBaseRoundTripLifetime = std::chrono::minutes(5);
-  const SendPosition position = context_.host.get_send_position();
-  base_round_trip_time_ = now - context_.session->connection.established_at > kBaseRoundTripLifetime
-                              ? position.min_round_trip_time
-                              : std::min({base_round_trip_time_, liveness_.get_base_round_trip_time(),
-                                          position.min_round_trip_time});
+  path_.start_streaming(now);
+  if (!liveness_.has_recent_outage(now)) return;
   std::size_t backlog_bytes = 0;
   for (const ChannelState& channel : context_.session->channels)
     backlog_bytes += channel.sender.get_account().get_used_bytes();
-  if (backlog_bytes > ReplayLimiter::kMinBacklogBytes ||
-      ReplayLimiter::has_congestion(base_round_trip_time_, position))
-    replay_limiter_ = std::make_unique<ReplayLimiter>(backlog_bytes, base_round_trip_time_, position, now);
+  path_.limit_replay_if_needed(backlog_bytes, now);
 }
 
-void SessionStream::end_connection() {
+void SessionStream::end_connection(TimePoint now) {
   flow_.end_connection();
   liveness_.end_connection();
-  replay_limiter_.reset();
+  path_.end_connection(now);
   is_skipping_early_message_ = false;
 }
 
 inline Result<void> SessionStream::handle_ack(const wire::Ack& ack, TimePoint now) {
   SendChannel& sender = context_.use_channel(*context_.session, ack.channel).sender;
-  if (ack.delivered > sender.get_confirmed()) context_.session->record_transmit_progress(now);
+  if (ack.delivered > sender.get_confirmed()) {
+    context_.session->record_transmit_progress(now);
+    path_.record_confirmation();
+  }
   SEQLINK_RETURN_IF_ERROR(sender.handle_ack(ack));
   flow_.update_sender(sender, now);
   return {};
@@ -174,6 +166,7 @@ Result<void> SessionStream::handle_control_frame(const wire::Frame& frame, TimeP
   } else if (const auto* ack = std::get_if<wire::SelectiveAck>(&frame)) {
     SendChannel& sender = context_.use_channel(*context_.session, ack->channel).sender;
     SEQLINK_RETURN_IF_ERROR(sender.handle_selective_ack(*ack));
+    path_.record_confirmation();
     flow_.update_sender(sender, now);
   } else if (const auto* ack_request = std::get_if<wire::AckRequest>(&frame)) {
     context_.use_channel(*context_.session, ack_request->channel)
@@ -205,18 +198,20 @@ void SessionStream::record_arrivals(std::uint64_t fragment_count, TimePoint now)
     context_.session->record_transmit_progress(now);
 }
 
-void SessionStream::update_replay_budget(TimePoint now) {
-  if (replay_limiter_ && replay_limiter_->is_poll_due(now))
-    replay_limiter_->update_budget(context_.host.get_send_position(), now);
-}
-
 bool SessionStream::has_output() const {
-  if (replay_limiter_ && replay_limiter_->is_holding_frames()) return false;
+  if (const ReplayLimiter* limiter = path_.get_replay_limiter();
+      limiter != nullptr && limiter->is_holding_frames())
+    return false;
   if (liveness_.has_output() || flow_.get_admission().has_output()) return true;
   return context_.session->channels.has_changed_channel(
       Scan::output,
       [](const ChannelState& channel) { return has_credited_message(channel) || has_urgent_frame(channel); },
       [this](const ChannelState& channel) { return get_write_budget() > 0 || has_urgent_frame(channel); });
+}
+
+void SessionStream::write_requests(ChannelState& channel, wire::FrameWriter& writer) {
+  if (channel.sender.has_request()) path_.expect_answer();
+  channel.sender.write_requests(writer, may_announce_plain_);
 }
 
 void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
@@ -231,7 +226,7 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
   }
   channels.visit_changed_channels(Scan::acks, [&](ChannelState& channel) {
     channel.receiver.write_ack(writer);
-    channel.sender.write_requests(writer, may_announce_plain_);
+    write_requests(channel, writer);
     return channel.receiver.has_selective_ack();
   });
   liveness_.write_frames(writer, now);
@@ -240,31 +235,32 @@ void SessionStream::write_frames(wire::FrameWriter& writer, TimePoint now) {
     channel.receiver.write_selective_acks(writer);
     return channel.receiver.has_selective_ack();
   });
+  ReplayLimiter* const limiter = path_.get_replay_limiter();
   std::size_t budget_bytes = get_write_budget();
   while (writer.get_free_size() >= SendChannel::kMinWriteBytes && budget_bytes > 0) {
     ChannelState* channel = channels.select_channel(Resource::connection, has_credited_message);
     if (channel == nullptr) break;
     context_.session->record_fragment_write(now);
     channel->sender.get_watchdog().record_write(now);
-    liveness_.get_peer_probe().record_sent_message(channel->sender.get_next_message(), now);
+    if (liveness_.get_peer_probe().record_sent_message(channel->sender.get_next_message(), now))
+      path_.expect_answer();
     const auto [cost, is_replay] =
         channel->sender.write_fragment(writer, now, budget_bytes, &context_.session->calls, may_send_origin_);
     budget_bytes -= std::min(budget_bytes, cost);
     channels.charge_channel(Resource::connection, *channel, cost,
                             context_.settings.channel_weights[channel->index]);
     if (is_replay) ++context_.counters.messages_replayed;
-    if (replay_limiter_) replay_limiter_->record_write(cost);
+    if (limiter != nullptr) limiter->record_write(cost);
   }
-  if (replay_limiter_) {
-    replay_limiter_->finish_record(channels.has_channel(has_credited_message),
-                                   liveness_.get_keepalive_interval() * 3 / 4, now);
-    if (replay_limiter_->is_finished(channels.has_channel(has_unwritten_message), now))
-      replay_limiter_.reset();
+  if (limiter != nullptr) {
+    limiter->finish_record(channels.has_channel(has_credited_message),
+                           liveness_.get_keepalive_interval() * 3 / 4, now);
+    if (limiter->is_finished(channels.has_channel(has_unwritten_message), now)) path_.end_replay_limit();
   }
   // The frames that these messages have caused share their record if they fit.
   if (writer.get_free_size() >= SendChannel::kMinWriteBytes) {
     channels.visit_changed_channels(Scan::output, [&](ChannelState& channel) {
-      if (channel.sender.has_request()) channel.sender.write_requests(writer, may_announce_plain_);
+      if (channel.sender.has_request()) write_requests(channel, writer);
       return true;
     });
   }

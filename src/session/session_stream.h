@@ -3,14 +3,14 @@
 #pragma once
 
 #include "session/flow_controller.h"
-#include "session/replay_limiter.h"
+#include "session/path.h"
 
 namespace seqlink::session {
 
 class SessionStream {
  public:
-  SessionStream(PeerContext& context, LivenessTracker& liveness, FlowController& flow)
-      : context_(context), liveness_(liveness), flow_(flow) {}
+  SessionStream(PeerContext& context, Path& path, LivenessTracker& liveness, FlowController& flow)
+      : context_(context), path_(path), liveness_(liveness), flow_(flow) {}
 
   // The start and the end of a connection.
 
@@ -30,7 +30,7 @@ class SessionStream {
   [[nodiscard]] Result<Duration> rewind_channels(const wire::Resume& resume, TimePoint now);
   // Follows rewind_channels.
   void start_streaming(const wire::Resume& resume, TimePoint now);
-  void end_connection();
+  void end_connection(TimePoint now);
 
   // Frames. Precondition: the connection is streaming.
 
@@ -42,18 +42,11 @@ class SessionStream {
   [[nodiscard]] bool has_output() const;
   void write_frames(wire::FrameWriter& writer, TimePoint now);
 
-  // The limit after a long outage.
-
+  // For the Path's limit on a replay.
   void record_new_message(const Message& message) {
-    if (replay_limiter_) replay_limiter_->record_new_message(flow::get_message_cost(message));
+    if (ReplayLimiter* limiter = path_.get_replay_limiter())
+      limiter->record_new_message(flow::get_message_cost(message));
   }
-  [[nodiscard]] bool is_replay_limited() const { return replay_limiter_ != nullptr; }
-  // When update_replay_budget is due. Each time is returned once.
-  [[nodiscard]] std::optional<TimePoint> take_replay_deadline() {
-    if (!replay_limiter_) return std::nullopt;
-    return replay_limiter_->take_poll_time();
-  }
-  void update_replay_budget(TimePoint now);
 
  private:
   [[nodiscard]] Result<void> handle_ack(const wire::Ack& ack, TimePoint now);
@@ -62,17 +55,17 @@ class SessionStream {
                                                    TimePoint now);
   [[nodiscard]] Result<void> handle_control_frame(const wire::Frame& frame, TimePoint now);
   void record_arrivals(std::uint64_t fragment_count, TimePoint now);
-  void start_limit_if_needed(TimePoint now);
+  void write_requests(ChannelState& channel, wire::FrameWriter& writer);
   // For the messages of the next record.
   [[nodiscard]] std::size_t get_write_budget() const {
-    return replay_limiter_ ? replay_limiter_->get_record_budget() : std::numeric_limits<std::size_t>::max();
+    const ReplayLimiter* limiter = path_.get_replay_limiter();
+    return limiter != nullptr ? limiter->get_record_budget() : std::numeric_limits<std::size_t>::max();
   }
 
   PeerContext& context_;
+  Path& path_;
   LivenessTracker& liveness_;
   FlowController& flow_;
-  std::unique_ptr<ReplayLimiter> replay_limiter_;
-  Duration base_round_trip_time_ = Duration::max();  // TCP's minimum, over the peer's connections.
   bool may_send_origin_ = false;
   bool may_announce_plain_ = false;
   bool is_skipping_early_message_ = false;  // It has found no credit, so the peer replays it.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "transport/send_rate.h"
+#include "transport/tcp_sampler.h"
 
 namespace seqlink::transport {
 namespace {
@@ -16,8 +16,6 @@ constexpr Duration kStallTimeout = std::chrono::seconds(40);
 // At shutdown: without progress, and after the peer's kernel has every byte.
 constexpr Duration kFinalStallTimeout = std::chrono::seconds(1);
 constexpr Duration kFinalLossTimeout = std::chrono::milliseconds(400);  // If TCP is retransmitting.
-// Two retransmission timeouts take longer than that, so the path had failed before the shutdown.
-constexpr std::uint32_t kFinalTimeoutCount = 2;
 constexpr Duration kFinalCloseTimeout = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -56,9 +54,10 @@ bool ClosingConnections::update_entry(Entry& entry, bool is_final, TimePoint now
   // waited for. The FIN counts as one byte.
   if (undelivered_bytes <= 1) return now - entry.progress_at >= (is_final ? kFinalCloseTimeout : timeout_);
   if (!is_final) return now - entry.progress_at >= kStallTimeout;
-  const SendRate rate = get_send_rate(entry.connection.get_socket());
-  return rate.timeout_count >= kFinalTimeoutCount ||
-         now - entry.progress_at >= (rate.is_losing_packets ? kFinalLossTimeout : kFinalStallTimeout);
+  const TcpSample sample = sample_tcp(entry.connection.get_socket());
+  // The path may have failed long before the shutdown.
+  return (sample.timeout_count > 1 && sample.last_ack_age >= kFinalLossTimeout) ||
+         now - entry.progress_at >= (sample.is_losing_packets ? kFinalLossTimeout : kFinalStallTimeout);
 }
 
 void ClosingConnections::update_entries(bool is_final, TimePoint now) {

@@ -7,6 +7,7 @@
 #include "common/fork_safe_static.h"
 #include "transport/exit_order.h"
 #include "transport/socket.h"
+#include "transport/tcp_sampler.h"
 
 namespace seqlink::transport {
 namespace {
@@ -106,13 +107,26 @@ void Connection::update_readable_threshold(std::size_t max_frame_size) {
     set_readable_threshold(socket_.get(), threshold_bytes);
 }
 
+TcpSample Connection::sample_tcp() const {
+  // It is read first, so that an ACK between the two calls makes last_ack_age lower, and never a stall
+  // longer. A reset does not clear this count.
+  const std::uint64_t unacked_bytes = count_unacked_bytes(socket_.get());
+  TcpSample sample = transport::sample_tcp(socket_.get());
+  sample.written_bytes = written_bytes_;
+  sample.acked_bytes = written_bytes_ - std::min(written_bytes_, unacked_bytes);
+  return sample;
+}
+
 wire::MutableBytes Connection::get_send_buffer() {
   return get_thread_buffer<kMaxRecordsPerSend * kMaxRecordBytes>();
 }
 
 std::size_t Connection::send_bytes(wire::Bytes bytes) {
   const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (size >= 0) return static_cast<std::size_t>(size);
+  if (size >= 0) {
+    written_bytes_ += static_cast<std::size_t>(size);
+    return static_cast<std::size_t>(size);
+  }
   // Makes the socket readable, so that receive_records ends the connection.
   if (errno != EAGAIN) ::shutdown(socket_.get(), SHUT_RDWR);
   return 0;

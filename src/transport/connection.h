@@ -12,6 +12,7 @@
 
 #include "common/file.h"
 #include "common/result.h"
+#include "common/tcp_sample.h"
 #include "transport/authenticator.h"
 #include "transport/read_size_policy.h"
 #include "transport/record_codec.h"
@@ -110,6 +111,10 @@ class Connection {
     return registration_->get_peer_chain();
   }
   [[nodiscard]] int get_socket() const { return socket_.get(); }
+  // These two belong to the sending direction. Their offsets count the bytes that the socket has taken from
+  // this object.
+  [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_; }
+  [[nodiscard]] TcpSample sample_tcp() const;
   // These three are for ClosingConnections. No record is sent or received afterwards.
   // Sends what the socket takes of the unsent bytes, and a FIN after the last one.
   void send_end_of_stream();
@@ -141,6 +146,7 @@ class Connection {
   bool has_sent_record_ = false;                       // Until then, unsent_ holds the request or the reply.
   std::uint32_t full_record_bytes_ = kMaxRecordBytes;  // The size of the last full record that was received.
   std::unique_ptr<Authenticator::Registration> registration_;  // Destroyed before socket_.
+  std::uint64_t written_bytes_ = 0;
   std::vector<std::byte> unsent_;
   std::vector<std::byte> partial_record_;
   RecordCodec sender_;

@@ -163,38 +163,39 @@ void Connector::set_joined(bool is_joined) {
 }
 
 void Connector::start_dial(const std::string& peer_name, const Address& address, Duration delay,
-                           bool is_urgent) {
+                           bool is_urgent, Duration round_trip_time) {
   const TimePoint start_at = Clock::now() + delay;
   const auto queue_dial = [=, this] {
     if (continue_running_dial(peer_name, address)) return;
+    const DialQueue::Dial dial{peer_name, address, round_trip_time};
     if (const auto retry = retry_times_.find(peer_name);
         retry != retry_times_.end() && retry->second.first == address && retry->second.second > start_at) {
-      return dial_queue_.add_dial({peer_name, address}, DialClass::urgent_certificates, retry->second.second);
+      return dial_queue_.add_dial(dial, DialClass::urgent_certificates, retry->second.second);
     }
     const DialClass certificate_class =
         is_urgent ? DialClass::urgent_certificates : DialClass::idle_certificates;
-    dial_queue_.add_dial({peer_name, address},
-                         authenticator_->has_secret(peer_name) ? DialClass::resumption : certificate_class,
-                         start_at);
+    dial_queue_.add_dial(
+        dial, authenticator_->has_secret(peer_name) ? DialClass::resumption : certificate_class, start_at);
   };
   post_task(queue_dial, has_running_dial_ ? TimePoint::min() : start_at);
 }
 
-std::optional<EstablishedConnection> Connector::dial_now(const std::string& peer_name,
-                                                         const Address& address) {
+std::optional<EstablishedConnection> Connector::dial_now(const std::string& peer_name, const Address& address,
+                                                         Duration round_trip_time) {
   if (authenticator_->has_secret(peer_name)) {
     auto socket = connect_to_peer(peer_name, address);
     if (!socket || !is_connected(socket->get())) {
       post_task([=, this, connecting = std::make_shared<Result<FileDescriptor>>(std::move(socket))] {
         dial_queue_.remove_dial(peer_name);
-        if (!continue_running_dial(peer_name, address)) add_dial(peer_name, address, std::move(*connecting));
+        if (!continue_running_dial(peer_name, address))
+          add_dial({peer_name, address, round_trip_time}, std::move(*connecting));
       });
       return std::nullopt;
     }
     ConnectionSetup setup(authenticator_, std::move(*socket), peer_name, Clock::now());
     if (setup.begin_dial() == State::established) return setup.take_connection();
   }
-  start_dial(peer_name, address, {}, true);
+  start_dial(peer_name, address, {}, true, round_trip_time);
   return std::nullopt;
 }
 
@@ -245,8 +246,8 @@ void Connector::run_loop() {
     const TimePoint close_deadline = close_unneeded_dials(now);
     begin_due_dials(now);
     TimePoint deadline =
-        std::min({close_deadline, send_queue_notices(now), run_tls_steps(), send_deferred_answers(now),
-                  expire_attempts(dials_, now), expire_attempts(accepts_, now),
+        std::min({close_deadline, repeat_connects(now), send_queue_notices(now), run_tls_steps(),
+                  send_deferred_answers(now), expire_attempts(dials_, now), expire_attempts(accepts_, now),
                   expire_attempts(admitted_accepts_, now), update_accepting(now),
                   now + std::min(kMaxWait - now.time_since_epoch() % kMaxWait,
                                  authenticator_->expire_associations(get_wall_time()))});
@@ -257,12 +258,17 @@ void Connector::run_loop() {
       if (has_work || now >= suspend_time) suspend_time = now + kThreadIdleTimeout;
       deadline = std::min(deadline, suspend_time);
     }
-    // An event removes only its own attempt, so the other pointers in the batch stay valid.
-    for (const epoll_event& event : poller_.wait_for_events_until(begin_sleep(deadline))) {
-      if (event.data.ptr == &listeners_) {
+    // An event removes only its own attempt, so the other pointers in the batch stay valid. A repeated
+    // connect has two sockets, and only their first event counts.
+    const auto events = poller_.wait_for_events_until(begin_sleep(deadline));
+    for (auto event = events.begin(); event != events.end(); ++event) {
+      const auto is_same_attempt = [&](const epoll_event& other) {
+        return other.data.ptr == event->data.ptr;
+      };
+      if (event->data.ptr == &listeners_) {
         accept_connections();
-      } else {
-        handle_socket_event(*static_cast<Attempt*>(event.data.ptr));
+      } else if (std::none_of(events.begin(), event, is_same_attempt)) {
+        handle_socket_event(*static_cast<Attempt*>(event->data.ptr));
       }
     }
   }
@@ -287,12 +293,12 @@ void Connector::begin_due_dials(TimePoint now) {
   std::size_t dial_count = 0;
   for (const DialClass dial_class : kDialClasses) {
     for (; dial_count < kBatchSize && get_next_start(dial_class) <= now; ++dial_count) {
-      const auto [peer_name, address, has_yielded] = dial_queue_.take_earliest_dial(dial_class);
-      const bool may_yield = !has_yielded && dial_class != DialClass::resumption;
-      if (may_yield && yield_dial(peer_name, address, dial_class, now)) continue;
+      const DialQueue::Dial dial = dial_queue_.take_earliest_dial(dial_class);
+      const bool may_yield = !dial.has_yielded && dial_class != DialClass::resumption;
+      if (may_yield && yield_dial(dial, dial_class, now)) continue;
       // Of two running dials, the follower's stays, because its session handshake has one flight less.
-      add_dial(peer_name, address, connect_to_peer(peer_name, address),
-               may_yield && name_ < peer_name ? std::optional(dial_class) : std::nullopt);
+      add_dial(dial, connect_to_peer(dial.peer_name, dial.address),
+               may_yield && name_ < dial.peer_name ? std::optional(dial_class) : std::nullopt);
       if (dial_class == DialClass::resumption) continue;
       const RunQueueDelay delay = delay_reader_->read_delay();
       dial_throttle_.record_dial(delay, now);
@@ -301,11 +307,11 @@ void Connector::begin_due_dials(TimePoint now) {
   }
 }
 
-bool Connector::yield_dial(const std::string& peer_name, const Address& address, DialClass dial_class,
-                           TimePoint started_at) {
-  if (!accepts_by_claimed_name_.contains(peer_name)) return false;
+bool Connector::yield_dial(DialQueue::Dial dial, DialClass dial_class, TimePoint started_at) {
+  if (!accepts_by_claimed_name_.contains(dial.peer_name)) return false;
+  dial.has_yielded = true;
   // With its new attempt, the dial ends within twice handshake_timeout of `started_at`.
-  dial_queue_.add_dial({peer_name, address, true}, dial_class, started_at + handshake_timeout_ / 4 * 3);
+  dial_queue_.add_dial(std::move(dial), dial_class, started_at + handshake_timeout_ / 4 * 3);
   return true;
 }
 
@@ -317,25 +323,63 @@ Result<FileDescriptor> Connector::connect_to_peer(const std::string& peer_name, 
   return socket;
 }
 
-void Connector::add_dial(const std::string& peer_name, const Address& address, Result<FileDescriptor> socket,
+void Connector::add_dial(const DialQueue::Dial& dial, Result<FileDescriptor> socket,
                          std::optional<DialClass> yield_class) {
   if (!socket) {
-    callbacks_.on_dial_failed(peer_name,
-                              {socket.error().code, to_string(address) + ": " + socket.error().message});
+    callbacks_.on_dial_failed(dial.peer_name,
+                              {socket.error().code, to_string(dial.address) + ": " + socket.error().message});
     return;
   }
-  Attempt& attempt = add_attempt(dials_, std::move(*socket), peer_name);
-  attempt.address = address;
+  Attempt& attempt = add_attempt(dials_, std::move(*socket), dial.peer_name);
+  attempt.address = dial.address;
+  attempt.round_trip_time = dial.round_trip_time;
   attempt.yield_class = yield_class;
   attempt.stage = Stage::connecting;
-  dials_by_name_[peer_name] = &attempt;
+  dials_by_name_[dial.peer_name] = &attempt;
   has_running_dial_ = true;
   // A connect within one host ends inside its system call.
   if (has_connect_ended(attempt.socket)) {
     handle_socket_event(attempt);
   } else {
+    attempt.repeater.emplace(attempt.socket, dial.address, dial.round_trip_time, attempt.started_at);
     wait_for_event(attempt, Stage::connecting, EPOLLOUT);
   }
+}
+
+TimePoint Connector::repeat_connects(TimePoint now) {
+  TimePoint deadline = TimePoint::max();
+  for (const std::shared_ptr<Attempt>& attempt : dials_) {
+    if (!attempt->repeater) continue;
+    ConnectRepeater& repeater = *attempt->repeater;
+    if (now >= repeater.get_deadline()) {
+      if (repeater.has_any_connect_ended()) continue;  // Its event is pending.
+      stop_polling_repeated_connect(*attempt);
+      repeater.repeat_connect(now);
+      // After an error, the first connect continues alone.
+      std::ignore =
+          poller_.add_descriptor(repeater.get_latest_socket().get(), EPOLLOUT | EPOLLONESHOT, attempt.get());
+    }
+    deadline = std::min(deadline, repeater.get_deadline());
+  }
+  return deadline;
+}
+
+void Connector::stop_polling_repeated_connect(const Attempt& attempt) const {
+  if (attempt.repeater && attempt.repeater->get_latest_socket())
+    poller_.remove_descriptor(attempt.repeater->get_latest_socket().get());
+}
+
+void Connector::finish_connect(Attempt& attempt) {
+  if (attempt.repeater && attempt.repeater->get_latest_socket()) {
+    stop_polling_repeated_connect(attempt);
+    poller_.remove_descriptor(attempt.socket);
+    attempt.is_polled = false;
+    attempt.repeater->keep_ended_connect();
+  }
+  attempt.repeater.reset();
+  const Result<void> result = get_connect_result(attempt.socket);
+  if (is_client_of_daemon_) source_selector_.record_connect_result(attempt.address, attempt.socket, result);
+  handle_setup_state(attempt, result.map([&] { return attempt.setup.begin_dial(); }));
 }
 
 void Connector::accept_connections() {
@@ -477,8 +521,8 @@ TimePoint Connector::close_unneeded_dials(TimePoint now) {
   for (auto next = dials_by_name_.begin(); next != dials_by_name_.end();) {
     Attempt& attempt = *(next++)->second;
     if (!attempt.cancelled_at) {
-      if (attempt.yield_class &&
-          yield_dial(attempt.dialed_name, attempt.address, *attempt.yield_class, attempt.started_at))
+      if (attempt.yield_class && yield_dial({attempt.dialed_name, attempt.address, attempt.round_trip_time},
+                                            *attempt.yield_class, attempt.started_at))
         remove_attempt(attempt);
       continue;
     }
@@ -518,9 +562,7 @@ void Connector::handle_socket_event(Attempt& attempt) {
   if (attempt.cancelled_at) {
     remove_attempt(attempt);
   } else if (attempt.stage == Stage::connecting) {
-    const Result<void> result = get_connect_result(attempt.socket);
-    if (is_client_of_daemon_) source_selector_.record_connect_result(attempt.address, attempt.socket, result);
-    handle_setup_state(attempt, result.map([&] { return attempt.setup.begin_dial(); }));
+    finish_connect(attempt);
   } else if (attempt.stage == Stage::awaiting_input) {
     handle_setup_state(attempt, attempt.setup.receive_input(is_joined_));
   } else if (attempt.stage == Stage::refused) {
@@ -687,6 +729,7 @@ std::shared_ptr<Connector::Attempt> Connector::remove_attempt(Attempt& attempt) 
   deferred_accepts_.erase(&attempt);
   unanswered_hellos_.erase({attempt.connected_at, &attempt});
   if (attempt.is_polled) poller_.remove_descriptor(attempt.socket);
+  stop_polling_repeated_connect(attempt);
   dials_by_name_.erase(attempt.dialed_name);
   has_running_dial_ = !dials_by_name_.empty();
   if (const auto claim = accepts_by_claimed_name_.find(attempt.claimed_name);

@@ -27,6 +27,7 @@
 
 #include "common/mutex.h"
 #include "seqlink/status.h"
+#include "transport/connect_repeater.h"
 #include "transport/connection_setup.h"
 #include "transport/dial_queue.h"
 #include "transport/dial_throttle.h"
@@ -70,13 +71,15 @@ class Connector {
     return listeners_.add_listener(address);
   }
   [[nodiscard]] Authenticator& get_authenticator() const { return *authenticator_; }
-  // At most one dial exists for each name. See session::PeerHost::start_dial.
-  void start_dial(const std::string& peer_name, const Address& address, Duration delay, bool is_urgent);
+  // At most one dial exists for each name. See session::PeerHost::start_dial. A ConnectRepeater repeats its
+  // connect, at intervals of at least twice `round_trip_time`.
+  void start_dial(const std::string& peer_name, const Address& address, Duration delay, bool is_urgent,
+                  Duration round_trip_time = kInitialRoundTripTime);
   // Like an urgent start_dial without delay, but a resumption connects on the calling thread. If the connect
   // ends inside its system call, as it does within one host, this returns the connection and no callback
   // runs.
-  [[nodiscard]] std::optional<EstablishedConnection> dial_now(const std::string& peer_name,
-                                                              const Address& address);
+  [[nodiscard]] std::optional<EstablishedConnection> dial_now(
+      const std::string& peer_name, const Address& address, Duration round_trip_time = kInitialRoundTripTime);
   void cancel_dial(const std::string& peer_name);
   // A process that has not joined refuses most peers, which then back off. So while `is_joined` is false,
   // their connections wait for the join, for at most three quarters of handshake_timeout.
@@ -119,6 +122,8 @@ class Connector {
     ConnectionSetup::State deferred_state{};  // In Stage::deferred.
     std::optional<TimePoint> cancelled_at;    // Dials only.
     std::optional<DialClass> yield_class;     // Of a dial that may still yield.
+    Duration round_trip_time{};               // Of a dial, as passed to start_dial.
+    std::optional<ConnectRepeater> repeater;  // In Stage::connecting, once it has to wait.
     TimePoint connected_at = started_at;      // Before its time in the listener's backlog.
   };
 
@@ -136,17 +141,19 @@ class Connector {
   [[nodiscard]] TimePoint run_tls_steps();
   [[nodiscard]] TimePoint expire_attempts(Attempts& attempts, TimePoint now);
   [[nodiscard]] TimePoint close_unneeded_dials(TimePoint now);
+  [[nodiscard]] TimePoint repeat_connects(TimePoint now);
   [[nodiscard]] TimePoint send_deferred_answers(TimePoint now);
   [[nodiscard]] TimePoint update_accepting(TimePoint now);
 
   [[nodiscard]] TimePoint get_next_start(DialClass dial_class) const;
   void begin_due_dials(TimePoint now);
   [[nodiscard]] Result<FileDescriptor> connect_to_peer(const std::string& peer_name, const Address& address);
-  void add_dial(const std::string& peer_name, const Address& address, Result<FileDescriptor> socket,
+  void add_dial(const DialQueue::Dial& dial, Result<FileDescriptor> socket,
                 std::optional<DialClass> yield_class = std::nullopt);
   // Queues the dial until the handshake from its peer has ended. Returns false if there is none.
-  [[nodiscard]] bool yield_dial(const std::string& peer_name, const Address& address, DialClass dial_class,
-                                TimePoint started_at);
+  [[nodiscard]] bool yield_dial(DialQueue::Dial dial, DialClass dial_class, TimePoint started_at);
+  void stop_polling_repeated_connect(const Attempt& attempt) const;
+  void finish_connect(Attempt& attempt);
   void accept_connections();
   void evict_accepted_attempt();
   // Returns the queue's end if no step may run.

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "common/connect_schedule.h"
 #include "seqlink/types.h"
 
 namespace seqlink::transport {
@@ -19,6 +20,7 @@ class DialQueue {
   struct Dial {
     std::string peer_name;
     Address address;
+    Duration round_trip_time = kInitialRoundTripTime;
     bool has_yielded = false;  // To a handshake from that peer.
   };
 

@@ -8,8 +8,10 @@
 #include <sys/ioctl.h>
 
 #include <array>
+#include <ctime>
 
 #include "common/result.h"
+#include "common/tcp_sample.h"
 
 namespace seqlink::transport {
 namespace {
@@ -62,6 +64,18 @@ bool set_option(const FileDescriptor& socket, int level, int option, int value) 
   return ::setsockopt(socket.get(), level, option, &value, sizeof(value)) == 0;
 }
 
+// From Linux 6.15, so the C library may lack it. Older kernels refuse it, and follow the route's rto_min.
+constexpr int kTcpRtoMinUsOption = 45;
+
+// The default of 200 ms is a thousand round trips of a datacenter. The kernel also keeps its delayed ACKs
+// below this value, and accepts none under two timer ticks.
+int get_min_retransmission_timeout_us() {
+  timespec tick{};
+  ::clock_getres(CLOCK_MONOTONIC_COARSE, &tick);
+  return static_cast<int>(std::max<Duration>(kMinRetransmissionTimeout, Duration(2 * tick.tv_nsec)) /
+                          std::chrono::microseconds(1));
+}
+
 // Accepted sockets inherit these options from their listener.
 Result<FileDescriptor> open_socket(const SocketAddress& address) {
   // Bounds the unsent bytes that the kernel holds in front of a control frame or another channel's message.
@@ -73,6 +87,7 @@ Result<FileDescriptor> open_socket(const SocketAddress& address) {
       !set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1)) {
     return make_system_error("open socket");
   }
+  set_option(socket, IPPROTO_TCP, kTcpRtoMinUsOption, get_min_retransmission_timeout_us());
   return socket;
 }
 
@@ -155,16 +170,19 @@ std::size_t count_unacked_bytes(int socket) {
   return ::ioctl(socket, SIOCOUTQ, &byte_count) == 0 ? static_cast<std::size_t>(byte_count) : 0;
 }
 
-Duration get_send_idle_time(int socket) {
-  // A reset clears tcpi_unacked, but not this count.
-  if (count_unacked_bytes(socket) > 0) return {};
-  return std::chrono::milliseconds(get_tcp_info(socket).tcpi_last_data_sent);
-}
-
 Duration get_answer_delay(int socket) {
   const auto info = get_tcp_info(socket);
   return std::chrono::milliseconds(info.tcpi_last_data_sent -
                                    std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv));
+}
+
+Duration get_max_ack_delay(int socket) {
+  int timeout_us = 0;
+  socklen_t size = sizeof(timeout_us);
+  // Without the option, the current timeout is an upper bound of the route's minimum.
+  if (::getsockopt(socket, IPPROTO_TCP, kTcpRtoMinUsOption, &timeout_us, &size) != 0)
+    timeout_us = static_cast<int>(get_tcp_info(socket).tcpi_rto);
+  return std::min<Duration>(std::chrono::microseconds(timeout_us), kDefaultMaxAckDelay);
 }
 
 bool is_connected(int socket) { return get_tcp_info(socket).tcpi_state == TCP_ESTABLISHED; }

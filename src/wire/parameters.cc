@@ -17,7 +17,8 @@ constexpr std::uint16_t kSenderAge = 4;
 constexpr std::uint16_t kReceiverAge = 5;
 constexpr std::uint16_t kMinReceiverAge = 6;
 constexpr std::uint16_t kAllowsIdleClient = 7;
-constexpr std::uint16_t kKnownTypeCount = 8;
+constexpr std::uint16_t kMaxAckDelay = 8;
+constexpr std::uint16_t kKnownTypeCount = 9;
 // The difference from a TimePoint must not overflow.
 constexpr Duration kMaxAge = std::chrono::years(100);
 
@@ -77,6 +78,8 @@ std::vector<std::byte> encode_parameters(const Parameters& parameters) {
   if (parameters.receiver_age) write_parameter(kReceiverAge, get_bytes(*parameters.receiver_age));
   if (parameters.min_receiver_age) write_parameter(kMinReceiverAge, get_bytes(*parameters.min_receiver_age));
   if (parameters.allows_idle_client) write_parameter(kAllowsIdleClient, get_bytes(std::uint8_t{1}));
+  if (parameters.max_ack_delay != kDefaultMaxAckDelay)
+    write_parameter(kMaxAckDelay, get_bytes(parameters.max_ack_delay));
   return {writer.get_written_bytes().begin(), writer.get_written_bytes().end()};
 }
 
@@ -112,6 +115,10 @@ Result<Parameters> decode_parameters(Bytes input) {
   SEQLINK_RETURN_IF_ERROR(read_age("receiver_age", values[kReceiverAge], parameters.receiver_age));
   SEQLINK_RETURN_IF_ERROR(read_age("min_receiver_age", values[kMinReceiverAge], parameters.min_receiver_age));
   parameters.allows_idle_client = !values[kAllowsIdleClient].empty();
+  if (!values[kMaxAckDelay].empty())
+    SEQLINK_RETURN_IF_ERROR(read_value("max_ack_delay", values[kMaxAckDelay], parameters.max_ack_delay));
+  parameters.max_ack_delay =
+      std::clamp(parameters.max_ack_delay, kMinRetransmissionTimeout, kDefaultMaxAckDelay);
   if (parameters.connection_timeout <= Duration::zero()) {
     return make_protocol_error("parameter connection_timeout {} ns is not positive",
                                parameters.connection_timeout.count());

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/tcp_sample.h"
 #include "wire/frames.h"
 
 namespace seqlink::wire {
@@ -43,6 +44,7 @@ struct Parameters {
   std::optional<Duration> min_receiver_age;  // Otherwise, since the client learned that incarnation.
   bool allows_idle_client =
       false;  // If both sides do, a client's session uses the long keepalive interval too.
+  Duration max_ack_delay = kDefaultMaxAckDelay;  // Of the sender's kernel, on this connection.
 };
 
 [[nodiscard]] std::vector<std::byte> encode_parameters(const Parameters& parameters);

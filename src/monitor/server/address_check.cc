@@ -10,7 +10,7 @@
 #include "common/result.h"
 #include "map/timing.h"
 #include "seqlink/messenger.h"
-#include "transport/socket.h"
+#include "transport/connect_repeater.h"
 
 namespace seqlink::monitor {
 namespace {
@@ -97,7 +97,8 @@ Result<void> check_port(const Address& address) {
   const Result<FileDescriptor> socket = transport::start_connect("0.0.0.0", address);
   SEQLINK_RETURN_IF_ERROR(socket);
   const TimePoint deadline = Clock::now() + map::kCrashReportTime;
-  while (!transport::has_connect_ended(socket->get())) {
+  transport::ConnectRepeater repeater(socket->get(), address, kInitialRoundTripTime, Clock::now());
+  while (!repeater.poll_connect(Clock::now())) {
     if (Clock::now() >= deadline) return make_error(ErrorCode::timed_out, to_string(address) + ": no answer");
     std::this_thread::sleep_for(kPollInterval);
   }

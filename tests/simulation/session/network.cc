@@ -2,17 +2,35 @@
 
 namespace seqlink::session::simulation {
 
-Socket& Network::create_connection(SocketOwner& dialer, SocketOwner& acceptor) {
+Socket& Network::create_connection(SocketOwner& dialer, SocketOwner& acceptor, std::uint64_t source_port) {
   Socket& first = sockets_.emplace_back(Socket{.id = {sockets_.size() + 1}, .owner = &dialer});
   Socket& second =
       sockets_.emplace_back(Socket{.id = {sockets_.size() + 1}, .owner = &acceptor, .remote = &first});
   first.remote = &second;
+  first.is_dialer = true;
+  first.source_port = second.source_port = source_port;
   first.min_round_trip_time = second.min_round_trip_time = get_min_round_trip_time();
   if (has_faults_ && scheduler_.draw_percent(options_.faulty_connection_percent)) {
     Socket& faulty = scheduler_.draw_percent(50) ? first : second;
     faulty.records_until_fault = 1 + scheduler_.draw_scaled(16, 3);
   }
   return first;
+}
+
+std::optional<std::uint64_t> Network::try_connect() {
+  ++connect_count_;
+  const std::uint64_t source_port = source_ports_.draw_number();
+  if (draw_path_loss(source_port, true) || draw_path_loss(source_port, false)) return std::nullopt;
+  return source_port;
+}
+
+bool Network::is_on_bad_path(std::uint64_t source_port, bool is_from_dialer) const {
+  return (source_port >> (is_from_dialer ? 0U : 32U)) % bad_path_.path_count == bad_path_index_;
+}
+
+bool Network::draw_path_loss(std::uint64_t source_port, bool is_from_dialer) {
+  return bad_path_.loss_percent > 0 && is_on_bad_path(source_port, is_from_dialer) &&
+         scheduler_.draw_percent(bad_path_.loss_percent);
 }
 
 std::vector<Socket*> Network::list_open_sockets() {
@@ -82,6 +100,7 @@ void Network::close_socket(Socket& socket) {
 
 void Network::enqueue_record(Socket& target, wire::Bytes frames) {
   const std::uint64_t end_offset = target.remote->written_bytes += std::max<std::size_t>(frames.size(), 1);
+  target.remote->unacked_writes.push_back({scheduler_.get_time(), end_offset});
   if (target.is_severed) return;
   target.inbound.push_back(
       {TimePoint::max(), {frames.begin(), frames.end()}, end_offset, scheduler_.get_time()});
@@ -95,6 +114,15 @@ void Network::transmit_record(Socket& target, std::uint64_t end_offset, Duration
   const std::size_t target_index = target.owner->get_node_index();
   const TimePoint now = scheduler_.get_time();
   ++target.remote->segment_count;
+  if (draw_path_loss(target.source_port, !target.is_dialer)) {
+    // Each timeout is as long as all earlier ones together.
+    const Duration timeout =
+        now - record->sent_at + target.remote->round_trip_time + kMinRetransmissionTimeout;
+    return scheduler_.schedule_step(timeout, [=, this, &target] {
+      ++target.remote->retransmission_count;
+      transmit_record(target, end_offset, retransmission_timeout);
+    });
+  }
   const std::size_t fitted_bytes = drop_rule_ == DropRule::record_must_fit ? record->frames.size() : 0;
   if (const TimePoint* idle_at = find_link_idle_time(source_index, target_index);
       idle_at != nullptr &&
@@ -137,6 +165,7 @@ void Network::deliver_partial_record(Socket& target, std::uint64_t end_offset, s
       !is_reachable(source_index, target_index) || !is_reachable(target_index, source_index))
     return;
   target.remote->partially_acked_bytes = end_offset - missing_bytes;
+  target.remote->last_ack_at = scheduler_.get_time();
   if (!target.is_closed && !target.owner->is_paused()) target.owner->handle_partial_record(target);
 }
 
@@ -144,10 +173,12 @@ Duration Network::get_ack_delay(const Socket& target) {
   const TimePoint now = scheduler_.get_time();
   const TimePoint* idle_at =
       find_link_idle_time(target.owner->get_node_index(), target.remote->owner->get_node_index());
-  return std::max(now, idle_at != nullptr ? *idle_at : now) - now + added_latency_ + options_.latency / 2;
+  const Duration kernel_delay = target.owner->get_node_index() < options_.slow_ack_node_count ? 44ms : 0ms;
+  return std::max(now, idle_at != nullptr ? *idle_at : now) - now + added_latency_ + options_.latency / 2 +
+         kernel_delay;
 }
 
-void Network::acknowledge_records(Socket& target) {
+void Network::acknowledge_records(Socket& target, Duration retransmission_timeout) {
   const std::size_t source_index = target.remote->owner->get_node_index();
   const std::size_t target_index = target.owner->get_node_index();
   if (!is_reachable(source_index, target_index) || !is_reachable(target_index, source_index)) return;
@@ -157,9 +188,16 @@ void Network::acknowledge_records(Socket& target) {
     if (record.arrival_time > now) break;
     target.received_bytes = record.end_offset;
   }
-  if (target.acks.empty() ? target.received_bytes > target.remote->acked_bytes
-                          : target.received_bytes > target.acks.back().end_offset)
-    target.acks.push_back({ack_time, target.received_bytes});
+  if (target.received_bytes >
+      (target.acks.empty() ? target.remote->acked_bytes : target.acks.back().end_offset)) {
+    if (!draw_path_loss(target.source_port, target.is_dialer)) {
+      target.acks.push_back({ack_time, target.received_bytes});
+    } else if (!target.remote->is_closed) {  // The sender's retransmission causes another ACK.
+      scheduler_.schedule_step(retransmission_timeout, [=, this, &target] {
+        acknowledge_records(target, 2 * retransmission_timeout);
+      });
+    }
+  }
   update_acked_bytes(*target.remote);
 }
 
@@ -185,8 +223,36 @@ Duration Network::get_round_trip_time(const Socket& socket) const {
 void Network::update_acked_bytes(Socket& socket) const {
   socket.min_round_trip_time = std::min(socket.min_round_trip_time, get_min_round_trip_time());
   for (auto& acks = socket.remote->acks; !acks.empty() && acks.front().arrival_time <= scheduler_.get_time();
-       acks.pop_front())
+       acks.pop_front()) {
     socket.acked_bytes = acks.front().end_offset;
+    socket.last_ack_at = std::max(socket.last_ack_at, acks.front().arrival_time);
+  }
+  while (!socket.unacked_writes.empty() && socket.unacked_writes.front().end_offset <= socket.acked_bytes)
+    socket.unacked_writes.pop_front();
+}
+
+TcpSample Network::sample_tcp(Socket& socket) const {
+  update_acked_bytes(socket);
+  const TimePoint now = scheduler_.get_time();
+  const std::uint64_t written_bytes =
+      socket.unacked_writes.empty() ? socket.acked_bytes : socket.unacked_writes.back().end_offset;
+  return {.acked_bytes = std::min(written_bytes, std::max(socket.acked_bytes, socket.partially_acked_bytes)),
+          .written_bytes = written_bytes,
+          .segment_count = socket.segment_count,
+          .retransmission_count = socket.retransmission_count,
+          .sacked_bytes = count_sacked_bytes(socket),
+          .min_round_trip_time = socket.min_round_trip_time,
+          .round_trip_time = socket.round_trip_time,
+          .round_trip_deviation = socket.round_trip_deviation,
+          .is_awaiting_ack = !socket.unacked_writes.empty(),
+          .last_ack_age = now - socket.last_ack_at,
+          .last_send_age = now - socket.last_written_at};
+}
+
+Duration Network::get_ack_stall(Socket& socket) const {
+  update_acked_bytes(socket);
+  if (socket.unacked_writes.empty()) return {};
+  return scheduler_.get_time() - socket.unacked_writes.front().time;
 }
 
 void Network::deliver_records(Socket& socket) {
@@ -219,8 +285,26 @@ void Network::cut_connection(Socket& socket, bool is_silent) {
   for (Socket* end : {&socket, socket.remote}) {
     if (end->is_severed) continue;
     end->inbound.resize(scheduler_.draw_below(end->inbound.size() + 1));
-    if (!is_silent || (end == &socket && scheduler_.draw_percent(50))) enqueue_record(*end, {});
+    if (!is_silent || (end == &socket && scheduler_.draw_percent(50))) {
+      enqueue_record(*end, {});
+      end->remote->unacked_writes.pop_back();  // No process has written that end of the stream.
+    }
     end->is_severed = true;
+  }
+}
+
+void Network::set_bad_path(BadPath bad_path) {
+  scheduler_.write_trace("one of {} paths loses {}%", bad_path.path_count, bad_path.loss_percent);
+  bad_path_ = bad_path;
+  bad_path_index_ = scheduler_.draw_below(bad_path.path_count);
+}
+
+void Network::flush_firewall() {
+  scheduler_.write_trace("the firewall forgets its connections");
+  for (Socket& socket : sockets_) {
+    while (!socket.inbound.empty() && socket.inbound.back().end_offset > socket.received_bytes)
+      socket.inbound.pop_back();
+    socket.is_severed = true;
   }
 }
 
@@ -236,6 +320,7 @@ void Network::set_partitioned(std::size_t source_index, std::size_t target_index
 void Network::stop_faults() {
   has_faults_ = false;
   partitions_.clear();
+  bad_path_ = {};
   for (Socket& socket : sockets_) {
     for (Socket::Record& record : socket.inbound) record.arrival_time = scheduler_.get_time();
   }

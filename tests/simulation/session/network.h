@@ -35,6 +35,11 @@ struct Socket {
     TimePoint sent_at{};
   };
 
+  struct Write {
+    TimePoint time;
+    std::uint64_t end_offset = 0;
+  };
+
   struct Ack {
     TimePoint arrival_time;
     std::uint64_t end_offset = 0;
@@ -43,6 +48,8 @@ struct Socket {
   ConnectionId id;
   SocketOwner* owner = nullptr;
   Socket* remote = nullptr;
+  std::uint64_t source_port = 0;  // Stands for the dialer's. Each half selects the path of one direction.
+  bool is_dialer = false;
   bool is_closed = false;
   bool is_severed = false;  // Nothing more is added to `inbound`.
   std::deque<Record> inbound;
@@ -51,6 +58,8 @@ struct Socket {
   // The sending half of TCP. Its acknowledgements need no running process, and wait in the reverse queue.
   std::uint64_t written_bytes = 0;
   std::uint64_t acked_bytes = 0;
+  std::deque<Write> unacked_writes;
+  TimePoint last_ack_at;
   std::uint64_t partially_acked_bytes = 0;  // Includes the part of a record that has crossed a slow link.
   std::uint32_t segment_count = 0;          // A record is one segment.
   std::uint32_t retransmission_count = 0;
@@ -69,12 +78,21 @@ enum class DropRule {
   queue_is_overfull,  // A queue of packets drops records of every size alike.
 };
 
+// Switches hash each direction of a connection to one of `path_count` paths, and one of those loses packets.
+struct BadPath {
+  unsigned path_count = 1;
+  unsigned loss_percent = 0;
+};
+
 class Network {
  public:
   Network(Scheduler& scheduler, const Options& options) : scheduler_(scheduler), options_(options) {}
 
   // Returns the dialer's end.
-  Socket& create_connection(SocketOwner& dialer, SocketOwner& acceptor);
+  Socket& create_connection(SocketOwner& dialer, SocketOwner& acceptor, std::uint64_t source_port = 0);
+  // Returns a new source port, unless the bad path drops its SYN or the answer.
+  [[nodiscard]] std::optional<std::uint64_t> try_connect();
+  [[nodiscard]] std::size_t get_connect_count() const { return connect_count_; }
   [[nodiscard]] Socket& get_socket(ConnectionId id) { return sockets_[id.value - 1]; }
   [[nodiscard]] std::vector<Socket*> list_open_sockets();
   [[nodiscard]] std::size_t get_connection_count() const { return sockets_.size() / 2; }
@@ -82,6 +100,8 @@ class Network {
   [[nodiscard]] bool is_writable(const Socket& socket) const;
   [[nodiscard]] bool is_reachable(std::size_t source_index, std::size_t target_index) const;
   [[nodiscard]] Duration draw_latency();
+  // From a SYN to its answer, without queues.
+  [[nodiscard]] Duration draw_connect_time() { return draw_latency() + added_latency_; }
   // Queues `bytes` on the limited link if the path crosses it, and returns the time until they have left it.
   [[nodiscard]] Duration enqueue_on_link(std::size_t source_index, std::size_t target_index,
                                          std::size_t bytes);
@@ -100,7 +120,14 @@ class Network {
   [[nodiscard]] Duration get_min_round_trip_time() const {
     return 2 * added_latency_ + options_.latency * 3 / 4;
   }
-  // See transport::SendRate::get_current_round_trip_time.
+  [[nodiscard]] TcpSample sample_tcp(Socket& socket) const;
+  // For how long the oldest write has been unacknowledged.
+  [[nodiscard]] Duration get_ack_stall(Socket& socket) const;
+  // What the kernel of that node tells its peers.
+  [[nodiscard]] Duration get_max_ack_delay(std::size_t node_index) const {
+    return node_index < options_.slow_ack_node_count ? kDefaultMaxAckDelay : kMinRetransmissionTimeout;
+  }
+  // See TcpSample::get_current_round_trip_time.
   [[nodiscard]] Duration get_round_trip_time(const Socket& socket) const;
   void update_acked_bytes(Socket& socket) const;
   // Delivers every record that a pause or a partition has held back.
@@ -108,6 +135,12 @@ class Network {
 
   // Each direction loses a suffix of its records. With `is_silent`, one end or both never learn of it.
   void cut_connection(Socket& socket, bool is_silent);
+  void set_bad_path(BadPath bad_path);
+  [[nodiscard]] bool uses_bad_path(const Socket& socket) const {
+    return is_on_bad_path(socket.source_port, true) || is_on_bad_path(socket.source_port, false);
+  }
+  // Every existing connection loses all further packets, and neither end is told.
+  void flush_firewall();
   // Holds the records from one node to another.
   void set_partitioned(std::size_t source_index, std::size_t target_index, bool is_partitioned);
   // A longer record blackholes its connection in that direction, as on a path with a wrong MTU.
@@ -124,7 +157,9 @@ class Network {
   void deliver_partial_record(Socket& target, std::uint64_t end_offset, std::size_t missing_bytes);
   // Of an acknowledgement that `target` sends now.
   [[nodiscard]] Duration get_ack_delay(const Socket& target);
-  void acknowledge_records(Socket& target);
+  void acknowledge_records(Socket& target, Duration retransmission_timeout = kMinRetransmissionTimeout);
+  [[nodiscard]] bool is_on_bad_path(std::uint64_t source_port, bool is_from_dialer) const;
+  [[nodiscard]] bool draw_path_loss(std::uint64_t source_port, bool is_from_dialer);
   void deliver_records(Socket& socket);
 
   Scheduler& scheduler_;
@@ -139,6 +174,10 @@ class Network {
   std::size_t record_count_ = 0;
   std::size_t drop_count_ = 0;
   unsigned loss_percent_ = 0;
+  BadPath bad_path_;
+  std::size_t bad_path_index_ = 0;
+  Random source_ports_{1};  // Apart from the scheduler's numbers, so that a connect changes no other draw.
+  std::size_t connect_count_ = 0;
   DropRule drop_rule_ = DropRule::record_must_fit;
   bool has_faults_ = true;
 };

@@ -160,6 +160,9 @@ Options draw_options(std::uint64_t seed) {
   Options options = draw_workload_and_faults(random);
   if (seed % 8 == 7) options.send_limit_factor = random.draw_from({2, 4, 8});
   options.has_probes = seed % 3 == 0;
+  if (seed % 11 < 4 && !options.faults.empty())
+    options.faults.insert(options.faults.end(), {Fault::bad_path, Fault::bad_path, Fault::firewall_flush});
+  if (seed % 13 == 0 && !options.faults.empty()) options.slow_ack_node_count = 1;
   options.has_fencing = seed >= kFirstFencingSeed && options.stuck_daemon_count == 0 &&
                         options.primary_trouble == PrimaryTrouble::none;
   if (options.has_fencing && !options.is_ring())

@@ -27,8 +27,10 @@ enum class Fault {
   close_session,
   pause_delivery,
   abandon_delivery,
+  bad_path,
+  firewall_flush,
 };
-inline constexpr std::size_t kFaultCount = 15;
+inline constexpr std::size_t kFaultCount = 15;  // draw_options adds the later ones by the seed's remainder.
 
 // Where handlers that must send in order to finish send. A forward has any size.
 enum class Forwarding {
@@ -84,6 +86,7 @@ struct Options {
   std::size_t limited_downlink_count = 1;     // Each of the first daemons has such a downlink of its own.
   std::size_t packet_overhead_bytes = 64;     // A large value makes the capacity a packet rate.
   Duration max_link_delay = Duration::max();  // A fuller queue drops a record, and TCP retransmits it.
+  std::size_t slow_ack_node_count = 0;        // The first nodes delay each ACK as Linux does by default.
   unsigned delayed_record_percent = 0;        // Records that take up to 8 s.
   unsigned faulty_connection_percent = 0;     // Connections that fail after a few records.
 

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "common/connect_schedule.h"
+
 namespace seqlink::session::simulation {
 namespace {
 
@@ -166,6 +168,7 @@ void Link::finish_step() {
   check_probe();
   owner.record_stall(*this);
   healthy_connection_ = {};
+  sequence_numbers_before_switch_.reset();
   owner.check_budgets();
   owner.schedule_tick();
   if (peer.has_event()) owner.application.schedule_dispatch();
@@ -188,8 +191,10 @@ void Link::write_output() {
          world.network.is_writable(world.network.get_socket(peer.get_active_connection()))) {
     wire::FrameWriter writer({buffer.data(), world.options.record_bytes});
     peer.write_frames(writer, world.scheduler.get_time());
-
-    send_frames(peer.get_active_connection(), writer.get_written_bytes());
+    const Socket& socket = world.network.get_socket(peer.get_active_connection());
+    const std::uint64_t offset = socket.written_bytes;
+    send_frames(socket.id, writer.get_written_bytes());
+    peer.record_write(socket.id, {offset, socket.written_bytes}, world.scheduler.get_time());
   }
   schedule_timed_wakeup();
   if (peer.has_event()) owner.application.schedule_dispatch();
@@ -271,31 +276,33 @@ Duration Link::get_round_trip_time() {
   return owner.world.network.get_round_trip_time(owner.world.network.get_socket(active_connection_));
 }
 
-Duration Link::get_send_idle_time() {
-  const Socket& socket = owner.world.network.get_socket(active_connection_);
-  return socket.remote->inbound_bytes > 0 ? 0s : get_time() - socket.last_written_at;
+Duration Link::get_max_ack_delay(ConnectionId /*connection*/) {
+  return owner.world.network.get_max_ack_delay(owner.get_node_index());
 }
 
-SendPosition Link::get_send_position() {
+TcpSample Link::sample_tcp() {
+  ++sample_count;
   Socket& socket = owner.world.network.get_socket(active_connection_);
-  owner.world.network.update_acked_bytes(socket);
-  return {std::max(socket.acked_bytes, socket.partially_acked_bytes),
-          socket.written_bytes,
-          socket.segment_count,
-          socket.retransmission_count,
-          owner.world.network.count_sacked_bytes(socket),
-          socket.min_round_trip_time,
-          socket.round_trip_time,
-          socket.round_trip_deviation};
+  sampled_ack_stall_ = owner.world.network.get_ack_stall(socket);
+  return owner.world.network.sample_tcp(socket);
 }
 
 std::optional<DialedConnection> Link::dial_now() {
   World& world = owner.world;
+  if (peer.is_established(active_connection_)) {
+    const Socket& socket = world.network.get_socket(active_connection_);
+    check_that(
+        sampled_ack_stall_ > world.network.get_max_ack_delay(socket.remote->owner->get_node_index()) +
+                                 kMinRetransmissionTimeout,
+        "path: {} replaces connection {} at once, whose oldest write was unacknowledged for only {} ms",
+        owner.label, socket.id.value, sampled_ack_stall_ / 1ms);
+  }
   Process* target = draw_target();
   if (target == nullptr || !is_answering(*target) ||
       !world.scheduler.draw_percent(world.options.instant_dial_percent))
     return Dialer::dial_now();
-  return DialedConnection{create_connection(*target), 1};
+  const std::optional<std::uint64_t> source_port = world.network.try_connect();
+  return source_port ? DialedConnection{create_connection(*target, *source_port), 1} : Dialer::dial_now();
 }
 
 void Link::start_dial(Duration delay, bool is_urgent) {
@@ -333,16 +340,19 @@ Process* Link::draw_target() {
   return targets.empty() ? nullptr : owner.world.scheduler.draw_from(targets);
 }
 
-bool Link::is_answering(const Process& target) const {
-  const World& world = owner.world;
-  return !target.is_paused() && world.dial_fault != DialFault::unanswered &&
-         world.network.is_reachable(owner.get_node_index(), target.get_node_index()) &&
-         world.network.is_reachable(target.get_node_index(), owner.get_node_index());
+bool Link::is_reachable(const Process& target) const {
+  const Network& network = owner.world.network;
+  return network.is_reachable(owner.get_node_index(), target.get_node_index()) &&
+         network.is_reachable(target.get_node_index(), owner.get_node_index());
 }
 
-ConnectionId Link::create_connection(Process& target) {
+bool Link::is_answering(const Process& target) const {
+  return !target.is_paused() && owner.world.dial_fault != DialFault::unanswered && is_reachable(target);
+}
+
+ConnectionId Link::create_connection(Process& target, std::uint64_t source_port) {
   World& world = owner.world;
-  Socket& socket = world.network.create_connection(owner, target);
+  Socket& socket = world.network.create_connection(owner, target, source_port);
   const bool is_secret_lost =
       world.has_faults && world.scheduler.draw_percent(world.options.lost_secret_percent);
   socket.is_severed = socket.remote->is_severed =
@@ -370,12 +380,37 @@ void Link::begin_dial() {
                                  }),
              "P3: {} dials {} during a handshake", owner.label, peer_name);
   has_dial_begun_ = true;
-  Process* target = draw_target();
+  connect_to_target(draw_target(), world.scheduler.get_time());
+}
+
+void Link::connect_to_target(Process* target, TimePoint started_at) {
+  World& world = owner.world;
+  const Duration age = world.scheduler.get_time() - started_at;
+  const Duration remaining_time = std::max(Duration::zero(), owner.settings.handshake_timeout - age);
+  const std::optional<std::uint64_t> source_port = world.network.try_connect();
+  const bool is_lost = target != nullptr && (!source_port || !is_reachable(*target));
+  if (is_lost && remaining_time > 0s) {
+    return schedule_dial_step(
+        std::min(get_connect_interval(age, peer.get_dial_round_trip_time()), remaining_time),
+        [=, this] { connect_to_target(target, started_at); });
+  }
+  dial_source_port_ = source_port.value_or(0);
+  is_connecting_ = true;
+  if (target != nullptr) repeat_delayed_connect(*target, started_at);
   constexpr int kFlightCount = 4;
-  schedule_dial_step(std::min(world.network.draw_latency(), owner.settings.handshake_timeout),
-                     [this, target, started_at = world.scheduler.get_time()] {
-                       continue_dial(target, started_at, kFlightCount);
-                     });
+  schedule_dial_step(std::min(world.network.draw_connect_time(), remaining_time),
+                     [=, this] { continue_dial(target, started_at, kFlightCount); });
+}
+
+void Link::repeat_delayed_connect(const Process& target, TimePoint started_at) {
+  const Duration age = owner.world.scheduler.get_time() - started_at;
+  schedule_dial_step(get_connect_interval(age, peer.get_dial_round_trip_time()), [this, &target, started_at] {
+    if (!is_connecting_) return;
+    Network& network = owner.world.network;
+    std::ignore = network.enqueue_on_link(owner.get_node_index(), target.get_node_index(), 0);
+    std::ignore = network.enqueue_on_link(target.get_node_index(), owner.get_node_index(), 0);
+    repeat_delayed_connect(target, started_at);
+  });
 }
 
 void Link::continue_dial(Process* target, TimePoint started_at, int flight_count) {
@@ -384,10 +419,12 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
   const bool has_failed =
       (target != nullptr && !target->is_alive) || now - started_at >= owner.settings.handshake_timeout;
   if (!has_failed && (target == nullptr || !is_answering(*target))) {
+    is_connecting_ = false;
     return schedule_dial_step(1s, [=, this] { continue_dial(target, started_at, flight_count); });
   }
   while (!has_failed && flight_count-- > 0) {
     constexpr std::size_t kFlightBytes = 150;
+    if (flight_count < 2) is_connecting_ = false;
     std::array path{owner.get_node_index(), target->get_node_index()};
     if (flight_count % 2 == 0) std::ranges::reverse(path);
     const Duration delay = world.network.enqueue_on_link(path[0], path[1], kFlightBytes);
@@ -404,15 +441,18 @@ void Link::continue_dial(Process* target, TimePoint started_at, int flight_count
     peer.handle_dial_failure(
         {is_refused ? ErrorCode::connection_refused : ErrorCode::timed_out, "the dial failed"});
   } else {
-    peer.add_dialed_connection(create_connection(*target), 1, started_at, now);
+    peer.add_dialed_connection(create_connection(*target, dial_source_port_), 1, started_at, now);
   }
   finish_step();
 }
 
 void Link::send_frames(ConnectionId connection, wire::Bytes frames) {
   for (wire::Bytes rest = frames; !rest.empty();) {
-    if (std::holds_alternative<wire::Ping>(wire::decode_frame(rest).value()))
-      ++owner.world.checker.statistics.pings;
+    const wire::Frame frame = wire::decode_frame(rest).value();
+    if (std::holds_alternative<wire::Ping>(frame)) ++owner.world.checker.statistics.pings;
+    check_that(wire::get_data(frame) == nullptr || connection == peer.get_active_connection(),
+               "path: {} writes a message to connection {}, which is not active", owner.label,
+               connection.value);
   }
   const auto first_type =
       frames.empty() ? wire::kFrameType<wire::Idle> : static_cast<std::uint8_t>(frames[0]);
@@ -447,13 +487,36 @@ void Link::close_connection(ConnectionId connection) {
   // An eviction closes the connection before it returns the memory that this step may have granted.
   if (current_session != nullptr && get_certificate_name(peer_name) != peer_name) update_eviction_state();
   std::erase(connections, connection);
+  if (connection == deactivated_connection_) sequence_numbers_before_switch_.reset();
   may_back_off_ = connection != healthy_connection_;
   check_replacement(owner.world.network.get_socket(connection));
   owner.world.network.close_socket(owner.world.network.get_socket(connection));
 }
 
+std::vector<SequenceNumber> Link::list_sequence_numbers() const {
+  std::vector<SequenceNumber> numbers;
+  for (const ChannelState& channel : std::as_const(current_session->channels)) {
+    numbers.insert(numbers.end(), {channel.sender.get_last_accepted(), channel.sender.get_confirmed(),
+                                   channel.receiver.get_received()});
+  }
+  return numbers;
+}
+
+// `socket` becomes active, and the session's previous connection may still be open.
+void Link::check_switch(const Socket& socket) {
+  const auto previous_numbers = std::exchange(sequence_numbers_before_switch_, std::nullopt);
+  if (!previous_numbers || activated_session_ != current_session) return;
+  check_that(socket.inbound_bytes < socket.remote->written_bytes,
+             "path: {} switches to connection {}, on which it has read nothing", owner.label,
+             socket.id.value);
+  check_that(list_sequence_numbers() == *previous_numbers,
+             "path: the switch of {} to connection {} changes a sequence number", owner.label,
+             socket.id.value);
+}
+
 void Link::handle_connection_activated() {
   const Socket& socket = owner.world.network.get_socket(peer.get_active_connection());
+  check_switch(socket);
   owner.world.checker.record_activation(*this, socket.id, socket.remote->id);
   owner.has_joined = true;
   active_connection_ = socket.id;
@@ -475,8 +538,11 @@ void Link::handle_connection_deactivated() {
   const bool has_received = current_session->received_fragment_count > activation_fragment_count_;
   if (is_streaming && (has_received || get_time() - change.established_at > 100ms))
     healthy_connection_ = active_connection_;
-  if (is_streaming && current_session->has_data_in_flight() && get_send_idle_time() == 0s)
+  if (is_streaming && current_session->has_data_in_flight() &&
+      owner.world.network.get_ack_stall(owner.world.network.get_socket(active_connection_)) > 0s)
     session_with_lost_message_ = current_session;
+  if (is_streaming) sequence_numbers_before_switch_ = list_sequence_numbers();
+  deactivated_connection_ = active_connection_;
   spare_connections_.insert(std::exchange(active_connection_, {}));
 }
 

@@ -62,8 +62,8 @@ class Link final : public PeerHost, public LinkRecord {
   std::optional<DialedConnection> dial_now() override;
   void cancel_dial() override;
   [[nodiscard]] TimePoint get_time() const override;
-  Duration get_send_idle_time() override;
-  SendPosition get_send_position() override;
+  Duration get_max_ack_delay(ConnectionId connection) override;
+  TcpSample sample_tcp() override;
   Duration get_round_trip_time() override;
   void send_frames(ConnectionId connection, wire::Bytes frames) override;
   void close_connection(ConnectionId connection) override;
@@ -76,6 +76,7 @@ class Link final : public PeerHost, public LinkRecord {
   [[nodiscard]] MapEpoch get_received_map_epoch() const override { return process->map_epoch; }
   void fetch_map_epoch(MapEpoch known_epoch, MapEpoch awaited_epoch) override;
   void schedule_wakeup() override;
+  void handle_bad_path() override { ++bad_path_count; }
   void handle_superseded(Incarnation own, Incarnation reported, std::optional<TimePoint> start_time) override;
 
   Process& owner;
@@ -96,6 +97,8 @@ class Link final : public PeerHost, public LinkRecord {
   // A record of one byte stays in its socket until a timer or the next record makes the host read that.
   std::optional<std::pair<ConnectionId, std::byte>> silent_record;
   std::size_t wakeup_count = 0;  // The other records.
+  std::size_t sample_count = 0;
+  std::size_t bad_path_count = 0;
 
  private:
   // What can justify the eviction of this link's client.
@@ -117,11 +120,19 @@ class Link final : public PeerHost, public LinkRecord {
   void check_urgency();
   void check_probe();
   void check_replacement(const Socket& closed) const;
+  // The last accepted, confirmed and received message of each channel.
+  [[nodiscard]] std::vector<SequenceNumber> list_sequence_numbers() const;
+  void check_switch(const Socket& socket);
   // Returns the process that the peer's address leads to, or null.
   [[nodiscard]] Process* draw_target();
+  [[nodiscard]] bool is_reachable(const Process& target) const;
   [[nodiscard]] bool is_answering(const Process& target) const;
-  [[nodiscard]] ConnectionId create_connection(Process& target);
+  [[nodiscard]] ConnectionId create_connection(Process& target, std::uint64_t source_port);
   void begin_dial();
+  // Sends a SYN from a new source port, and repeats that until one is answered.
+  void connect_to_target(Process* target, TimePoint started_at);
+  // The SYNs that follow one whose answer waits in a queue.
+  void repeat_delayed_connect(const Process& target, TimePoint started_at);
   // `flight_count` packets of the TCP and TLS handshakes remain, in alternating directions.
   void continue_dial(Process* target, TimePoint started_at, int flight_count);
   // The step is dropped if the dial is cancelled or rescheduled first.
@@ -133,6 +144,12 @@ class Link final : public PeerHost, public LinkRecord {
   std::set<ConnectionId> spare_connections_;  // Deactivated, and without a request of this side.
   std::map<ConnectionId, const SessionRecord*> first_sessions_;
   std::uint64_t dial_generation_ = 0;
+  std::uint64_t dial_source_port_ = 0;
+  bool is_connecting_ = false;
+  Duration sampled_ack_stall_{};  // The true one, at the last sample.
+  ConnectionId deactivated_connection_;
+  // From when that was deactivated in this step, unless it has been closed since.
+  std::optional<std::vector<SequenceNumber>> sequence_numbers_before_switch_;
   TimePoint dial_due_at_ = TimePoint::max();
   TimePoint activated_at_;
   std::uint64_t activation_fragment_count_ = 0;

@@ -527,7 +527,7 @@ TEST(OverloadedLinkKnownIssueTest, LinkAtItsPacketRateKeepsItsSessions) {
 }
 
 TEST(OverloadedLinkKnownIssueTest, LinkAtItsPacketRateReconnectsItsSessionsAfterAPartition) {
-  Simulation simulation(1, make_packet_limit_options(60));
+  Simulation simulation(2, make_packet_limit_options(60));
   simulation.run_for(30s);
   simulation.set_isolated(0, true);
   simulation.run_for(kOutageDuration);

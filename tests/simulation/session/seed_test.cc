@@ -77,7 +77,8 @@ TEST(RejectedClientTest, OneRejectionDoesNotQueueAClientAmongTheRetries) {
 }
 
 TEST(RejectedClientKnownIssueTest, WritesToAHealthyReplicaHaveOneGapOfAtMostOneSecond) {
-  const std::int64_t gap_ms = measure_mixed_write_gap_ms(29500);
+  const std::int64_t gap_ms = measure_mixed_write_gap_ms(250335);
+  EXPECT_LE(gap_ms, 1500);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap_ms, 1000) << "the gap exceeds 1 s", "the gap exceeds 1 s");
 }
 

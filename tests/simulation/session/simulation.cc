@@ -87,6 +87,11 @@ void Simulation::inject_fault() {
     const std::vector<Socket*> sockets = world_.network.list_open_sockets();
     if (!sockets.empty())
       world_.network.cut_connection(*scheduler.draw_from(sockets), fault == Fault::blackhole);
+  } else if (fault == Fault::bad_path) {
+    world_.network.set_bad_path(
+        {scheduler.draw_from({2U, 4U, 16U}), scheduler.draw_from({0U, 5U, 30U, 100U})});
+  } else if (fault == Fault::firewall_flush) {
+    world_.network.flush_firewall();
   } else if (fault == Fault::partition) {
     const std::size_t source_index = scheduler.draw_below(nodes_.size());
     const std::size_t target_index =

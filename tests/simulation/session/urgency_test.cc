@@ -186,7 +186,7 @@ TEST_P(SessionUrgencyTest, MessageLostInFlightIsReplayedAtOnce) {
     hub.world.network.get_socket(link->peer.get_active_connection()).remote->is_severed = true;
     hub.application.send_message(*link, 0, 100);
   }
-  simulation.run_for(500ms);
+  simulation.run_for(10ms);  // Less than the timeout for TCP's acknowledgement.
   ASSERT_EQ(get_delivery_count(), peers.size());
   simulation.cut_all_connections();
   simulation.run_for(10ms);

@@ -12,7 +12,7 @@ class LivenessTrackerTest : public testing::Test, public PeerHost {
  public:
   LivenessTrackerTest() {
     tracker.start_session(/*keeps_probe=*/false, now);
-    tracker.set_peer_parameters(settings.connection_timeout, false);
+    tracker.set_peer_parameters({.connection_timeout = settings.connection_timeout});
     tracker.start_streaming(now);
   }
 
@@ -46,7 +46,8 @@ class LivenessTrackerTest : public testing::Test, public PeerHost {
                       .host = *this,
                       .session = std::make_shared<SessionState>(),
                       .is_peer_client = true};
-  LivenessTracker tracker{context};
+  Path path{context};
+  LivenessTracker tracker{context, path};
 };
 
 TEST_F(LivenessTrackerTest, OutageOfAPeersPreviousProcessLimitsNoReplay) {
@@ -82,7 +83,8 @@ TEST_F(LivenessTrackerTest, IdleSessionWithAClientOfRelease040KeepsTheShortKeepa
 }
 
 TEST_F(LivenessTrackerTest, FirstKeepaliveAfterAMessageIsAnIdleAtTheEndOfTheIdleInterval) {
-  tracker.set_peer_parameters(settings.connection_timeout, true);
+  tracker.set_peer_parameters(
+      {.connection_timeout = settings.connection_timeout, .allows_idle_client = true});
   const auto write_record = [&] {
     std::array<std::byte, 256> buffer{};
     wire::FrameWriter writer(buffer);
@@ -102,7 +104,8 @@ TEST_F(LivenessTrackerTest, FirstKeepaliveAfterAMessageIsAnIdleAtTheEndOfTheIdle
 }
 
 TEST_F(LivenessTrackerTest, ReadsStartOneTickEarlyOnlyIfTheLastArrivalTimeIsUnknown) {
-  tracker.set_peer_parameters(settings.connection_timeout, true);
+  tracker.set_peer_parameters(
+      {.connection_timeout = settings.connection_timeout, .allows_idle_client = true});
   // Returns the number of ticks that have read the socket.
   const auto receive_keepalive = [&] {
     const TimePoint arrival_time = now + 5750ms;
@@ -125,9 +128,10 @@ TEST_F(LivenessTrackerTest, PeerOfRelease050GetsEveryAck) {
   tracker.update_keepalive(now += 2s);
   tracker.write_frames(writer, now);
   tracker.update_keepalive(now += 2s);
-  tracker.set_peer_frame_types((std::uint64_t{2} << wire::kFrameType<wire::EpochData>)-1);
+  tracker.set_peer_parameters({.connection_timeout = settings.connection_timeout,
+                               .frame_types = (std::uint64_t{2} << wire::kFrameType<wire::EpochData>)-1});
   EXPECT_FALSE(tracker.try_postpone_acks(writer));
-  tracker.set_peer_frame_types(wire::Parameters().frame_types);
+  tracker.set_peer_parameters({.connection_timeout = settings.connection_timeout});
   EXPECT_TRUE(tracker.try_postpone_acks(writer));
 }
 
@@ -136,7 +140,8 @@ TEST_F(LivenessTrackerTest, SilenceLeadsToAPingThenToADialAndThenToAClose) {
     SCOPED_TRACE(silence / 1ms);
     EXPECT_EQ(tracker.handle_tick(now + silence), 250ms);
     EXPECT_EQ(tracker.has_output(), silence >= 2s);
-    EXPECT_EQ(tracker.is_connection_failing(), silence >= 3500ms);
+    EXPECT_EQ(decide_replacement({.connection_timeout = 6s, .silence = tracker.get_connection_stall()}),
+              silence >= 3500ms ? ReplacementCause::silence : ReplacementCause::none);
     EXPECT_EQ(tracker.check_connection(now + silence).has_value(), silence < 6s);
   }
 }

@@ -19,6 +19,19 @@ TEST(ParametersTest, UnknownParametersAndFrameTypesAreAccepted) {
   EXPECT_EQ(decode_parameters(bytes).value(), parameters);
 }
 
+TEST(ParametersTest, MaxAckDelayIsTheKernelsDefaultUnlessThePeerStatesOneInRange) {
+  const auto transmit_delay = [](Duration delay) {
+    Parameters parameters = make_parameters();
+    parameters.max_ack_delay = delay;
+    return decode_parameters(encode_parameters(parameters)).value().max_ack_delay;
+  };
+  EXPECT_EQ(decode_parameters(encode_parameters(make_parameters())).value().max_ack_delay,
+            kDefaultMaxAckDelay);
+  EXPECT_EQ(transmit_delay(std::chrono::milliseconds(12)), std::chrono::milliseconds(12));
+  EXPECT_EQ(transmit_delay(Duration::min()), kMinRetransmissionTimeout);
+  EXPECT_EQ(transmit_delay(Duration::max()), kDefaultMaxAckDelay);
+}
+
 TEST(ParametersTest, EveryTruncationIsRefused) {
   const std::vector<std::byte> bytes = encode_parameters(make_parameters());
   for (std::size_t size = 0; size < bytes.size(); ++size)

@@ -46,6 +46,26 @@ TEST_F(ProbeTimersTest, UnansweredWaitOfThePollingThreadExpiresAfterThePingDelay
   EXPECT_EQ(now_ - start_time, ProbeTimers::kPingDelay);
 }
 
+TEST_F(ProbeTimersTest, AckTimerExpiresOnTimeEvenBeforeTheNextScan) {
+  for (const Duration timeout : {3ms, 20ms, 320ms}) {
+    const TimePoint expiry = now_ + timeout;
+    timers_.start_ack_timer(timer_, *this, expiry);
+    while (timers_.get_next_deadline() != TimePoint::max()) poll_at(timers_.get_next_deadline());
+    EXPECT_TRUE(timer_.has_expired());
+    EXPECT_EQ(now_, expiry);
+  }
+  EXPECT_EQ(expiry_count_, 3);
+}
+
+TEST_F(ProbeTimersTest, AckTimerOfAnotherThreadWakesThePollingThreadUnlessSuchTimersAreFrequent) {
+  for (int count = 0; count < 3; ++count) {
+    std::thread([&] { timers_.start_ack_timer(timer_, *this, now_ + 20ms); }).join();
+    timers_.stop_timer(timer_);
+    poll_at(now_ + 15ms);
+  }
+  EXPECT_EQ(expiry_count_, 1);
+}
+
 TEST_F(ProbeTimersTest, ScansContinueWhileAnotherThreadStartsWaits) {
   std::thread([&] { start_and_stop_wait(); }).join();
   poll_at(now_ + 15ms);

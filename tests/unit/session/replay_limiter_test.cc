@@ -57,7 +57,7 @@ class ReplayLimiterTest : public testing::Test {
   TimePoint link_idle_at;
   Duration max_queue_delay{};
   std::deque<std::pair<TimePoint, std::uint64_t>> acks;
-  SendPosition position;
+  TcpSample position;
   std::optional<ReplayLimiter> limiter;
 };
 
@@ -182,7 +182,7 @@ TEST_F(ReplayLimiterTest, WaitInTheSocketDoesNotProlongTheCongestion) {
   position.round_trip_deviation = 5ms;
   limiter->finish_record(/*has_message=*/false, 1500ms, now);
   const TimePoint acked_at = now + 1s;
-  SendPosition waiting_position = position;
+  TcpSample waiting_position = position;
   waiting_position.round_trip_time = 700ms;
   position.acked_bytes = position.written_bytes;
   while (now < acked_at) {

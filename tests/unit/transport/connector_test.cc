@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -503,22 +504,28 @@ TEST_F(ConnectorTest, UrgentResumptionConnectsOnTheCallingThread) {
   EXPECT_TRUE(!established || established->certificate_name == second.name);
 }
 
-TEST_F(ConnectorTest, SendIdleTimeIsZeroAfterAResetThatDiscardedBytes) {
-  create_connector(1h);
+// The listener drops the packets of half of the source ports. No attempt times out, and TCP repeats a SYN
+// with the same port.
+TEST_F(ConnectorTest, UnansweredConnectIsRepeatedFromAnotherSourcePort) {
+  create_connector(1h, {.on_dial_failed = [](const std::string&, const Error&) {}});
+  unwrap_result(connector->start_thread());
   const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
-  for (const bool is_lost : {false, true}) {
-    const FileDescriptor sender =
-        unwrap_result(start_connect("0.0.0.0", unwrap_result(get_local_address(listener.get()))));
-    wait_for_event(listener.get(), POLLIN);
-    FileDescriptor receiver(::accept(listener.get(), nullptr, nullptr));
-    const std::string bytes(1000, 'b');
-    while (::send(sender.get(), bytes.data(), bytes.size(), 0) > 0 && is_lost) {
+  constexpr std::uint32_t kDroppedPortBit = 2;
+  std::array<sock_filter, 4> instructions{{BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(tcphdr, source)),
+                                           BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kDroppedPortBit, 0, 1),
+                                           BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, ~0U)}};
+  const sock_fprog filter{instructions.size(), instructions.data()};
+  ASSERT_EQ(::setsockopt(listener.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  for (int index = 0; index < 24; ++index) {
+    connector->start_dial(fmt::format("other.{}", index), unwrap_result(get_local_address(listener.get())),
+                          {}, true, 100us);
+    // A connect that has lost against another one is closed without a ClientHello.
+    for (bool has_hello = false; !has_hello;) {
+      ASSERT_NO_FATAL_FAILURE(wait_for_event(listener.get(), POLLIN));
+      const FileDescriptor acceptor(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK));
+      wait_for_event(acceptor.get(), POLLIN);
+      has_hello = !read_socket(acceptor.get()).empty();
     }
-    ASSERT_TRUE(is_lost || test::wait_until([&] { return get_send_idle_time(sender.get()) > 0s; }));
-    receiver.close();
-    wait_for_event(sender.get(), POLLRDHUP);
-    std::this_thread::sleep_for(30ms);
-    EXPECT_EQ(get_send_idle_time(sender.get()) == 0s, is_lost);
   }
 }
 

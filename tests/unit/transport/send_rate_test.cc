@@ -1,33 +1,71 @@
-#include "transport/send_rate.h"
+#include "transport/tcp_sampler.h"
 
 #include <gtest/gtest.h>
+#include <sys/socket.h>
 
-#include <array>
+#include "support/messenger/wait_until.h"
+#include "transport/socket.h"
 
 namespace seqlink::transport {
 namespace {
 
 using namespace std::chrono_literals;
 
-// As the kernel reported it, 12 s after a minute of 45% loss.
-constexpr SendRate kCollapsedRate{.pacing_bytes_per_second = 3417,
-                                  .round_trip_time = 16ms,
-                                  .segment_bytes = 1448,
-                                  .sent_segment_count = 73,
-                                  .retransmitted_segment_count = 32};
+class TcpSamplerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(test::wait_until([&] { return is_connected(sender.get()); }));
+    ASSERT_TRUE(test::wait_until([&] {
+      return static_cast<bool>(receiver = FileDescriptor(::accept(listener.get(), nullptr, nullptr)));
+    }));
+  }
 
-TEST(SendRateTest, RateOfAFewSegmentsASecondAfterHeavyLossIsCollapsed) {
-  EXPECT_TRUE(kCollapsedRate.is_collapsed());
+  void fill_socket() const {
+    while (::send(sender.get(), bytes.data(), bytes.size(), 0) > 0) {
+    }
+  }
+
+  const std::string bytes = std::string(1000, 'b');
+  const FileDescriptor listener = open_listener({"127.0.0.1", 0}).value();
+  const FileDescriptor sender = start_connect("0.0.0.0", get_local_address(listener.get()).value()).value();
+  FileDescriptor receiver;
+};
+
+TEST_F(TcpSamplerTest, SampleOfAnInvalidSocketIsEmpty) {
+  EXPECT_FALSE(sample_tcp(-1).has_backlog());
+  EXPECT_EQ(sample_tcp(-1).segment_bytes, 0U);
 }
 
-TEST(SendRateTest, FullOrLossyLinkAndRecoveredRateAreNotCollapsed) {
-  std::array<SendRate, 4> rates{kCollapsedRate, kCollapsedRate, kCollapsedRate, kCollapsedRate};
-  rates[0].round_trip_time = 100ms;
-  rates[1].is_losing_packets = true;
-  rates[2].retransmitted_segment_count = 2;
-  rates[3].pacing_bytes_per_second = 100'000;
-  for (const SendRate& rate : rates) EXPECT_FALSE(rate.is_collapsed());
-  EXPECT_FALSE(get_send_rate(-1).is_collapsed());
+// That is how a paused peer differs from a dead path.
+TEST_F(TcpSamplerTest, BacklogBehindAClosedWindowAwaitsNoAck) {
+  EXPECT_TRUE(test::wait_until([&] {
+    fill_socket();
+    const TcpSample sample = sample_tcp(sender.get());
+    return sample.has_backlog() && !sample.is_awaiting_ack;
+  }));
+}
+
+TEST_F(TcpSamplerTest, DeliveredBytesAreAcknowledgedAfterAReset) {
+  ASSERT_EQ(::send(sender.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
+  ASSERT_TRUE(test::wait_until([&] { return sample_tcp(sender.get()).acked_bytes >= bytes.size(); }));
+  receiver.close();
+  ASSERT_TRUE(test::wait_until([&] { return !is_connected(sender.get()); }));
+  EXPECT_EQ(count_unacked_bytes(sender.get()), 0U);
+  EXPECT_TRUE(test::wait_until([&] { return sample_tcp(sender.get()).last_send_age > 0s; }));
+}
+
+TEST_F(TcpSamplerTest, BytesThatAResetHasDiscardedStayUnacknowledged) {
+  fill_socket();
+  receiver.close();
+  ASSERT_TRUE(test::wait_until([&] { return !is_connected(sender.get()); }));
+  EXPECT_GT(count_unacked_bytes(sender.get()), 0U);
+}
+
+TEST_F(TcpSamplerTest, BothEndsReportAnAckDelayUpToTheKernelsDefault) {
+  for (const int socket : {sender.get(), receiver.get()}) {
+    EXPECT_GE(get_max_ack_delay(socket), kMinRetransmissionTimeout);
+    EXPECT_LE(get_max_ack_delay(socket), kDefaultMaxAckDelay);
+  }
 }
 
 }  // namespace
