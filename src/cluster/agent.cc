@@ -410,7 +410,11 @@ void Agent::send_probe_report(TimePoint now) {
   if (state_ != MemberState::up) return probe_reporter_.cancel_report();
   probe_reporter_.retain_refusals(
       [this](const std::string& name) { return observer_.is_up_and_refusing(name); });
-  probe_reporter_.send_report({entry, peer_count_, connection_wait_.is_waiting()}, now);
+  // The unanswered calls may have ended without a reply, or have been confirmed to wait for an event.
+  if (host_.is_hung() &&
+      std::ranges::none_of(sample_sessions(), std::identity(), &SessionStatus::inbox_bytes))
+    host_.end_hang();
+  probe_reporter_.send_report({entry, peer_count_, connection_wait_.is_waiting(), host_.is_hung()}, now);
 }
 
 void Agent::send_status(bool is_urgent, TimePoint now) {

@@ -34,6 +34,9 @@ class AgentHost : public virtual SubscriberHost {
                                std::vector<SessionStatus>& sessions) = 0;
   [[nodiscard]] virtual MessengerMetrics get_thread_metrics() const = 0;
   [[nodiscard]] virtual std::vector<session::PeerResponseSample> take_response_samples() { return {}; }
+  // As in session::ProbeResults. ProbeReporter::handle_probe_result follows a change.
+  [[nodiscard]] virtual bool is_hung() const { return false; }
+  virtual void end_hang() {}
   virtual void set_closely_observed(const std::string& name, bool is_observed) = 0;
   virtual void update_peer(const std::string& name, const PeerInfo& info) = 0;
   virtual void mark_joined() = 0;

@@ -149,8 +149,9 @@ std::set<std::string> ProbeReporter::list_reportable_peers(const Witness& witnes
 void ProbeReporter::send_report(const Witness& witness, TimePoint now) {
   std::set<std::string> peers = list_reportable_peers(witness, now);
   const bool is_flagged = witness.entry != nullptr && map::has_probe_flag(*witness.entry);
-  const bool should_repeat = is_flagged || !peers.empty();
-  const bool has_change = has_urgent_change(peers);
+  const bool should_repeat = is_flagged || witness.is_hung || !peers.empty();
+  const bool has_change =
+      std::exchange(has_reported_hang_, witness.is_hung) != witness.is_hung || has_urgent_change(peers);
   check_time_ = TimePoint::max();
   for (const auto& [name, report_time] : refusing_peers_) {
     if (report_time > now) schedule_check(report_time);
@@ -184,6 +185,7 @@ void ProbeReporter::send_current_report(const Witness& witness, bool is_urgent, 
     const std::size_t unanswered_count = reported_peers_.size() - reported_neighbors_.size();
     report.set_is_isolated(unanswered_count > 1 && 3 * unanswered_count > 2 * witness.peer_count);
     report.set_is_connecting(witness.is_connecting);
+    report.set_is_hung(witness.is_hung);
     report.mutable_latest_query()->set_term(query_term_);
     report.mutable_latest_query()->set_time_ns(query_time_ns_);
   }

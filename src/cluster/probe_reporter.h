@@ -21,6 +21,7 @@ class ProbeReporter {
     const map::MapEntry* entry = nullptr;  // It records this process.
     std::size_t peer_count = 0;
     bool is_connecting = false;  // See ConnectionWait.
+    bool is_hung = false;        // See session::ReplyWatchdog.
   };
 
   // Both must outlive the reporter.
@@ -84,6 +85,7 @@ class ProbeReporter {
   std::int64_t query_time_ns_ = 0;
   bool is_query_unanswered_ = false;  // Or the answer of one of its neighbors is unreported.
   bool is_repeat_urgent_ = false;
+  bool has_reported_hang_ = false;
 };
 
 }  // namespace seqlink::cluster

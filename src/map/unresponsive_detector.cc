@@ -81,6 +81,7 @@ void UnresponsiveDetector::follow_entry(DaemonIndex index) {
   if (std::exchange(daemon.incarnation, entry.incarnation) != entry.incarnation) {
     set_unanswered_peers(index, {});
     daemon.report = {};
+    hung_.erase(index);
     daemon.status.reset();
   }
   const auto set_domain = [&](Domain*& domain, Domains& domains, std::string_view name) {
@@ -146,6 +147,12 @@ void UnresponsiveDetector::record_report(const proto::ProbeReport& message, Time
     report.latest_query = query;
     report.answer_delay = now - query;
   }
+  if (message.is_hung()) {
+    hung_.insert(*index);
+    suspects_.insert(*index);
+  } else {
+    hung_.erase(*index);
+  }
   record_indirect_answers(message, *index);
   record_link_results(message, *index);
   std::vector<DaemonIndex> peers;
@@ -203,6 +210,9 @@ void UnresponsiveDetector::expire_reports() {
   for (const DaemonIndex index : std::vector(reporters_.begin(), reporters_.end())) {
     if (clock_ - daemons_[index].report.arrival_time > kReportLifetime) set_unanswered_peers(index, {});
   }
+  std::erase_if(hung_, [this](DaemonIndex index) {
+    return clock_ - daemons_[index].report.arrival_time > kReportLifetime;
+  });
 }
 
 // A daemon with few peers may have none that waits for it, so a late status opens its inquiry.
@@ -277,7 +287,7 @@ void UnresponsiveDetector::open_inquiries() {
 bool UnresponsiveDetector::continue_inquiry(DaemonIndex index, Inquiry& inquiry) {
   const Daemon& daemon = daemons_[index];
   if (!is_available(*daemon.entry)) return false;
-  const bool is_reported = has_witness(daemon);
+  const bool is_reported = has_witness(daemon) || hung_.contains(index);
   if (!is_reported && clock_ - inquiry.start_time >= kMaxRepeatInterval + median_timeout_) return false;
   if (clock_ >= inquiry.repeat_time && (is_reported || !has_suspect_answered(index, inquiry))) {
     if (has_suspect_answered(index, inquiry)) {
@@ -377,6 +387,26 @@ void UnresponsiveDetector::judge_daemon(DaemonIndex index, Inquiry& inquiry, Fin
     Duration& timeout = findings.domain_timeouts[domain];
     for (const DaemonIndex other : witnesses)
       timeout = std::max(timeout, get_answer_timeout(daemons_[other]));
+  }
+}
+
+// If many hang, they probably wait for the same thing, and failing over would not help. The reports of those
+// that begin together get kMinAnswerTimeout to arrive. None keeps a silent daemon from being flagged.
+void UnresponsiveDetector::flag_hung_daemons(const Findings& findings) {
+  std::vector<DaemonIndex> indexes;
+  std::ranges::copy_if(hung_, std::back_inserter(indexes), [&](DaemonIndex index) {
+    return is_available(*daemons_[index].entry) && !findings.evidence.contains(index);
+  });
+  const auto unreported_count = static_cast<std::size_t>(
+      std::ranges::count_if(indexes, [&](DaemonIndex index) { return !findings.reported.contains(index); }));
+  if (flagged_.size() + findings.reported.size() + unreported_count > max_flag_count_) return;
+  for (const DaemonIndex index : indexes) {
+    const auto inquiry = inquiries_.find(index);
+    if (inquiry != inquiries_.end() && has_answered(index, inquiry->second) &&
+        clock_ - inquiry->second.open_time >= kMinAnswerTimeout) {
+      verdicts_.push_back({daemons_[index].entry, Action::set_flag,
+                           "it answers probes, but has stopped replying to the calls of several peers"});
+    }
   }
 }
 
@@ -528,6 +558,7 @@ void UnresponsiveDetector::evaluate_daemons(TimePoint now) {
     for (auto& [index, evidence] : findings.evidence)
       verdicts_.push_back({daemons_[index].entry, Action::set_flag, std::move(evidence)});
   }
+  flag_hung_daemons(findings);
   for (const ZoneCut& cut : zone_cuts_) {
     if (cut.is_proven) flag_yielding_zone(cut);
   }
@@ -536,7 +567,7 @@ void UnresponsiveDetector::evaluate_daemons(TimePoint now) {
     const auto is_yielding = [&](const ZoneCut& cut) {
       return std::ranges::binary_search(cut.yielding_daemons, index);
     };
-    if (std::ranges::none_of(zone_cuts_, is_yielding) && has_recovered(daemon))
+    if (std::ranges::none_of(zone_cuts_, is_yielding) && !hung_.contains(index) && has_recovered(daemon))
       verdicts_.push_back({daemon.entry, Action::clear_flag});
   }
 }

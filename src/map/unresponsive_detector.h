@@ -8,11 +8,12 @@
 //    whole.
 // 4. If a cut would also explain the reports, other daemons first probe it for the leader. See
 //    indirect_probes.cc.
+// 5. A daemon is also flagged if it reports that its own application hangs, and repeats that when asked.
 //
-// Safety: a daemon that answers the leader, or such a probe, is never flagged, whatever its peers report. The
-// FailureDetector judges such conflicts. Only a report that follows a recent query counts, so a delayed one
-// flags nobody. No flag is set while the flagged and the reported daemons together exceed a third of the
-// cluster, or one zone. The exception is a cut between two zones. The smaller one is flagged, unless a
+// Safety: any other daemon that answers the leader, or such a probe, is never flagged, whatever its peers
+// report. The FailureDetector judges such conflicts. Only a report that follows a recent query counts, so a
+// delayed one flags nobody. No flag is set while the flagged and the reported daemons together exceed a third
+// of the cluster, or one zone. The exception is a cut between two zones. The smaller one is flagged, unless a
 // majority would then be unavailable.
 //
 // It holds only what this leader has observed. Sans-I/O, and owned by the map service's thread.
@@ -170,6 +171,7 @@ class UnresponsiveDetector {
   void ask_witnesses(DaemonIndex index, Inquiry& inquiry);
   void ask_neighbors(DaemonIndex index, std::vector<DaemonIndex> witnesses);
   void judge_daemon(DaemonIndex index, Inquiry& inquiry, Findings& findings);
+  void flag_hung_daemons(const Findings& findings);
   void judge_domain(const Domain& domain, Duration answer_timeout, Findings& findings) const;
   [[nodiscard]] std::vector<DaemonPair> list_working_paths() const;
   void check_zone_links();
@@ -214,6 +216,7 @@ class UnresponsiveDetector {
   std::set<std::string> heard_flagged_names_;
 
   std::set<DaemonIndex> reporters_;  // Those with unanswered peers, also if they are isolated.
+  std::set<DaemonIndex> hung_;       // By their current reports.
   std::set<DaemonIndex> suspects_;   // Reported since the last evaluation.
   Duration client_timeout_{};        // Of the latest client with a suspect, until all inquiries have ended.
   Duration median_timeout_{};

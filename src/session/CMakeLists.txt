@@ -23,6 +23,7 @@ seqlink_add_library(session
     queue_reporter.cc
     receive_channel.cc
     replay_limiter.cc
+    reply_watchdog.cc
     send_channel.cc
     session_lifecycle.cc
     session_stream.cc

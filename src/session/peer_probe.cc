@@ -68,6 +68,7 @@ void PeerProbe::handle_answer(TimePoint now) {
 void PeerProbe::end_connection() {
   timed_request_ = 0;
   call_timer_.cancel_timing();
+  call_meter_.cancel_timing();
   if (state_ != State::unanswered) reset_state();
 }
 

@@ -22,9 +22,13 @@ class PeerProbe {
   void record_received_message(CallTag tag, TimePoint now) {
     ++new_message_count_;
     if (is_reply_tag(tag)) call_timer_.record_reply(tag, now);
+    if (CallCounter* counter = find_call_counter(tag))
+      call_meter_.record_received_message(tag, context_.is_peer_client, *counter, now);
   }
   // A fragment of `message` is being written. Returns true if it expects an answer.
   bool record_sent_message(const Message& message, TimePoint now) {
+    if (CallCounter* counter = find_call_counter(message.call_tag))
+      call_meter_.record_sent_fragment(message.call_tag, *counter, now);
     const bool is_ahead = balance_.record_send(context_.counters.messages_accepted, now);
     if (is_request_tag(message.call_tag) && state_ != State::unanswered)
       call_timer_.record_request(message.call_tag, now);
@@ -68,6 +72,11 @@ class PeerProbe {
   // The timeout runs in ping_unwritten too, because a failed peer's socket can be full.
   enum class State : std::uint8_t { idle, waiting, ping_unwritten, ping_written, unanswered };
 
+  // Null unless `tag` is of a call or reply, and this process sends probes.
+  [[nodiscard]] CallCounter* find_call_counter(CallTag tag) const {
+    ProbeTimers* timers = is_plain_tag(tag) ? nullptr : context_.host.get_probe_timers();
+    return timers != nullptr && timers->get_results().is_enabled() ? &timers->get_call_counter() : nullptr;
+  }
   void record_messages(TimePoint now);
   void start_wait(bool is_plain, TimePoint now);
   void handle_answer(TimePoint now);
@@ -81,6 +90,7 @@ class PeerProbe {
   ProbeTimers::Timer timer_;
   MessageBalance balance_;
   CallTimer call_timer_;
+  CallMeter call_meter_;
   ResponseSample sample_;            // Of plain messages.
   std::uint64_t timed_request_ = 0;  // The count of sent messages with the one that is being timed, or 0.
   TimePoint timed_request_time_;

@@ -1,5 +1,5 @@
-// What the probes of one messenger have found: the peers that do not answer, and the timeout.
-// Thread-safe. Its mutex is taken after a Peer's and after that of ProbeTimers.
+// What the probes of one messenger have found: the peers that do not answer, and the timeout. It also has the
+// ReplyWatchdog. Thread-safe. Its mutex is taken after a Peer's and after that of ProbeTimers.
 #pragma once
 
 #include <atomic>
@@ -9,13 +9,14 @@
 
 #include "common/mutex.h"
 #include "session/probe_timeout.h"
+#include "session/reply_watchdog.h"
 
 namespace seqlink::session {
 
 class ProbeResults {
  public:
-  // No probe is sent before this. Call it once. `on_change` follows each change of get_unanswered_peers, on
-  // any thread and with a Peer's mutex held.
+  // No probe is sent before this. Call it once. `on_change` follows each change of get_unanswered_peers and
+  // is_hung, on any thread and with a Peer's mutex held.
   void enable_probes(std::function<void()> on_change) {
     on_change_ = std::move(on_change);
     is_enabled_.store(true, std::memory_order_release);
@@ -29,6 +30,10 @@ class ProbeResults {
   [[nodiscard]] Duration get_timeout() const {
     const MutexLock lock(mutex_);
     return timeout_.get_timeout();
+  }
+  [[nodiscard]] bool is_hung() const {
+    const MutexLock lock(mutex_);
+    return watchdog_.has_expired();
   }
 
   void set_unanswered(const std::string& peer_name, bool is_unanswered) {
@@ -52,12 +57,30 @@ class ProbeResults {
     if (unanswered_peers_.contains(peer_name) && !timeout_.record_outage(delay, now)) return;
     timeout_.record_delay(peer_name, delay, peer_count);
   }
+  // Returns ReplyWatchdog::is_expiry_pending.
+  [[nodiscard]] bool record_calls(const CallCounts& counts, TimePoint now) {
+    if (!is_enabled()) return false;
+    {
+      const MutexLock lock(mutex_);
+      const bool had_expired = watchdog_.has_expired();
+      watchdog_.record_calls(counts, timeout_.get_timeout(), now);
+      if (watchdog_.has_expired() == had_expired) return watchdog_.is_expiry_pending();
+    }
+    on_change_();
+    return false;
+  }
+  // See ReplyWatchdog::end_stall. It does not call `on_change`.
+  void end_hang() {
+    const MutexLock lock(mutex_);
+    watchdog_.end_stall();
+  }
 
  private:
   std::function<void()> on_change_;
   std::atomic<bool> is_enabled_ = false;
   mutable Mutex mutex_;
   ProbeTimeout timeout_ ABSL_GUARDED_BY(mutex_);
+  ReplyWatchdog watchdog_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> unanswered_peers_ ABSL_GUARDED_BY(mutex_);
 };
 

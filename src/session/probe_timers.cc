@@ -83,6 +83,7 @@ void ProbeTimers::scan_timers(TimePoint now) {
   const TimePoint previous_scan_time = std::exchange(last_scan_time_, now);
   const Duration elapsed = now - previous_scan_time;
   TimePoint next_scan_time = now + kScanInterval;
+  is_hang_pending_ = results_.record_calls(call_counter_.take_counts(), now);
 
   const MutexLock lock(mutex_);
   const std::uint32_t wait_count = std::exchange(new_wait_count_, 0);

@@ -42,6 +42,8 @@ class ProbeTimers {
   explicit ProbeTimers(ProbeResults& results) : results_(results) {}
 
   [[nodiscard]] ProbeResults& get_results() const { return results_; }
+  // Each scan passes its counts to the ProbeResults.
+  [[nodiscard]] CallCounter& get_call_counter() { return call_counter_; }
 
   // Restarts a timer that is running. Its expiry calls `handler`. Both must exist until then, or stop_timer.
   void start_timer(Timer& timer, Kind kind, flow::WakeupHandler& handler, TimePoint now);
@@ -59,8 +61,9 @@ class ProbeTimers {
   // A probe's timer that another thread starts waits for the next poll or tick, unless such timers are
   // frequent.
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return expects_foreign_wait_ || running_count_.load(std::memory_order_relaxed) > 0 ? get_next_scan_time()
-                                                                                       : TimePoint::max();
+    return is_hang_pending_ || expects_foreign_wait_ || running_count_.load(std::memory_order_relaxed) > 0
+               ? get_next_scan_time()
+               : TimePoint::max();
   }
 
  private:
@@ -90,9 +93,11 @@ class ProbeTimers {
   }
 
   ProbeResults& results_;
+  CallCounter call_counter_;
 
   // Owned by the polling thread.
   TimePoint last_scan_time_;
+  bool is_hang_pending_ = false;
 
   Mutex mutex_;
   // These three change only under mutex_.

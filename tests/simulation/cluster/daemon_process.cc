@@ -92,6 +92,12 @@ void DaemonProcess::set_handler_blocked(bool is_blocked) {
   handler_start_time_ = is_blocked ? std::optional(environment_.get_time()) : std::nullopt;
 }
 
+void DaemonProcess::set_hung(bool is_hung, bool holds_requests) {
+  is_hung_ = is_hung;
+  holds_requests_ = is_hung && holds_requests;
+  agent_.get_probe_reporter().handle_probe_result(get_local_time());
+}
+
 bool DaemonProcess::is_process_of(const map::MapEntry& entry) const {
   return entry.boot_nonce == boot_nonce_ && entry.incarnation == incarnation_;
 }

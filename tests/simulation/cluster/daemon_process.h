@@ -132,6 +132,9 @@ class DaemonProcess final : public AgentHost {
   void check_forwards();
   [[nodiscard]] const map::DaemonMap& get_map() const override { return map_; }
   [[nodiscard]] std::set<std::string> list_unanswered_peers() const override;
+  [[nodiscard]] bool is_hung() const override { return is_hung_; }
+  // A model of session::ReplyWatchdog. Without `holds_requests`, the calls have ended without a reply.
+  void set_hung(bool is_hung, bool holds_requests = true);
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
   [[nodiscard]] std::size_t get_update_count() const { return update_count_; }
   [[nodiscard]] std::size_t get_monitor_session_count() const { return monitor_sessions_.size(); }
@@ -215,6 +218,7 @@ class DaemonProcess final : public AgentHost {
   [[nodiscard]] Duration get_probe_timeout() const override { return slot_.probe_timeout; }
   [[nodiscard]] std::vector<session::PeerResponseSample> take_response_samples() override;
   void probe_peer(const std::string& name) override;
+  void end_hang() override { is_hung_ = false; }
   void set_closely_observed(const std::string& name, bool is_observed) override;
   void update_peer(const std::string& name, const PeerInfo& info) override;
   void mark_joined() override;
@@ -245,6 +249,8 @@ class DaemonProcess final : public AgentHost {
   Duration running_time_{};
   Duration run_queue_wait_{};
   int run_queue_length_ = 0;
+  bool is_hung_ = false;
+  bool holds_requests_ = false;
   WorkerState worker_state_ = WorkerState::idle;
   TimePoint worker_busy_time_;  // When it left WorkerState::idle.
   std::uint64_t oldest_work_number_ = 1;

@@ -402,6 +402,7 @@ void DaemonProcess::update_sessions(std::span<const std::string> timed_peers,
     session.confirmation_stall = get_unconfirmed_age(peer_index);
     if (has_traffic(peer_index) && peer.remote != nullptr)
       session.confirmation_stall = std::max(session.confirmation_stall, peer.remote->get_worker_wait());
+    session.inbox_bytes = holds_requests_ ? kMessageBytes : 0;
     session.delivery_stall = get_worker_wait();
     session.oldest_work_number = worker_state_ == WorkerState::idle ? 0 : oldest_work_number_;
     if (has_traffic(peer_index) && peer.connection_count > 0)

@@ -128,7 +128,11 @@ class RandomRun {
       case 3:
         world_.slow_down_daemon(index, duration);
         process->set_handler_blocked(true);
-        world_.schedule_action(duration, [process] { process->set_handler_blocked(false); });
+        process->set_hung(true);
+        world_.schedule_action(duration, [process] {
+          process->set_handler_blocked(false);
+          process->set_hung(false);
+        });
         break;
       case 4:
         process->step_clock_back(environment_.draw_duration({}, 500ms));

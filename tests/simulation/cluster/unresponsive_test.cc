@@ -164,6 +164,36 @@ TEST_P(UnresponsiveTest, InitialTimeoutsOfIdleDaemonsDoNotDelayTheFlagForAClient
   EXPECT_TRUE(wait_until_flag(1, true, session::ProbeTimeout::kInitialTimeout));
 }
 
+// Bug 924.
+TEST_P(UnresponsiveTest, HungDaemonIsFlaggedUntilItRepliesAgain) {
+  start_cluster();
+  world->get_process(0).set_hung(true);
+  EXPECT_TRUE(wait_until_flag(0, true, 300ms));
+  world->restart_monitor(get_leader(), 1s);
+  EXPECT_FALSE(wait_until_flag(0, false, 30s));
+  EXPECT_THAT(list_flagged_daemons(), ElementsAre(0));
+  world->get_process(0).set_hung(false);
+  EXPECT_TRUE(wait_until_flag(0, false));
+  EXPECT_EQ(count_mark_downs(), 0);
+}
+
+TEST_P(UnresponsiveTest, DaemonThatHoldsNoRequestIsNotHung) {
+  start_cluster();
+  world->get_process(0).set_hung(true, /*holds_requests=*/false);
+  world->run_for(3s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+}
+
+TEST_P(UnresponsiveTest, ManyHungDaemonsAreNotFlaggedAndDoNotHideASilentOne) {
+  start_cluster();
+  for (std::size_t index = 3; index < 15; ++index) world->get_process(index).set_hung(true);
+  world->run_for(3s);
+  EXPECT_EQ(world->get_flag_count(), 0);
+  world->pause_daemon(0, 3s);
+  EXPECT_TRUE(wait_until_flag(0, true));
+  EXPECT_THAT(list_flagged_daemons(), ElementsAre(0));
+}
+
 TEST_P(UnresponsiveTest, ReportUnderAnotherNameIsRefused) {
   start_cluster();
   world->pause_daemon(0, 1s);

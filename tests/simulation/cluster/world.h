@@ -136,6 +136,7 @@ class World {
     TimePoint starvation_belief_time;
     TimePoint unreachable_time;   // When it last did not run, or a host could not connect to it.
     TimePoint unanswered_time;    // When a peer last listed it as unanswered.
+    TimePoint hang_time;          // When its application last replied to no call.
     TimePoint mute_time;          // When it last could not answer the leader.
     TimePoint zone_cut_end_time;  // Of the latest cut for which its zone may be flagged.
     TimePoint slowness_end_time;

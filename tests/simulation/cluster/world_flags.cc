@@ -23,6 +23,7 @@ void World::record_flag_evidence() {
         !process->has_monitor_contact() || slots_[parse_name_index(name)].status_delay > 0s)
       record.mute_time = now;
     if (process == nullptr || !process->is_running()) continue;
+    if (process->is_hung()) record.hang_time = now;
     for (const std::size_t index : process->list_unanswering_daemons()) records_[index].unanswered_time = now;
   }
 }
@@ -44,6 +45,7 @@ void World::check_flags(const map::DaemonMap& previous, const map::DaemonMap& cu
     const DaemonRecord& record = records_[parse_name_index(name)];
     if (record.zone_cut_end_time >= start) continue;
     has_new_probe_flag = true;
+    if (record.hang_time >= start) continue;
     environment_.require_invariant(
         std::max({record.mute_time, record.hidden_time, monitor_fault_end_time_}) >= start,
         "{} was flagged although it answers the leader", name);
