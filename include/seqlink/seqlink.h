@@ -409,6 +409,9 @@ seqlink_status seqlink_call_or_defer(const seqlink_delivery* delivery, const seq
 // Any thread. Answers a call with the status `error`, and the first 200 bytes of `reason`, which may be NULL.
 seqlink_status seqlink_reject_delivery(const seqlink_delivery* delivery, seqlink_status error,
                                        const char* reason);
+// Any thread. seqlink_is_fenced of its session. For a message that a daemon has forwarded, also whether its
+// client has been blocklisted since. The session then stays open, so reject the call.
+bool seqlink_is_delivery_fenced(const seqlink_delivery* delivery);
 // Any thread. The time until the caller's timeout expires, or SEQLINK_NO_TIMEOUT. At 0, nobody waits for a
 // reply.
 uint64_t seqlink_get_remaining_time_ms(const seqlink_delivery* delivery);
@@ -563,6 +566,21 @@ seqlink_status seqlink_release_lock(seqlink_context* context, const seqlink_lock
 seqlink_status seqlink_wait_for_lock_loss(seqlink_context* context, const seqlink_lock* lock,
                                           seqlink_status_callback callback, void* user_data);
 void seqlink_free_lock(seqlink_lock* lock);
+
+// With SEQLINK_OK, `locks` has one handle for each key. The callback owns the handles, but not the array.
+typedef void (*seqlink_take_over_callback)(void* user_data, seqlink_status status, seqlink_lock* const* locks,
+                                           size_t lock_count, uint64_t fence_epoch);
+// Waits until it holds all the locks, and blocklists their previous holders for fence_duration_ms. Send
+// fence_epoch as the min_map_epoch of every request under them. The other arguments are those of
+// seqlink_acquire_lock. See docs/guides/fencing.md.
+seqlink_status seqlink_take_over_locks(seqlink_context* context, const seqlink_bytes* keys, size_t key_count,
+                                       uint64_t ttl_ms, uint64_t timeout_ms, uint64_t fence_duration_ms,
+                                       seqlink_take_over_callback callback, void* user_data,
+                                       seqlink_wait** wait);
+// Releases one of those, so that its next take-over does not fence this process. Every write under it must
+// have been answered.
+seqlink_status seqlink_hand_over_lock(seqlink_context* context, const seqlink_lock* lock,
+                                      seqlink_status_callback callback, void* user_data);
 
 // An election is a lock whose value names the leader. This waits for a holder with a fencing token above
 // `after_token`. The result's entry has that name as its value, and the token as its version. The errors and

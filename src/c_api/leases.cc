@@ -128,6 +128,45 @@ seqlink_status seqlink_acquire_lock(seqlink_context* context, seqlink_bytes key,
   });
 }
 
+seqlink_status seqlink_take_over_locks(seqlink_context* context, const seqlink_bytes* keys, size_t key_count,
+                                       uint64_t ttl_ms, uint64_t timeout_ms, uint64_t fence_duration_ms,
+                                       seqlink_take_over_callback callback, void* user_data,
+                                       seqlink_wait** wait) {
+  return run_function(__func__, [&, function_name = __func__] {
+    require_pointer(callback, "callback");
+    if (key_count > kMaxTakeOverLockCount)
+      throw_invalid_argument("key_count is {}, expected at most {}", key_count, kMaxTakeOverLockCount);
+    std::vector<std::string> key_texts;
+    for (const seqlink_bytes& key : std::span(&require_pointer(keys, "keys"), key_count))
+      key_texts.push_back(copy_bytes(key, "a key", kMaxKeyBytes));
+    const auto report_locks = [=](Result<std::shared_ptr<TakeOver>>& result) {
+      if (!result) return callback(user_data, record_error(function_name, result.error()), nullptr, 0, 0);
+      std::vector<seqlink_lock*> locks;
+      for (Lock& lock : (*result)->locks)
+        locks.push_back(new seqlink_lock{std::make_shared<const Lock>(std::move(lock))});
+      callback(user_data, SEQLINK_OK, locks.data(), locks.size(), (*result)->fence_epoch.value);
+    };
+    start_wait(context, wait, [&](const std::function<bool()>& should_continue) {
+      const TakeOverOptions options{{to_duration(ttl_ms), to_duration(timeout_ms), should_continue},
+                                    to_duration(fence_duration_ms)};
+      const auto take_over = [options, key_texts](MonitorClient& store) {
+        return store.take_over_locks(key_texts, options).map([](TakeOver&& result) {
+          return std::make_shared<TakeOver>(std::move(result));
+        });
+      };
+      require_pointer(context, "context").start_blocking_request(take_over, report_locks);
+    });
+  });
+}
+
+seqlink_status seqlink_hand_over_lock(seqlink_context* context, const seqlink_lock* lock,
+                                      seqlink_status_callback callback, void* user_data) {
+  return run_function(__func__, [&, function_name = __func__] {
+    request_status(function_name, context, callback, user_data,
+                   [object = require_pointer(lock, "lock").object] { return object->hand_over(); });
+  });
+}
+
 uint64_t seqlink_get_fencing_token(const seqlink_lock* lock) {
   return lock == nullptr ? 0 : lock->object->get_fencing_token();
 }

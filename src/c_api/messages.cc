@@ -435,6 +435,11 @@ seqlink_status seqlink_reject_delivery(const seqlink_delivery* delivery, seqlink
   });
 }
 
+bool seqlink_is_delivery_fenced(const seqlink_delivery* delivery) {
+  prepare_thread();
+  return delivery != nullptr && require_delivery(delivery).context->is_fenced();
+}
+
 uint64_t seqlink_get_remaining_time_ms(const seqlink_delivery* delivery) {
   if (delivery == nullptr) return 0;
   const TimePoint deadline = require_delivery(delivery).context->get_deadline();

@@ -70,6 +70,7 @@ static void handle_message(void* user_data, const seqlink_delivery* delivery) {
     forward_delivery(defer_delivery(delivery));
   } else if (command == command_identify) {
     CHECK(delivery->message->min_map_epoch > 0 && !seqlink_is_fenced(delivery->session));
+    CHECK(!seqlink_is_delivery_fenced(delivery));
     char client_id[SEQLINK_CLIENT_ID_BYTES];
     CHECK(seqlink_copy_peer_client_id(delivery->session, client_id, 5) == SEQLINK_INVALID_ARGUMENT);
     CHECK_OK(seqlink_copy_peer_client_id(delivery->session, client_id, sizeof client_id));

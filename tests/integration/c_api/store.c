@@ -182,6 +182,51 @@ static void test_locks(Process* process) {
   while (strcmp(get_value(process, KEY("lock")).text, "missing;") != 0) poll_loop_briefly(process);
 }
 
+typedef struct TakeOverOutcome {
+  Outcome outcome;
+  seqlink_lock* locks[2];
+  uint64_t fence_epoch;
+} TakeOverOutcome;
+
+static void record_take_over(void* user_data, seqlink_status status, seqlink_lock* const* locks,
+                             size_t lock_count, uint64_t fence_epoch) {
+  TakeOverOutcome* result = user_data;
+  CHECK(lock_count == (status == SEQLINK_OK ? 2 : 0));
+  for (size_t index = 0; index < lock_count; ++index) result->locks[index] = locks[index];
+  result->fence_epoch = fence_epoch;
+  record_status(&result->outcome, status);
+}
+
+static void test_take_over(Process* process) {
+  const char* const previous_id = "client.c@00000000000000aa";
+  const seqlink_operation writer =
+      make_operation(SEQLINK_PUT_VALUE, KEY("volume.b.writer"), "1 client.c@00000000000000aa");
+  CHECK(commit_transaction(process, NULL, 0, &writer, 1).store.is_applied);
+  const seqlink_bytes keys[] = {KEY("volume.b"), KEY("volume.a")};
+  TakeOverOutcome first = {0}, second = {0};
+  CHECK_ERROR(
+      seqlink_take_over_locks(process->context, NULL, 2, 300000, 0, 300000, record_take_over, &first, NULL),
+      SEQLINK_INVALID_ARGUMENT, "keys is NULL");
+  CHECK_OK(
+      seqlink_take_over_locks(process->context, keys, 2, 300000, 0, 300000, record_take_over, &first, NULL));
+  CHECK_OK(wait_for_outcome(process, &first.outcome));
+  CHECK(first.fence_epoch > 0 && seqlink_is_lock_held(first.locks[1]));
+  WAIT_UNTIL(process, seqlink_is_blocklisted(process->context, previous_id));
+  CHECK_OK(
+      seqlink_take_over_locks(process->context, keys, 2, 300000, 0, 300000, record_take_over, &second, NULL));
+  CHECK(wait_for_outcome(process, &second.outcome) == SEQLINK_TIMED_OUT);
+
+  Outcome outcome = {0};
+  CHECK_OK(seqlink_hand_over_lock(process->context, first.locks[0], record_status, &outcome));
+  CHECK_OK(wait_for_outcome(process, &outcome));
+  CHECK(strcmp(get_value(process, KEY("volume.b.writer")).text, "missing;") == 0);
+  CHECK(!seqlink_is_lock_held(first.locks[0]) && seqlink_is_lock_held(first.locks[1]));
+  seqlink_free_lock(first.locks[0]);
+  seqlink_free_lock(first.locks[1]);
+  CHECK_OK(seqlink_unblocklist_client(process->context, previous_id, record_store, &outcome));
+  CHECK_OK(wait_for_outcome(process, &outcome));
+}
+
 static seqlink_lock* acquire_lock(Process* process, seqlink_bytes key, uint64_t ttl_ms) {
   Outcome outcome = {0};
   CHECK_OK(seqlink_acquire_lock(process->context, key, TEXT("holder"), ttl_ms, SEQLINK_NO_TIMEOUT,
@@ -269,6 +314,7 @@ void test_leases(const char* config_path) {
   CHECK_OK(wait_for_outcome(&process, &outcome));
   CHECK(strcmp(get_value(&process, KEY("leased")).text, "missing;") == 0);
   test_locks(&process);
+  test_take_over(&process);
   close_process(&process);
 }
 

@@ -171,5 +171,7 @@ def test_library_exports_exactly_the_functions_of_its_header() -> None:
     header = re.sub(r"//.*", "", (SOURCE_DIRECTORY / "include/seqlink/seqlink.h").read_text())
     declared_names = set(re.findall(r"\b(seqlink_\w+)\(", header))
     symbols = run_program("nm", "--dynamic", "--defined-only", "--format=just-symbols", LIBRARY).split()
-    assert set(symbols) == {"SEQLINK_0.5", *(f"{name}@@SEQLINK_0.5" for name in declared_names)}
+    later_names = {"seqlink_hand_over_lock", "seqlink_is_delivery_fenced", "seqlink_take_over_locks"}
+    versions = {name: "SEQLINK_0.6" if name in later_names else "SEQLINK_0.5" for name in declared_names}
+    assert set(symbols) == {*versions.values(), *(f"{name}@@{version}" for name, version in versions.items())}
     assert "Library soname: [libseqlink.so.0]" in run_program("readelf", "--dynamic", LIBRARY)

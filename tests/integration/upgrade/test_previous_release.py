@@ -57,6 +57,31 @@ def test_watches_of_both_releases_get_every_change_during_an_upgrade(process_gro
         assert values == list(range(2, 14))
 
 
+def test_take_over_is_refused_until_every_monitor_and_daemon_is_upgraded(process_group, tmp_path):
+    seqlink = pytest.importorskip("seqlink")
+    cluster = Cluster(process_group, tmp_path / "cluster", 3, daemon_count=1)
+    daemon_arguments = ("--config", cluster.directory / "daemon.0/seqlink.toml")
+    daemon = process_group.start_program(PREVIOUS_DIRECTORY / "seqlink-load", *daemon_arguments)
+    with seqlink.MonitorClient(cluster.directory / "admin.0/seqlink.toml", request_timeout=100) as monitors:
+        wait_until(monitors.list_daemons)
+        for index in range(3):
+            with pytest.raises(seqlink.UnavailableError, match=r"release 0\.6\.0 on every monitor"):
+                monitors.take_over_locks(["lock"])
+            cluster.start_monitor(index, BINARY_DIRECTORY)
+            cluster.wait_for_health()
+        with pytest.raises(seqlink.UnavailableError, match=r"upgrade or retire daemon\.0"):
+            monitors.take_over_locks(["lock"])
+        daemon.child.terminate()
+        daemon.assert_exit_status(0)
+        process_group.start_program(BINARY_DIRECTORY / "seqlink-load", *daemon_arguments)
+        wait_until(lambda: not monitors.list_daemons()[0].version.startswith("0.5."))
+        monitors.put_value(
+            "lock.writer", "1 client.0@0000000000000001"
+        )  # As the previous release's guide does.
+        _, epoch = monitors.take_over_locks(["lock"])
+        assert [entry.epoch for entry in monitors.list_blocklist()] == [epoch]
+
+
 def test_history_of_the_previous_release_upgrades_and_takes_back_its_missing_monitor(process_group, tmp_path):
     cluster = Cluster(process_group, tmp_path / "cluster", 3)
     cluster.stop_monitor(2)
