@@ -139,7 +139,7 @@ seqlink_status seqlink_take_over_locks(seqlink_context* context, const seqlink_b
     std::vector<std::string> key_texts;
     for (const seqlink_bytes& key : std::span(&require_pointer(keys, "keys"), key_count))
       key_texts.push_back(copy_bytes(key, "a key", kMaxKeyBytes));
-    const auto report_locks = [=](Result<std::shared_ptr<TakeOver>>& result) {
+    const auto report_locks = [=](const Result<std::shared_ptr<TakeOver>>& result) {
       if (!result) return callback(user_data, record_error(function_name, result.error()), nullptr, 0, 0);
       std::vector<seqlink_lock*> locks;
       for (Lock& lock : (*result)->locks)
