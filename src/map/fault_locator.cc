@@ -98,7 +98,7 @@ class FaultSearch {
   [[nodiscard]] std::size_t count_judged_hosts(const DaemonNode& daemon, const PathKind& kind) const;
   [[nodiscard]] std::optional<Blame> find_blame(DaemonIndex index, const std::vector<bool>& is_witness) const;
   [[nodiscard]] std::optional<Blame> find_wrong_address(const DaemonNode& daemon) const;
-  [[nodiscard]] bool is_majority(std::size_t blamed_count) const;
+  [[nodiscard]] bool is_majority(const std::vector<std::pair<DaemonIndex, Blame>>& blames) const;
   void record_blames(std::vector<std::pair<DaemonIndex, Blame>> blames);
   void keep_stalls_during_mark_downs();
 
@@ -213,20 +213,24 @@ std::optional<Blame> FaultSearch::find_wrong_address(const DaemonNode& daemon) c
   return std::nullopt;
 }
 
-// Of the running daemons, with those that are already down for a fault of their paths.
-bool FaultSearch::is_majority(std::size_t blamed_count) const {
-  std::size_t running_count = 0;
+// Of the running daemons, with those that are already down or flagged for a fault of their paths. The flags of
+// a zone can be on the other side of a cut than the mark-downs, because they rest on its first evidence.
+bool FaultSearch::is_majority(const std::vector<std::pair<DaemonIndex, Blame>>& blames) const {
+  std::vector<bool> is_unavailable(graph_.daemons.size());
+  for (const auto& [index, blame] : blames) is_unavailable[index] = true;
+  std::ptrdiff_t running_count = 0;
   for (DaemonIndex index = 0; index < graph_.daemons.size(); ++index) {
     const DaemonNode& daemon = graph_.daemons[index];
-    if (daemon.is_up() || (daemon.is_heard && daemon.entry->state == DaemonState::down)) ++running_count;
-    if (findings_[index].blame || (daemon.is_heard && is_suspected(*daemon.entry) && !daemon.entry->is_held))
-      ++blamed_count;
+    const MapEntry& entry = *daemon.entry;
+    if (daemon.is_up() || (daemon.is_heard && entry.state == DaemonState::down)) ++running_count;
+    const bool has_verdict = (is_suspected(entry) && !entry.is_held) || has_probe_flag(entry);
+    if (findings_[index].blame || (daemon.is_heard && has_verdict)) is_unavailable[index] = true;
   }
-  return 2 * blamed_count > running_count;
+  return 2 * std::ranges::count(is_unavailable, true) > running_count;
 }
 
 void FaultSearch::record_blames(std::vector<std::pair<DaemonIndex, Blame>> blames) {
-  if (blames.empty() || is_majority(blames.size())) return;
+  if (blames.empty() || is_majority(blames)) return;
   for (auto& [index, blame] : blames) findings_[index].blame = std::move(blame);
 }
 

@@ -415,9 +415,9 @@ TEST(ConstantCutKnownIssueTest, IdleDaemonWithFewPeersAndWithoutAMonitorIsNotFla
                           "healthy daemon.9 is flagged");
 }
 
-// Bug 906.
-TEST(ConstantCutKnownIssueTest, MajorityIsNeverUnavailable) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay_seed(3248251), std::nullopt), "daemons are unavailable");
+// A zone is flagged for its link to one zone, before the idle sessions show that the cut is wider.
+TEST(ConstantCutTest, FlagsOnOneSideAndMarkDownsOnTheOtherAreNoMajority) {
+  EXPECT_EQ(replay_seed(3248251), std::nullopt);
 }
 
 // Each host has one daemon.
