@@ -22,10 +22,16 @@ The error's text, which the client builds, names only the limit of 500 epochs.
 | Confirming only after the followers have stored the commit index | It closes the script's window, but not that of a survivor that is cut off after the append |
 | The reservation only in memory | After a restart, a leader must assume one |
 
-**What stays.** An undecided epoch without a value still moves to the new history's first epoch, as does one from before the upgrade. No condition names the epoch of a daemon's or the blocklist's change.
+**The rest, fixed in release 0.6.0.** An undecided epoch without a value still moved to the new history's first epoch, so its event was listed again with another epoch.
+
+Keeping that epoch, as for a value, would be unsafe. If it was a deposed leader's, a daemon of the lost history has the same number without its fence, and would pass the fence's `min_map_epoch`.
+Unique epochs do not help, since any later lost epoch passes too. Release 0.5.1 had that hole for a fence that shared its epoch with a value.
+
+So the change now keeps its epoch in the history and the events, and the first epoch repeats it. A retry gets the first epoch. No earlier answer is contradicted, whether or not the change was confirmed.
+`list_map_changes` after exactly that epoch now fails with `not_found` here too. Values from before feature version 3 still move.
 
 **Tests.** `RecoveredMapTest`. Without reservations, `ConfirmedValueKeepsItsEpoch` fails. If a leader uses an inherited one, `KeptValueOfADeposedLeaderHasAnotherEpochThanTheLostOne` fails.
-`MapValuesSimulationTest` now runs with reservations.
+`ConfirmedFenceKeepsItsEpochAndIsRepeated` covers the rest. `MapValuesSimulationTest` now runs with reservations.
 
 **Cost.** A write needs one more commit if another epoch is created between its two requests. If an election interrupts a write, the next value costs one empty epoch, unless the map changes otherwise first.
 That fails a pending condition on the map's epoch. Verdicts never wait for a reservation.

@@ -213,8 +213,8 @@ std::optional<Blame> FaultSearch::find_wrong_address(const DaemonNode& daemon) c
   return std::nullopt;
 }
 
-// Of the running daemons, with those that are already down or flagged for a fault of their paths. The flags of
-// a zone can be on the other side of a cut than the mark-downs, because they rest on its first evidence.
+// Of the running daemons, with those that are already down or flagged for a fault of their paths. The flags
+// of a zone can be on the other side of a cut than the mark-downs, because they rest on its first evidence.
 bool FaultSearch::is_majority(const std::vector<std::pair<DaemonIndex, Blame>>& blames) const {
   std::vector<bool> is_unavailable(graph_.daemons.size());
   for (const auto& [index, blame] : blames) is_unavailable[index] = true;

@@ -420,6 +420,8 @@ Result<AdminOutcome> MapLeader::add_admin_call(const AdminCall& call, EpochChang
   if (id != 0) {
     const auto earlier_epoch = store_.find_request_epoch(id, {request.prepared_epoch()});
     SEQLINK_RETURN_IF_ERROR(earlier_epoch);
+    if (*earlier_epoch && !is_value_change(request))
+      return AdminOutcome{.earlier_epoch = store_.find_last_repetition(**earlier_epoch)};
     if (*earlier_epoch || changes.request_ids.contains(id))
       return AdminOutcome{.earlier_epoch = *earlier_epoch};
   }

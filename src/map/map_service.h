@@ -67,8 +67,11 @@ class MapService {
   // The command that continues the map at `first_epoch` after a forced recovery. Later boots exceed every
   // incarnation of the old history, and a subscriber that has seen one of the skipped epochs is refused.
   // A leader proposes an epoch only after it has applied the previous one, so only the last can be a deposed
-  // leader's. Unless it is known to be settled, its changes move to `first_epoch`. They stay
-  // if they include a value in a reserved epoch, which no other leader can have used for one. See MapLeader.
+  // leader's. Unless it is known to be settled, a daemon may have that epoch of the lost history, and so pass
+  // a min_map_epoch without its fences. `first_epoch` therefore repeats its daemons' and blocklist's records,
+  // and a retry gets that epoch. The changes also stay in the history and the events of their own epoch,
+  // which a client may have been told. Values are not repeated: no other leader has used a reserved epoch for
+  // one. See MapLeader.
   [[nodiscard]] std::string make_history_command(MapEpoch first_epoch, bool is_epoch_settled) const;
 
   [[nodiscard]] MapEpoch get_epoch() const;

@@ -36,9 +36,12 @@ std::uint64_t compute_digest(std::string_view command) {
 
 std::string make_skip_key(MapEpoch epoch) { return fmt::format("{}{:020}", kSkipKeyPrefix, epoch.value); }
 
-// Whether `update` starts a history, and moves the changes of its base_epoch there. See make_history_command.
-bool renumbers_base_epoch(const proto::MapUpdate& update) {
-  return update.base_epoch() != 0 && update.epoch() > update.base_epoch() + 1 &&
+// Whether `command` starts a history, and moves the changes of its base_epoch there. See
+// make_history_command.
+bool renumbers_base_epoch(const proto::MapMessage& command) {
+  const proto::MapUpdate& update = command.update();
+  return !command.repeats_base_changes() && update.base_epoch() != 0 &&
+         update.epoch() > update.base_epoch() + 1 &&
          (!update.records().empty() || !update.value_records().empty() ||
           !update.blocklist_records().empty());
 }
@@ -81,7 +84,7 @@ ClusterRecord make_first_cluster_record(const DaemonMap& map, MapEpoch epoch, In
 
 std::optional<std::pair<MapEpoch, MapEpoch>> find_renumbering(std::string_view command) {
   const auto body = decode_map_message(command);
-  if (!body || !renumbers_base_epoch(body->update())) return std::nullopt;
+  if (!body || !renumbers_base_epoch(*body)) return std::nullopt;
   return std::pair{MapEpoch{body->update().base_epoch()}, MapEpoch{body->update().epoch()}};
 }
 
@@ -149,6 +152,7 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
   deletion_epochs_.clear();
   renumbered_epochs_.clear();
   undecided_epochs_.clear();
+  repeating_epochs_.clear();
   digests_.clear();
   for (const auto& [epoch, command] : commands_) {
     digests_[epoch] = compute_digest(command);
@@ -159,13 +163,14 @@ Result<void> MapStore::load_map(const StoreScanner& scan_store) {
 
 void MapStore::index_command(const proto::MapMessage& command) {
   const MapEpoch epoch{command.update().epoch()};
-  if (renumbers_base_epoch(command.update())) {
+  if (renumbers_base_epoch(command)) {
     const MapEpoch base_epoch{command.update().base_epoch()};
     renumbered_epochs_.insert(base_epoch);
     for (auto& [id, request_epoch] : epochs_by_request_id_) {
       if (request_epoch == base_epoch) request_epoch = epoch;
     }
   }
+  if (command.repeats_base_changes()) repeating_epochs_[{command.update().base_epoch()}] = epoch;
   if (command.is_base_undecided()) undecided_epochs_.insert({command.update().base_epoch()});
   for (const std::uint64_t id : command.request_ids()) epochs_by_request_id_[id] = epoch;
   for (const MapValue& value :
@@ -304,6 +309,11 @@ Result<std::optional<MapEpoch>> MapStore::find_request_epoch(std::uint64_t reque
                                 prepared_epoch.value, commands_.begin()->first.value));
 }
 
+MapEpoch MapStore::find_last_repetition(MapEpoch epoch) const {
+  while (repeating_epochs_.contains(epoch)) epoch = repeating_epochs_.at(epoch);
+  return epoch;
+}
+
 bool MapStore::is_skipped_epoch(MapEpoch epoch) const {
   const auto skip = skips_.upper_bound(epoch);
   if (skip == skips_.end() || epoch == MapEpoch{}) return false;
@@ -326,22 +336,26 @@ std::string MapStore::make_history_command(MapEpoch first_epoch, bool is_epoch_s
   update.set_epoch(first_epoch.value);
   const ClusterRecord cluster = make_first_cluster_record(map_, first_epoch, {first_epoch.value});
   update.set_cluster_record(encode_cluster_record(cluster));
-  body.set_is_base_undecided(!is_epoch_settled && !commands_.empty() &&
-                             decode_map_message(commands_.rbegin()->second)->has_unique_values());
-  const bool is_epoch_kept = is_epoch_settled || body.is_base_undecided();
+  if (is_epoch_settled || commands_.empty())
+    return std::string(encode_map_message(std::move(body)).payload.get_text());
+  const proto::MapMessage base = *decode_map_message(commands_.rbegin()->second);
+  // Only a leader below feature version 3, a restore or an earlier move creates values that must move.
+  const bool must_move_values = !base.update().value_records().empty() && !base.has_unique_values();
+  body.set_is_base_undecided(!must_move_values);
+  body.set_repeats_base_changes(!must_move_values);
   for (auto [name, entry] : map_.get_entries()) {
-    if (is_epoch_kept || entry.changed_epoch != map_.get_epoch()) continue;
+    if (entry.changed_epoch != map_.get_epoch()) continue;
     if (entry.state_epoch == map_.get_epoch()) entry.state_epoch = first_epoch;
     entry.changed_epoch = first_epoch;
     update.add_records(encode_record(entry));
   }
   for (auto [key, value] : map_.get_values().get_values_by_key()) {
-    if (is_epoch_kept || value.epoch != map_.get_epoch()) continue;
+    if (!must_move_values || value.epoch != map_.get_epoch()) continue;
     value.epoch = first_epoch;
     update.add_value_records(encode_value_record(value));
   }
   for (auto [id, entry] : map_.get_blocklist().get_entries()) {
-    if (is_epoch_kept || entry.epoch != map_.get_epoch()) continue;
+    if (entry.epoch != map_.get_epoch()) continue;
     entry.epoch = first_epoch;
     update.add_blocklist_records(encode_blocklist_record(entry));
   }

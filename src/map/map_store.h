@@ -67,6 +67,10 @@ class MapStore {
   [[nodiscard]] Result<std::optional<MapEpoch>> find_request_epoch(std::uint64_t request_id,
                                                                    MapEpoch prepared_epoch) const;
 
+  // The latest epoch in which forced recoveries have repeated the changes of `epoch` other than values, or
+  // `epoch` itself.
+  [[nodiscard]] MapEpoch find_last_repetition(MapEpoch epoch) const;
+
   // Whether a history that was given up can have had `epoch`, and no digest tells it from a kept one.
   [[nodiscard]] bool is_skipped_epoch(MapEpoch epoch) const;
   // See MapService::contains_epoch.
@@ -91,6 +95,7 @@ class MapStore {
   std::map<std::string, MapEpoch> deletion_epochs_;         // Likewise, for the deletion of each value.
   std::set<MapEpoch> renumbered_epochs_;  // The next of commands_ repeats the changes of each.
   std::set<MapEpoch> undecided_epochs_;   // A recovery has kept each, and a lost history may have had it too.
+  std::map<MapEpoch, MapEpoch> repeating_epochs_;  // By the epoch whose changes each repeats.
   MapEpoch reserved_epoch_;
 };
 

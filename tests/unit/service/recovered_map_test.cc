@@ -1,8 +1,10 @@
 // The epochs of the map's values, across elections and forced recoveries.
 #include <gmock/gmock.h>
 
+#include "map/events.pb.h"
 #include "map/map_history.h"
 #include "map/map_values.h"
+#include "monitor/storage/encoding.h"
 #include "unit/monitor/admin_commands.h"
 
 namespace seqlink::monitor {
@@ -39,6 +41,25 @@ class RecoveredMapTest : public testing::Test {
     return request;
   }
 
+  static AdminRequest make_fence(const std::string& name) {
+    AdminRequest request;
+    request.set_operation(AdminRequest::CHANGE_BLOCKLIST);
+    request.set_key(name + "@0123456789abcdef");
+    request.set_duration_ms(3'600'000);
+    return request;
+  }
+
+  std::vector<std::uint64_t> list_fence_event_epochs() {
+    client::proto::Request request = make_get(++request_count, "");
+    request.mutable_list_events()->set_kind(static_cast<std::uint32_t>(EventKind::blocklist));
+    const auto page =
+        parse_proto<map::proto::EventPage>(cluster.execute_request(leader, request).event_page());
+    std::vector<std::uint64_t> epochs;
+    for (const auto& item : page.value().items())
+      epochs.push_back(parse_proto<map::proto::Event>(item.event()).value().map_epoch());
+    return epochs;
+  }
+
   // Sends the first request of the change, and returns the second.
   AdminRequest prepare_change(AdminRequest request) {
     request.set_request_id(request_count + 1);
@@ -64,10 +85,11 @@ class RecoveredMapTest : public testing::Test {
     });
   }
 
-  // Monitor `id` receives the leader's next entry, and no later commit index.
-  void hide_next_commit(std::size_t id) {
+  // Monitor `id` receives the leader's next entry after `visible_count` others, and no later commit index.
+  void hide_next_commit(std::size_t id, std::uint64_t visible_count = 0) {
     cluster.run_for(500ms);
-    const consensus::LogIndex commit_index = cluster.get_node(leader).get_replica().get_status().commit_index;
+    const consensus::LogIndex commit_index{
+        cluster.get_node(leader).get_replica().get_status().commit_index.value + visible_count};
     cluster.filter_packet = [id, commit_index](const NodeCluster::Packet& packet) {
       if (packet.recipient != id || !packet.has_kind(PeerMessageKind::consensus)) return true;
       return require_value(consensus::decode_message(packet.message.payload)).index <= commit_index;
@@ -116,6 +138,47 @@ TEST_F(RecoveredMapTest, ConfirmedValueKeepsItsEpoch) {
   AdminRequest next_change = make_change("next");
   next_change.set_expected_value_epoch(confirmed_epoch.value);
   EXPECT_FALSE(execute_request(prepare_change(next_change)).has_failed_condition());
+}
+
+// The parameter is whether the fence shares its epoch with a value.
+class RecoveredFenceTest : public RecoveredMapTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Values, RecoveredFenceTest, testing::Bool());
+
+TEST_P(RecoveredFenceTest, ConfirmedFenceKeepsItsEpochAndIsRepeated) {
+  const bool has_value = GetParam();
+  const std::size_t survivor = (leader + 1) % 3;
+  const MapEpoch first_epoch{execute_request(make_change("first")).epoch()};
+  const AdminRequest fence = prepare_change(make_fence("client.0"));
+  const AdminRequest change = prepare_change(make_change("second"));
+  hide_next_commit(survivor, has_value ? 1 : 0);
+  if (has_value) {
+    // The next two arrive during the proposal that answers this one, and so share an epoch.
+    AdminRequest first_request = make_change("unused");
+    first_request.set_request_id(request_count + 1);
+    cluster.submit_request(leader, wrap_request(first_request));
+    cluster.submit_request(leader, wrap_request(change));
+  }
+  cluster.submit_request(leader, wrap_request(fence));
+  for (int count = 0; count < (has_value ? 2 : 0); ++count) cluster.wait_for_response();
+  const MapEpoch confirmed_epoch{cluster.wait_for_response().admin().epoch()};
+  ASSERT_EQ(confirmed_epoch, first_epoch.get_next());
+  const std::vector<std::uint64_t> event_epochs = list_fence_event_epochs();
+  ASSERT_EQ(event_epochs.back(), confirmed_epoch.value);
+  recover_from(survivor);
+
+  EXPECT_EQ(list_fence_event_epochs(), event_epochs);
+  const std::vector<MapChange> changes = require_value(list_changes(first_epoch));
+  ASSERT_EQ(changes.size(), 2);
+  EXPECT_EQ(changes[0].epoch, confirmed_epoch);
+  EXPECT_EQ(changes[0].blocklist.size(), 1);
+  // A daemon can have confirmed_epoch of the lost history, without the fence.
+  EXPECT_EQ(changes[1].blocklist.size(), 1);
+  EXPECT_EQ(execute_request(fence).epoch(), changes[1].epoch.value);
+  if (has_value) {
+    EXPECT_EQ(execute_request(change).epoch(), confirmed_epoch.value);
+    EXPECT_EQ(read_value().epoch, confirmed_epoch);
+  }
 }
 
 TEST_F(RecoveredMapTest, KeptValueOfADeposedLeaderHasAnotherEpochThanTheLostOne) {
