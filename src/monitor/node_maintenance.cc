@@ -18,6 +18,9 @@ Payload encode_expiry(consensus::LogIndex idle_index, const std::string& client_
   return encode_command(CommandKind::expire, encode_integer(idle_index.value) + client_ids);
 }
 
+// RocksDB compacts after a number of flushes, whatever their size, so a flush needs a minimum of data.
+std::uint64_t get_min_flush_bytes(const consensus::Config& config) { return config.retained_log_bytes / 16; }
+
 Result<consensus::Position> read_last_position(LogStorage& log, const consensus::LogMetadata& metadata) {
   if (metadata.last_index == metadata.base.index) return metadata.base;
   return log.read_entries({metadata.last_index, metadata.last_index}, SIZE_MAX)
@@ -42,6 +45,7 @@ void Node::measure_space() {
       {.applied = store_state_.applied,
        .store_bytes = store_state_.digest.byte_count,
        .unflushed_bytes = unflushed_bytes_ + flushing_bytes_.value_or(0),
+       .min_flush_bytes = get_min_flush_bytes(config_.consensus),
        .log_bytes = log_bytes,
        .min_log_bytes = is_log_needed ? log_bytes : config_.consensus.get_trim_step_bytes()},
       [this] { latency_.finish_operation(Lane::apply); });
@@ -58,10 +62,10 @@ void Node::update_peer_spaces() {
 }
 
 void Node::flush_store_if_due() {
-  // RocksDB compacts after a number of flushes, whatever their size, so a flush needs a minimum of data.
   const bool is_urgent = space_guard_.is_space_short() || environment_.get_time() >= next_store_flush_time_;
-  const std::uint64_t divisor = is_urgent ? 16 : 2;
-  if (unflushed_bytes_ >= config_.consensus.retained_log_bytes / divisor) flush_store();
+  const consensus::Config& config = config_.consensus;
+  if (unflushed_bytes_ >= (is_urgent ? get_min_flush_bytes(config) : config.retained_log_bytes / 2))
+    flush_store();
 }
 
 void Node::flush_store() {

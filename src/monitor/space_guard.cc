@@ -45,9 +45,12 @@ void SpaceGuard::start_measurement(const Usage& usage, std::function<void()> don
 }
 
 void SpaceGuard::finish_measurement(const Usage& usage, const Measurement& measurement) {
-  // Each copy but the log's is still to be written.
-  const std::uint64_t floor_bytes = config_.log_floor_bytes + measurement.rewrite_bytes +
-                                    subtract_saturating(config_.copy_count, 1) * usage.unflushed_bytes;
+  // Each copy but the log's may still have to be written.
+  const auto compute_floor = [&](std::uint64_t unflushed_bytes) {
+    return config_.log_floor_bytes + measurement.rewrite_bytes +
+           subtract_saturating(config_.copy_count, 1) * unflushed_bytes;
+  };
+  const std::uint64_t floor_bytes = compute_floor(usage.unflushed_bytes);
   // The limit only keeps the sums below from overflowing.
   const std::uint64_t available_bytes = std::min(measurement.available_bytes, UINT64_MAX / 4);
   const std::uint64_t optional_log_bytes = subtract_saturating(usage.log_bytes, usage.min_log_bytes);
@@ -59,7 +62,10 @@ void SpaceGuard::finish_measurement(const Usage& usage, const Measurement& measu
   own_space_.set_applied_index(usage.applied.index.value);
   own_space_.set_available_bytes(available_bytes);
   own_space_.set_spare_bytes(subtract_saturating(available_bytes, floor_bytes));
-  own_space_.set_attainable_bytes(subtract_saturating(available_bytes + optional_log_bytes, floor_bytes));
+  // A flush is about to show what its bytes really take. Until then they delay writes, and refuse none.
+  own_space_.set_attainable_bytes(
+      subtract_saturating(available_bytes + optional_log_bytes,
+                          compute_floor(std::min(usage.unflushed_bytes, usage.min_flush_bytes))));
   own_space_.set_max_store_bytes(config_.max_store_bytes);
   is_measured_ = true;
 
@@ -99,12 +105,15 @@ std::string SpaceGuard::describe_growth_refusal(std::uint64_t store_bytes) const
 }
 
 Result<void> SpaceGuard::check_write(const consensus::Replica& replica, std::uint64_t write_bytes,
-                                     std::uint64_t pending_bytes) const {
+                                     bool is_large, std::uint64_t pending_bytes) const {
   // The bytes beyond the largest value are those of conditions, which only the log stores.
   const std::uint64_t cost = config_.copy_count * std::min(write_bytes, config_.max_write_bytes);
+  std::string refusal;
   const auto check_member = [&](const std::string& name, const proto::DiskSpace& space) -> Result<void> {
-    if (cost > space.attainable_bytes())
-      return make_error(ErrorCode::resource_exhausted, describe_full_disk(name, space));
+    if (cost > space.attainable_bytes()) {
+      refusal = describe_full_disk(name, space);
+      return {};
+    }
     const std::optional<std::uint64_t> later_bytes =
         replica.get_log_bytes_after({{space.applied_term()}, {space.applied_index()}});
     const std::uint64_t unmeasured_bytes = later_bytes ? *later_bytes : replica.get_status().log_bytes;
@@ -112,7 +121,16 @@ Result<void> SpaceGuard::check_write(const consensus::Replica& replica, std::uin
     return make_error(ErrorCode::would_block, fmt::format("the disk of {} is short of space", name));
   };
   for (const auto& [name, space] : peer_spaces_) SEQLINK_RETURN_IF_ERROR(check_member(name, space));
-  return is_measured_ ? check_member(own_name_, own_space_) : Result<void>{};
+  if (is_measured_) SEQLINK_RETURN_IF_ERROR(check_member(own_name_, own_space_));
+  if (refusal.empty()) return {};
+  const consensus::Membership& membership = replica.get_membership();
+  const auto has_space = [&](consensus::MonitorId id) {
+    const std::string& name = membership.members.at(id).name;
+    if (name == own_name_) return cost <= own_space_.attainable_bytes();
+    return peer_spaces_.contains(name) && cost <= peer_spaces_.at(name).attainable_bytes();
+  };
+  if (!is_large && membership.has_majority(has_space)) return {};
+  return make_error(ErrorCode::resource_exhausted, refusal);
 }
 
 }  // namespace seqlink::monitor

@@ -5,10 +5,12 @@
 // 1. The monitor warns once a copy of its store, which a sync needs, would not fit.
 // 2. It gives up what is optional: the retained log and the store's garbage.
 // 3. It is full, and the leader refuses writes that enlarge the store. One margin remains for the others.
-// 4. At the floor, the leader refuses every write that carries a value.
+// 4. At the floor, the leader refuses every write that carries a value. Small ones, such as those of locks,
+//    continue if the other voters are a majority: another program may have filled this one disk.
 //
-// Invariant: the leader appends no value unless it fits on each following member, together with all entries
-// after that member's measurement. So neither the write rate nor the age of a measurement can fill a disk.
+// Invariant: the leader appends no value unless it fits on each following member above its floor, together
+// with all entries after that member's measurement. So neither the write rate nor the age of a measurement
+// can fill a disk.
 //
 // Only the leader decides, before it appends an entry, so the stores stay deterministic. A member that is
 // silent, or cannot apply entries, does not count: the failure of a minority must not stop the writes.
@@ -44,6 +46,7 @@ class SpaceGuard {
     consensus::Position applied;
     std::uint64_t store_bytes = 0;
     std::uint64_t unflushed_bytes = 0;  // Of the applied entries that the store's files may lack.
+    std::uint64_t min_flush_bytes = 0;  // During a shortage, so many of them start a flush.
     std::uint64_t log_bytes = 0;
     std::uint64_t min_log_bytes = 0;  // What a shortage must leave of the log.
   };
@@ -71,7 +74,7 @@ class SpaceGuard {
   // Whether the leader may append a write of `write_bytes`, beside `pending_bytes` that its log may still
   // lack. Errors: would_block (it may fit after the next measurement), resource_exhausted.
   [[nodiscard]] Result<void> check_write(const consensus::Replica& replica, std::uint64_t write_bytes,
-                                         std::uint64_t pending_bytes) const;
+                                         bool is_large, std::uint64_t pending_bytes) const;
 
  private:
   struct Measurement {

@@ -22,6 +22,7 @@ from history import (
     OUTCOME_UNKNOWN,
     PENDING,
     PERMISSION_DENIED,
+    RESOURCE_EXHAUSTED,
     PUT,
     SECOND,
     SHUTTING_DOWN,
@@ -169,6 +170,7 @@ def check_linearizability(history: History) -> Iterator[Violation]:
 
 
 def check_request_results(history: History) -> Iterator[Violation]:
+    full_disks = [fault for fault in history.faults if fault.kind == "disk_full"]
     for process in history.processes.values():
         revocations = history.find_faults(process.name, *REVOCATION_KINDS)
         for operation in process.operations:
@@ -177,6 +179,11 @@ def check_request_results(history: History) -> Iterator[Violation]:
                 allowed_results += [OUTCOME_UNKNOWN] + [WOULD_BLOCK, SHUTTING_DOWN] * process.options[
                     "has_write_bursts"
                 ]
+            if operation.kind == PUT and any(
+                fault.start_ns < operation.end_ns and operation.start_ns < fault.end_ns
+                for fault in full_disks
+            ):
+                allowed_results.append(RESOURCE_EXHAUSTED)
             if any(fault.start_ns < operation.end_ns for fault in revocations):
                 allowed_results.append(PERMISSION_DENIED)
             if operation.result == OK and any(fault.end_ns < operation.start_ns for fault in revocations):

@@ -79,7 +79,7 @@ def cut_power_during_sync(deployment: Deployment, monitor: Node) -> bool:
 
 
 def fill_disk(monitor: Node) -> bool:
-    """Returns whether the monitor exited because of it."""
+    """Returns whether the monitor has exited or refused growth because of it."""
     monitor.process.history.expected_exit_statuses += (1,)
     filler = get_mount_point(monitor) / "filler"
     with filler.open("wb") as file, suppress(OSError):
@@ -87,7 +87,7 @@ def fill_disk(monitor: Node) -> bool:
     has_exited = wait_until(lambda: not monitor.process.is_running(), 20)
     monitor.process.kill()
     filler.unlink()
-    return has_exited
+    return has_exited or "the store may not grow" in monitor.process.log_path.read_text(errors="replace")
 
 
 def damage_file(deployment: Deployment, monitor: Node) -> bool:

@@ -50,6 +50,7 @@ class Process:
 
     def __init__(self, history: ProcessHistory, command: list[str], log_path: Path) -> None:
         self.history = history
+        self.log_path = log_path
         self._record_descriptor = os.memfd_create("records")
         os.ftruncate(self._record_descriptor, RECORD_CAPACITY_BYTES)
         self._event_descriptor = os.memfd_create("events")

@@ -1,14 +1,18 @@
 """Fixtures of the pytest files below this directory."""
 
+import ctypes
 import fcntl
 import os
+import subprocess
 import tarfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from processes import ProcessGroup
+from processes import ProcessGroup, run_program
 from volumes import list_write_markers
+
+CLONE_NEWNS = 0x20000
 
 
 @pytest.fixture
@@ -29,3 +33,23 @@ def fixture_directory(tmp_path: Path, release: str, process_group: ProcessGroup)
             path.unlink(missing_ok=True)
         yield tmp_path / "fixtures"
         process_group.kill_processes()
+
+
+@pytest.fixture
+def mount_volume(process_group: ProcessGroup) -> Iterator[Callable[..., None]]:
+    """Mounts in a private namespace of this process, so that a killed test leaves no mount."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNS) != 0:
+        pytest.skip("needs a mount namespace")
+    run_program("mount", "--make-rprivate", "/")
+    mount_points: list[str | Path] = []
+
+    def mount(*arguments: str | Path) -> None:
+        result = subprocess.run(["mount", *arguments], capture_output=True, text=True)
+        if result.returncode != 0:
+            pytest.skip(result.stderr)
+        mount_points.append(arguments[-1])
+
+    yield mount
+    process_group.kill_processes()
+    for mount_point in reversed(mount_points):
+        subprocess.run(["umount", "--lazy", mount_point], capture_output=True)

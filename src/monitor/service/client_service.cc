@@ -533,7 +533,7 @@ std::string ClientService::describe_growth_refusal(const Change& write) const {
 bool ClientService::refuse_for_space(const PendingWrite& write) {
   if (!write.needs_space) return false;
   const Result<void> checked = host_.get_space_guard().check_write(
-      replica_, write.size_bytes, write_quota_.get_byte_count() - write.size_bytes);
+      replica_, write.size_bytes, write.is_large, write_quota_.get_byte_count() - write.size_bytes);
   if (checked) return false;
   Response response = client::make_error_response(write.identity, checked.error());
   if (checked.error().code != ErrorCode::would_block) set_space_refusal(response, checked.error().message);

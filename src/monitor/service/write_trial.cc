@@ -14,6 +14,11 @@ namespace {
 
 using Operation = client::proto::Transaction::Operation;
 
+// All short values count alike, so that a counter or the writer beside a lock can gain a digit.
+std::int64_t count_key_bytes(std::string_view key, std::string_view value) {
+  return static_cast<std::int64_t>(key.size() + std::max(value.size(), kStoredKeyOverheadBytes));
+}
+
 // What the write adds to the keys without a lease, or a negative number.
 Result<std::int64_t> count_permanent_bytes(const Snapshot& snapshot, const client::proto::Request& request,
                                            const std::vector<std::string>& changed_keys) {
@@ -26,10 +31,10 @@ Result<std::int64_t> count_permanent_bytes(const Snapshot& snapshot, const clien
     const std::string* value =
         request.has_write() ? &request.write().value() : find_written_value(request.transaction(), key);
     if (value != nullptr && !request.has_write() && puts.at(key)->lease_id() != 0) continue;
-    if (value != nullptr) byte_count += std::ssize(key) + std::ssize(*value);
+    if (value != nullptr) byte_count += count_key_bytes(key, *value);
     SEQLINK_RETURN_IF_ERROR(
         snapshot.visit_value(make_store_key(Family::key_value, key), [&](std::string_view stored) {
-          byte_count -= std::ssize(key) + std::ssize(decode_versioned_value(stored, {}).value);
+          byte_count -= count_key_bytes(key, decode_versioned_value(stored, {}).value);
         }));
   }
   return byte_count;

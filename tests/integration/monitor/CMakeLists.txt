@@ -9,6 +9,7 @@ seqlink_add_test(monitor_outbox_test LABEL integration SOURCES outbox_test.cc
 seqlink_add_pytest(test_copied_disk_known_issues.py integration)
 seqlink_add_pytest(test_damaged_files.py integration SHARDS 4)
 seqlink_add_pytest(test_disk_faults.py integration SHARDS 2)
+seqlink_add_pytest(test_disk_space.py integration)
 seqlink_add_pytest(test_histories.py integration)
 seqlink_add_pytest(test_last_copies.py integration)
 seqlink_add_pytest(test_latent_corruption.py integration)

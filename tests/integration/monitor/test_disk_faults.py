@@ -1,6 +1,5 @@
 """What a monitor and the offline commands make of a disk that has lost files or writes, or was mixed up."""
 
-import ctypes
 import json
 import os
 import re
@@ -15,7 +14,6 @@ from processes import BINARY_DIRECTORY, SEQLINK, SOURCE_DIRECTORY, run_program, 
 from volumes import find_volume
 
 SEQLINK_MONITOR = BINARY_DIRECTORY / "seqlink-monitor"
-CLONE_NEWNS = 0x20000
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 
@@ -94,26 +92,6 @@ def extract_released_disks(directory, release="0.3.0"):
 
 def truncate_before(path, text):
     os.truncate(path, path.read_bytes().index(text))
-
-
-@pytest.fixture
-def mount_volume(process_group):
-    """Mounts in a private namespace of this process, so that a killed test leaves no mount."""
-    if ctypes.CDLL(None).unshare(CLONE_NEWNS) != 0:
-        pytest.skip("needs a mount namespace")
-    run_program("mount", "--make-rprivate", "/")
-    mount_points = []
-
-    def mount(*arguments):
-        result = subprocess.run(["mount", *arguments], capture_output=True, text=True)
-        if result.returncode != 0:
-            pytest.skip(result.stderr)
-        mount_points.append(arguments[-1])
-
-    yield mount
-    process_group.kill_processes()
-    for mount_point in reversed(mount_points):
-        subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
 
 
 @pytest.fixture

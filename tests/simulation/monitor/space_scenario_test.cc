@@ -199,6 +199,21 @@ TEST_F(SpaceScenarioTest, FullFollowerCountsOnlyWhileItFollows) {
   }
 }
 
+TEST_F(SpaceScenarioTest, DisksThatAnotherProgramFillsStopSmallOverwritesOnlyAsAMajority) {
+  start_with_capacity(1, {});
+  ASSERT_TRUE(execute_request(make_put("counter", 1)).is_applied());
+  ASSERT_TRUE(execute_request(make_put("large", 20'000)).is_applied());
+  for (const std::size_t offset : {0, 1, 2}) {
+    workload->get_process(ids[offset]).set_disk_capacity(65'000);
+    cluster->scheduler.run_for(2s);
+    EXPECT_EQ(execute_request(make_put("counter", 2 + offset)).exceeds_quota(), offset == 2);
+    EXPECT_TRUE(execute_request(make_put("large", 20'000)).exceeds_quota());
+  }
+  Request deletion;
+  deletion.mutable_write()->set_key("large");
+  EXPECT_TRUE(execute_request(deletion).is_applied());
+}
+
 TEST_F(SpaceScenarioTest, LogThatIsKeptForASyncFillsNoDisk) {
   start_with_capacity(1, {0, 1, 2, 3});
   cluster->kill_monitor(ids[4]);
