@@ -41,6 +41,7 @@ struct CertificateValidity {
 
 [[nodiscard]] Result<CertificateAuthority> create_certificate_authority(std::string_view cluster_name,
                                                                         CertificateValidity validity = {});
+// Errors: invalid_argument (`name` or `authority` is invalid, or the authority has expired).
 [[nodiscard]] Result<Credentials> issue_credentials(const CertificateAuthority& authority,
                                                     std::string_view name, CertificateValidity validity = {});
 

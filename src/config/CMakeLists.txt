@@ -1,9 +1,7 @@
-find_package(OpenSSL 3.0 REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 seqlink_add_library(toml_reader SOURCES limited_file.cc toml_reader.cc PUBLIC seqlink::common tomlplusplus::tomlplusplus)
 
 seqlink_add_library(config
   SOURCES config_loader.cc config_reloader.cc config_watcher.cc
-  PUBLIC seqlink::messenger seqlink::toml_reader
-  PRIVATE OpenSSL::Crypto)
+  PUBLIC seqlink::messenger seqlink::toml_reader)

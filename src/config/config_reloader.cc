@@ -1,6 +1,5 @@
 // Applies edits of a running process's configuration file and credentials. See start_config_reload.
-#include <fmt/chrono.h>
-#include <openssl/x509v3.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 
@@ -8,7 +7,7 @@
 #include "common/result.h"
 #include "config/config_loader.h"
 #include "config/config_watcher.h"
-#include "transport/openssl.h"
+#include "transport/chain_validity.h"
 
 namespace seqlink::config {
 namespace {
@@ -16,59 +15,11 @@ namespace {
 constexpr auto kExpiryWarningInterval = std::chrono::hours(1);
 constexpr std::chrono::seconds kExpiryWarningPeriod = std::chrono::days(30);
 
-std::time_t get_expiry_time(const X509* certificate) {
-  return std::chrono::system_clock::to_time_t(transport::describe_certificate(certificate).expires_at);
-}
+using transport::format_utc_time;
+using transport::ValidityPeriod;
 
-std::time_t get_start_time(const X509* certificate) {
-  std::tm start{};
-  return ASN1_TIME_to_tm(X509_get0_notBefore(certificate), &start) == 1 ? ::timegm(&start) : 0;
-}
-
-struct ValidityPeriod {
-  std::time_t start_time = 0;
-  std::time_t expiry_time = 0;
-
-  [[nodiscard]] bool contains_time(std::time_t time) const {
-    return start_time <= time && time < expiry_time;
-  }
-};
-
-// The period in which the whole chain from the process's certificate to its authority is valid. Other trusted
-// authorities do not count. Empty if the certificate cannot be parsed.
 ValidityPeriod get_validity_period(const Credentials& credentials) {
-  const transport::OpenSslScope scope;
-  if (!scope) return {};
-  auto issuers =
-      transport::parse_certificates(credentials.certificate_pem + "\n" + credentials.ca_certificate_pem);
-  if (issuers.empty()) return {};
-  auto subject = std::move(issuers.front());
-  issuers.erase(issuers.begin());
-  // Of several certificates of one issuer, a handshake prefers one that is valid.
-  std::ranges::sort(issuers, std::greater{}, [now = std::time(nullptr)](const auto& issuer) {
-    return std::pair(get_start_time(issuer.get()) <= now, get_expiry_time(issuer.get()));
-  });
-  ValidityPeriod period{get_start_time(subject.get()), get_expiry_time(subject.get())};
-  while (X509_self_signed(subject.get(), /*verify_signature=*/1) != 1) {
-    const auto issuer = std::ranges::find_if(issuers, [&](const auto& candidate) {
-      return X509_check_issued(candidate.get(), subject.get()) == X509_V_OK &&
-             X509_verify(subject.get(), X509_get0_pubkey(candidate.get())) == 1;
-    });
-    if (issuer == issuers.end()) break;
-    subject = std::move(*issuer);
-    issuers.erase(issuer);
-    period.start_time = std::max(period.start_time, get_start_time(subject.get()));
-    period.expiry_time = std::min(period.expiry_time, get_expiry_time(subject.get()));
-  }
-  ERR_clear_error();
-  return period;
-}
-
-// fmt's formatter of std::tm initializes a function-local static: see common/fork_safe_static.h.
-std::string format_utc_time(std::time_t time) {
-  const std::tm fields = fmt::gmtime(time);
-  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}Z", fields.tm_year + 1900, fields.tm_mon + 1,
-                     fields.tm_mday, fields.tm_hour, fields.tm_min, fields.tm_sec);
+  return transport::get_chain_validity(credentials.certificate_pem + "\n" + credentials.ca_certificate_pem);
 }
 
 // Peers would refuse credentials outside their validity period. If the current ones are outside theirs too,

@@ -9,6 +9,7 @@
 #include "common/file.h"
 #include "common/result.h"
 #include "seqlink/types.h"
+#include "transport/chain_validity.h"
 #include "transport/credentials_issuer.h"
 #include "transport/openssl.h"
 
@@ -105,7 +106,7 @@ Result<CertificateAuthority> create_certificate_authority(std::string_view clust
 }
 
 Result<transport::CredentialsIssuer> transport::create_credentials_issuer(
-    const CertificateAuthority& authority) {
+    const CertificateAuthority& authority, std::string_view remedy) {
   const OpenSslScope scope;
   SEQLINK_RETURN_IF_ERROR(scope);
   const std::shared_ptr<X509> issuer = read_certificate(make_memory_bio(authority.certificate_pem).get());
@@ -113,6 +114,14 @@ Result<transport::CredentialsIssuer> transport::create_credentials_issuer(
   if (!issuer || !issuer_key || X509_check_private_key(issuer.get(), issuer_key.get()) != 1) {
     return make_error(ErrorCode::invalid_argument,
                       "the authority's certificate or key is invalid: " + take_openssl_error());
+  }
+  // An authority that is not valid yet gives usable certificates later, or now if only the local clock is
+  // behind.
+  if (const std::time_t expiry_time = get_chain_validity(authority.certificate_pem).expiry_time;
+      expiry_time <= std::time(nullptr)) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("the authority expired at {}, so peers would refuse its certificates; {}",
+                                  format_utc_time(expiry_time), remedy));
   }
   return [issuer, issuer_key, authority_pem = authority.certificate_pem,
           mutex = std::make_shared<std::mutex>()](std::string_view name,
@@ -128,7 +137,7 @@ Result<transport::CredentialsIssuer> transport::create_credentials_issuer(
 Result<Credentials> issue_credentials(const CertificateAuthority& authority, std::string_view name,
                                       CertificateValidity validity) {
   return retry_openssl_call([&]() -> Result<Credentials> {
-    const auto issuer = transport::create_credentials_issuer(authority);
+    const auto issuer = transport::create_credentials_issuer(authority, "create a new authority");
     SEQLINK_RETURN_IF_ERROR(issuer);
     return (*issuer)(name, validity);
   });

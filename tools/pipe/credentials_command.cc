@@ -35,8 +35,10 @@ Result<void> write_credentials(const CredentialsOptions& options) {
     if (name == "ca")
       return make_error(ErrorCode::invalid_argument, "name 'ca' is reserved for the authority");
   }
-  const auto issuer =
-      load_or_create_authority(options.directory).and_then(transport::create_credentials_issuer);
+  const Result<CertificateAuthority> authority = load_or_create_authority(options.directory);
+  SEQLINK_RETURN_IF_ERROR(authority);
+  const auto issuer = transport::create_credentials_issuer(
+      *authority, "remove ca.crt and ca.key, and issue every name again");
   SEQLINK_RETURN_IF_ERROR(issuer);
   for (const std::string& name : options.names) {
     const Result<Credentials> credentials = (*issuer)(name, {});

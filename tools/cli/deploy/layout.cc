@@ -34,6 +34,10 @@ struct SharedSettings {
   transport::CredentialsIssuer issuer;
 };
 
+Result<transport::CredentialsIssuer> create_issuer(const CertificateAuthority& authority) {
+  return transport::create_credentials_issuer(authority, "replace it with `seqlink auth replace-authority`");
+}
+
 bool is_wildcard(const Address& address) { return address.ip == "0.0.0.0" || address.ip == "::"; }
 
 std::string quote_string(const std::string& text) {
@@ -160,7 +164,7 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
   for (const ProcessSpec& monitor : spec.monitors) settings.monitors[monitor.name] = monitor.address;
   auto authority = create_certificate_authority(settings.cluster_id);
   SEQLINK_RETURN_IF_ERROR(authority);
-  auto issuer = transport::create_credentials_issuer(*authority);
+  auto issuer = create_issuer(*authority);
   SEQLINK_RETURN_IF_ERROR(issuer);
   settings.issuer = std::move(*issuer);
   SEQLINK_RETURN_IF_ERROR(save_certificate_authority(layout.get_authority_directory(), *authority));
@@ -183,8 +187,7 @@ Result<void> write_cluster(const ClusterLayout& layout, const ClusterSpec& spec)
 Result<SharedSettings> load_shared_settings(const ClusterLayout& layout) {
   const auto config = config::read_process_config(layout.find_reference_config_path());
   SEQLINK_RETURN_IF_ERROR(config);
-  const auto issuer = load_certificate_authority(layout.get_authority_directory())
-                          .and_then(transport::create_credentials_issuer);
+  const auto issuer = load_certificate_authority(layout.get_authority_directory()).and_then(create_issuer);
   SEQLINK_RETURN_IF_ERROR(issuer);
   return SharedSettings{config->cluster_id, config->messenger.security, config->messenger.peer_addresses,
                         *issuer};
@@ -288,8 +291,7 @@ Result<void> add_process(const ClusterLayout& layout, const ProcessSpec& process
 
 Result<void> renew_certificates(const ClusterLayout& layout, const std::vector<std::string>& names,
                                 CertificateValidity validity) {
-  const auto issuer = load_certificate_authority(layout.get_authority_directory())
-                          .and_then(transport::create_credentials_issuer);
+  const auto issuer = load_certificate_authority(layout.get_authority_directory()).and_then(create_issuer);
   SEQLINK_RETURN_IF_ERROR(issuer);
   // Two threads must not write one process's files.
   std::vector<std::string> distinct_names = names;
