@@ -22,5 +22,6 @@ target_sources(seqlink_cli PRIVATE auth_command.cc client_command.cc cluster_com
                                    events_command.cc blocklist_command.cc lease_command.cc lock_command.cc quota_command.cc slow_calls_command.cc supervise_command.cc
                                    backup_command.cc daemon_command.cc daemon_report.cc map_command.cc value_source.cc
                                    descendants.cc peer_ranking.cc session_queries.cc settings_command.cc kv_transaction_command.cc
-                                   kv_command.cc monitor_command.cc output.cc port_check.cc sessions_command.cc status_command.cc stop_signal.cc)
+                                   kv_command.cc monitor_command.cc output.cc port_check.cc sessions_command.cc status_command.cc
+                                   status_wait.cc stop_signal.cc)
 target_link_libraries(seqlink_cli PRIVATE seqlink::deploy absl::strings absl::time nlohmann_json::nlohmann_json OpenSSL::Crypto)

@@ -11,7 +11,6 @@ namespace seqlink::cli {
 
 // Writes commit, but a monitor or a daemon is unhealthy.
 inline constexpr int kExitDegraded = 5;
-inline constexpr Duration kStatusTimeout = std::chrono::seconds(2);
 
 // It reports itself as a voter that knows the leader.
 [[nodiscard]] bool is_serving(const MonitorStatus& monitor);

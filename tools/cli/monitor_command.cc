@@ -7,6 +7,7 @@
 #include "cli/cluster_command.h"
 #include "cli/cluster_status.h"
 #include "cli/deploy/layout.h"
+#include "cli/status_wait.h"
 #include "common/address.h"
 #include "common/result.h"
 
@@ -120,8 +121,7 @@ Result<Report> run_remove(const ClientContext& context, const MonitorArguments& 
 Result<RecoveryPlan> wait_for_recovery_plan(const ClientContext& context) {
   const TimePoint deadline = Clock::now() + context.timeout;
   while (true) {
-    const Result<ClusterStatus> status = collect_cluster_status(
-        context.client, std::min(context.timeout, kStatusTimeout), context.config.messenger.peer_addresses);
+    const Result<ClusterStatus> status = wait_for_cluster_status(context, deadline);
     SEQLINK_RETURN_IF_ERROR(status);
     Result<RecoveryPlan> plan = plan_recovery(*status);
     if (plan || plan.error().code != ErrorCode::timed_out || Clock::now() >= deadline) return plan;

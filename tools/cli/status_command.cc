@@ -7,6 +7,7 @@
 #include "cli/client_command.h"
 #include "cli/cluster_status.h"
 #include "cli/port_check.h"
+#include "cli/status_wait.h"
 #include "common/result.h"
 
 namespace seqlink::cli {
@@ -16,8 +17,7 @@ Result<Report> run_status(const ClientContext& context, double wait_s, std::int6
                           const std::vector<std::string>& allowed_down_names) {
   const TimePoint deadline = Clock::now() + to_duration(wait_s);
   while (true) {
-    auto status = collect_cluster_status(context.client, std::min(context.timeout, kStatusTimeout),
-                                         context.config.messenger.peer_addresses);
+    auto status = wait_for_cluster_status(context, wait_s > 0 ? deadline : Clock::now() + context.timeout);
     SEQLINK_RETURN_IF_ERROR(status);
     for (const std::string& name : allowed_down_names) {
       if (!status->members || status->members->find_member(name) != nullptr) continue;

@@ -5,6 +5,7 @@ The scenario runs in its own user, network, mount and PID namespaces, with its o
 
 import contextlib
 import socket
+import subprocess
 import threading
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from namespaces import run_isolated
 from processes import BINARY_DIRECTORY, SEQLINK, ProcessGroup, run_program, wait_until
 
 NO_ANSWER = "no answer"
+DELAY_KEY = "delay in seconds"
 
 
 def serve_dns(server, records):
@@ -24,7 +26,8 @@ def serve_dns(server, records):
         has_record = ip is not None and question.endswith(b"\0\1\0\1")
         record = b"\xc0\x0c\0\1\0\1\0\0\0\5\0\4" + socket.inet_aton(ip) if has_record else b""
         header = bytes([0x81, 0x80 if ip else 0x83, 0, 1, 0, has_record, 0, 0, 0, 0])
-        server.sendto(query[:2] + header + question + record, source)
+        answer = query[:2] + header + question + record
+        threading.Timer(records.get(DELAY_KEY, 0), server.sendto, (answer, source)).start()
 
 
 def start_dns_server(records):
@@ -54,6 +57,12 @@ def run_scenario(process_group):
     records.update({f"mon{index}": f"127.0.0.{index + 10}" for index in range(3)})
     monitors = [start_monitor(index) for index in range(3)]
     run_program(SEQLINK, "status", "--wait=100")
+
+    # Every lookup is slow: `status` waits for the first answer.
+    records[DELAY_KEY] = 3
+    result = subprocess.run([SEQLINK, "status", "--timeout=100"], capture_output=True, text=True)
+    assert "quorum: led by" in result.stdout
+    del records[DELAY_KEY]
 
     # One name hangs: a client and a daemon start, and certificates are reloaded.
     monitors[0].kill_process()
