@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "common/allocation.h"
+#include "common/assert.h"
 #include "common/result.h"
 
 namespace seqlink {
@@ -189,6 +190,22 @@ Result<void> write_file_atomically(const std::filesystem::path& path, std::strin
 Result<void> stream_file_atomically(const std::filesystem::path& path, const ContentWriter& write_contents,
                                     mode_t mode) {
   return replace_file(path, write_contents, {mode});
+}
+
+Result<void> overwrite_small_file(const std::filesystem::path& path, std::string_view contents) {
+  SEQLINK_ASSERT(contents.size() <= 512, "size {}", contents.size());
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  // Through a hard link, the write would also change a copy of the directory, or any file of another user.
+  if (struct stat status{};
+      !file || ::fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink != 1)
+    return write_file_atomically(path, contents);
+  const ssize_t size = TEMP_FAILURE_RETRY(::pwrite(file.get(), contents.data(), contents.size(), 0));
+  if (size != std::ssize(contents))
+    return make_system_error("write " + path.string(), size < 0 ? errno : EIO);
+  if (::ftruncate(file.get(), size) != 0 || ::fsync(file.get()) != 0)
+    return make_system_error("sync " + path.string());
+  // The file's creator may have crashed before its name was durable.
+  return sync_directory(get_parent_directory(path));
 }
 
 Result<void> rewrite_user_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {

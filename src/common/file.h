@@ -63,6 +63,11 @@ using ContentWriter = std::function<Result<void>(const ByteSink&)>;
 [[nodiscard]] Result<void> stream_file_atomically(const std::filesystem::path& path,
                                                   const ContentWriter& write_contents, mode_t mode);
 
+// Writes over the start of `path` durably, which needs no free space unless the file system copies on write.
+// A crash leaves the old or the new bytes, because `contents` must fit in one sector. A file that is missing
+// or not writable is replaced as by write_file_atomically.
+[[nodiscard]] Result<void> overwrite_small_file(const std::filesystem::path& path, std::string_view contents);
+
 // The path that a replacement of the user's `path` must have: symbolic links are resolved.
 // Errors: not_found if its directory is missing, invalid_argument for a special file or a dangling link.
 [[nodiscard]] Result<std::filesystem::path> resolve_output_path(const std::filesystem::path& path);

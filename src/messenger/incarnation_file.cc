@@ -79,7 +79,12 @@ Result<Incarnation> IncarnationFile::take_incarnation(Incarnation floor) {
 }
 
 Result<void> IncarnationFile::write_contents(const std::filesystem::path& path, std::string contents) const {
-  if (write_deadline_ == nullptr) return write_file_atomically(path, contents);
+  return run_write(path, [path, text = std::move(contents)] { return write_file_atomically(path, text); });
+}
+
+Result<void> IncarnationFile::run_write(const std::filesystem::path& path,
+                                        std::function<Result<void>()> write_file) const {
+  if (write_deadline_ == nullptr) return write_file();
   const auto make_timeout_error = [&] {
     return make_error(ErrorCode::timed_out,
                       fmt::format("the write of {} has not ended in time", path.string()));
@@ -87,8 +92,7 @@ Result<void> IncarnationFile::write_contents(const std::filesystem::path& path, 
   if (Clock::now() >= write_deadline_->load()) return make_timeout_error();
   // The lock keeps a successor from starting before this write, which would replace its higher number, has
   // ended.
-  std::packaged_task<Result<void>()> task(
-      [lock = lock_, path, text = std::move(contents)] { return write_file_atomically(path, text); });
+  std::packaged_task<Result<void>()> task([lock = lock_, write = std::move(write_file)] { return write(); });
   std::future<Result<void>> result = task.get_future();
   auto thread = create_library_thread("seqlink-store", std::move(task));
   SEQLINK_RETURN_IF_ERROR(thread);
@@ -105,8 +109,10 @@ Result<void> IncarnationFile::store_incarnation(Incarnation incarnation) {
   if (incarnation <= stored_) return {};
   SEQLINK_RETURN_IF_ERROR(check_incarnation(incarnation));
   if (!path_.empty()) {
+    // In place, because a process must be able to start on a full disk in order to delete something.
+    const std::string text = fmt::format("{} {} {}\n", kMagic, kFormatVersion, incarnation.value);
     SEQLINK_RETURN_IF_ERROR(
-        write_contents(path_, fmt::format("{} {} {}\n", kMagic, kFormatVersion, incarnation.value)));
+        run_write(path_, [path = path_, text] { return overwrite_small_file(path, text); }));
   }
   stored_ = incarnation;
   return {};

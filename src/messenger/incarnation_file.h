@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "common/file.h"
@@ -33,6 +34,9 @@ class IncarnationFile {
   [[nodiscard]] Result<void> write_contents(const std::filesystem::path& path, std::string contents) const;
 
  private:
+  [[nodiscard]] Result<void> run_write(const std::filesystem::path& path,
+                                       std::function<Result<void>()> write_file) const;
+
   std::shared_ptr<FileDescriptor> lock_;
   const std::atomic<TimePoint>* write_deadline_ = nullptr;
   std::filesystem::path path_;
