@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "seqlink/config.h"
 
@@ -27,6 +28,10 @@ struct ProcessConfig {
     std::string certificates_pem;  // The process's, and then the authorities'.
   };
   std::optional<FileValues> file_values{};
+
+  // If listen_address has a host name, its local addresses other than messenger.listen_address. A monitor
+  // listens on them too. A daemon advertises only one address.
+  std::vector<Address> other_listen_addresses{};
 };
 
 // Reads the file and the credentials that it names. Relative paths count from the file's directory. An

@@ -50,4 +50,16 @@ Result<std::string> choose_advertised_ip(const std::string& configured_ip, const
   return make_error(ErrorCode::unavailable, "no route leads to a monitor, so advertised_ip is unknown");
 }
 
+Result<std::string> AdvertisedIpSelector::choose_ip(const std::string& configured_ip,
+                                                    const std::string& current_ip,
+                                                    std::vector<Address> monitors) const {
+  if (confirmed_monitor_ && find_source_ip(*confirmed_monitor_) == current_ip)
+    monitors.push_back(*confirmed_monitor_);
+  return choose_advertised_ip(configured_ip, current_ip, monitors);
+}
+
+void AdvertisedIpSelector::record_connection(const Address& monitor, const std::string& current_ip) {
+  if (find_source_ip(monitor) == current_ip) confirmed_monitor_ = monitor;
+}
+
 }  // namespace seqlink::cluster

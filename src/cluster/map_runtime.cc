@@ -367,12 +367,20 @@ std::vector<std::string> MapRuntime::shuffle_monitor_names() const {
   return names;
 }
 
+std::optional<Address> MapRuntime::find_resolved_address(const std::string& monitor_name) const {
+  const auto monitor = directory_.get_monitors().find(monitor_name);
+  const auto session = monitor_sessions_.find(monitor_name);
+  if (monitor == directory_.get_monitors().end() || !is_host_name(monitor->second.ip) ||
+      session == monitor_sessions_.end())
+    return std::nullopt;
+  std::optional<Address> address = session->second.get_status().peer_address;
+  return address && !is_host_name(address->ip) ? address : std::nullopt;
+}
+
 std::vector<Address> MapRuntime::list_monitor_addresses() const {
   std::vector<Address> addresses;
-  for (auto [name, address] : directory_.get_monitors()) {
-    const auto session = monitor_sessions_.find(name);
-    if (is_host_name(address.ip) && session != monitor_sessions_.end())
-      address = session->second.get_status().peer_address.value_or(address);
+  for (const auto& [name, listed_address] : directory_.get_monitors()) {
+    Address address = find_resolved_address(name).value_or(listed_address);
     if (!is_host_name(address.ip)) addresses.push_back(std::move(address));
   }
   return addresses;

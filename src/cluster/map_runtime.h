@@ -72,6 +72,8 @@ class MapRuntime : public virtual SubscriberHost {
   virtual void handle_connection_change(const std::string& monitor_name, bool is_connected) = 0;
   // Does what is due, and returns the next deadline.
   [[nodiscard]] virtual TimePoint run_timers(TimePoint now) = 0;
+  // The IP address that is being dialed for a monitor with a host name.
+  [[nodiscard]] std::optional<Address> find_resolved_address(const std::string& monitor_name) const;
   // The IP addresses of the monitors, as far as they are known.
   [[nodiscard]] std::vector<Address> list_monitor_addresses() const;
   [[nodiscard]] const std::set<std::string>& get_revoked_keys() const {

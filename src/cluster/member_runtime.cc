@@ -366,9 +366,18 @@ std::string MemberRuntime::describe_boot_wait() const {
   return (has_address ? "" : "; it has no usable advertised_ip") + describe_monitor_sessions();
 }
 
+void MemberRuntime::handle_connection_change(const std::string& monitor_name, bool is_connected) {
+  const TimePoint now = Clock::now();
+  if (const auto address = is_connected ? find_resolved_address(monitor_name) : std::nullopt) {
+    update_address(now);
+    ip_selector_.record_connection(*address, advertised_ip_);
+  }
+  agent_->handle_connection_change(monitor_name, is_connected, now);
+}
+
 void MemberRuntime::update_address(TimePoint now) {
   next_address_check_time_ = now + kAddressCheckInterval;
-  const auto ip = choose_advertised_ip(config_.advertised_ip, advertised_ip_, list_monitor_addresses());
+  const auto ip = ip_selector_.choose_ip(config_.advertised_ip, advertised_ip_, list_monitor_addresses());
   if (!ip && ip.error().code == ErrorCode::invalid_argument)
     SEQLINK_LOG(error, "{} cannot boot: {}", config_.messenger.name, ip.error().message);
   if (ip && *ip != advertised_ip_) {

@@ -9,6 +9,7 @@
 
 #include "client/quota_updates.h"
 #include "cluster/address_prober.h"
+#include "cluster/advertised_ip.h"
 #include "cluster/agent.h"
 #include "cluster/lazy_monitor_client.h"
 #include "cluster/map_runtime.h"
@@ -77,9 +78,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
     agent_->handle_message(monitor_name, message, Clock::now());
   }
   [[nodiscard]] ProbeReporter& get_probe_reporter() override { return agent_->get_probe_reporter(); }
-  void handle_connection_change(const std::string& monitor_name, bool is_connected) override {
-    agent_->handle_connection_change(monitor_name, is_connected, Clock::now());
-  }
+  void handle_connection_change(const std::string& monitor_name, bool is_connected) override;
   [[nodiscard]] TimePoint run_timers(TimePoint now) override;
 
   void update_sessions(std::span<const std::string> timed_peers,
@@ -123,6 +122,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
   bool is_shutting_down_ = false;
   std::vector<PeerEvent> peer_events_;  // While there is one, a call of pass_peer_events is posted.
   std::map<std::string, ClosedSession> closed_sessions_;  // Merged by peer.
+  AdvertisedIpSelector ip_selector_;                      // For the protocol's thread.
   std::string advertised_ip_;  // Empty until it is known. The protocol's thread alone writes it.
 
   // Owned by the protocol's thread.

@@ -11,6 +11,7 @@
 #include "common/allocation.h"
 #include "common/result.h"
 #include "flow/message_limits.h"
+#include "transport/socket.h"
 
 namespace seqlink::config {
 namespace {
@@ -131,19 +132,26 @@ void read_listen_address(const TomlTable& root, MessengerConfig& config) {
   if (const auto address = read_address(root, "listen_address")) config.listen_address = *address;
 }
 
-// Replaces a host name by the IP address to bind.
-Result<void> resolve_local_address(const fs::path& path, std::string_view key, Address& address) {
-  if (!is_host_name(address.ip)) return {};
+// Replaces a host name by the first of its IP addresses that this machine has. Returns the other ones.
+Result<std::vector<Address>> resolve_local_address(const fs::path& path, std::string_view key,
+                                                   Address& address) {
+  std::vector<Address> other_addresses;
+  if (!is_host_name(address.ip)) return other_addresses;
   const auto ips = resolve_host(address.ip);
   if (!ips) {
     return make_key_error(path, key, fmt::format("cannot resolve {}: {}", address.ip, ips.error().message));
   }
+  for (const std::string& ip : *ips) {
+    if (transport::open_listener({ip, 0})) other_addresses.push_back({ip, address.port});
+  }
+  // Without a local one, the listener reports the error.
+  const std::string ip = other_addresses.empty() ? ips->front() : other_addresses.front().ip;
   // Distributions map a machine's own name to these in /etc/hosts, while its peers resolve the real address.
-  const std::string& ip = ips->front();
   const bool is_local_alias =
       address.ip != "localhost" && (ip == "127.0.0.1" || ip == "127.0.1.1" || ip == "::1");
   address.ip = !is_local_alias ? ip : ip == "::1" ? "::" : "0.0.0.0";
-  return {};
+  std::erase_if(other_addresses, [&](const Address& other) { return is_local_alias || other == address; });
+  return other_addresses;
 }
 
 }  // namespace
@@ -229,7 +237,9 @@ Result<ProcessConfig> load_process_config(const fs::path& path,
                                           const std::function<void(const TomlTable&)>& read_role_table) {
   Result<ProcessConfig> config = read_process_config(path, read_role_table);
   SEQLINK_RETURN_IF_ERROR(config);
-  SEQLINK_RETURN_IF_ERROR(resolve_local_address(path, "listen_address", config->messenger.listen_address));
+  auto other_addresses = resolve_local_address(path, "listen_address", config->messenger.listen_address);
+  SEQLINK_RETURN_IF_ERROR(other_addresses);
+  config->other_listen_addresses = std::move(*other_addresses);
   if (config->metrics_address) {
     SEQLINK_RETURN_IF_ERROR(resolve_local_address(path, "metrics_address", *config->metrics_address));
   }

@@ -158,7 +158,8 @@ class PeerResolver::State : public std::enable_shared_from_this<State> {
 
   void update_peer_ip(const std::string& peer_name, Peer& peer, const Host& host) {
     if (host.ips.empty()) return;
-    peer.remaining_rotation_count = host.ips.size() - 1;
+    // If all fail, the peer is back at the address that worked last, so an outage does not change that.
+    peer.remaining_rotation_count = host.ips.size() > 1 ? host.ips.size() : 0;
     if (std::ranges::find(host.ips, peer.ip) == host.ips.end()) select_ip(peer_name, peer, host.ips.front());
   }
 

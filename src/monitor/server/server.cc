@@ -136,6 +136,11 @@ class MessengerServer final : public Server, Environment {
     auto messenger = Messenger::create(std::move(messenger_config), make_handlers());
     SEQLINK_RETURN_IF_ERROR(messenger);
     messenger_ = std::move(*messenger);
+    for (const Address& address : config_.process.other_listen_addresses) {
+      if (const Result<Address> added = messenger_->add_listener(address); !added)
+        SEQLINK_LOG(warning, "{} is not reachable at each of its addresses: {}", config_.node.name,
+                    added.error().message);
+    }
     for (Channel channel = 0; channel <= client::kReadChannel; ++channel) {
       if (messenger_->get_max_message_bytes(channel) >= client::kMaxChannelMessageBytes[channel]) continue;
       is_stopping_ = true;

@@ -30,7 +30,7 @@ class PeerResolverTest : public testing::Test {
     hung_lookup_end.set_value();
   }
 
-  void start_resolver(Duration refresh_interval) {
+  void start_resolver(Duration refresh_interval, Duration retry_interval = 1ms) {
     const auto resolve = [server = name_server, end = hung_lookup_end.get_future().share()](
                              const std::string& host) -> Result<std::vector<std::string>> {
       if (host == "hung") end.wait();
@@ -48,7 +48,7 @@ class PeerResolverTest : public testing::Test {
           const std::lock_guard lock(name_server->mutex);
           addresses[name] = to_string(address);
         },
-        PeerResolverOptions{refresh_interval, 1ms, resolve});
+        PeerResolverOptions{refresh_interval, retry_interval, resolve});
   }
 
   // Returns the number of lookups so far.
@@ -124,6 +124,17 @@ TEST_F(PeerResolverTest, DialFailureSelectsTheNextRecordAndResolvesAgain) {
     resolver->handle_dial_failure("peer");
     return get_address("peer") == "127.0.0.3:1";
   }));
+}
+
+TEST_F(PeerResolverTest, PeerReturnsToItsAddressAfterEachRecordHasFailed) {
+  set_records("host", {"::1", "127.0.0.2"});
+  start_resolver(1h, 1h);
+  ASSERT_TRUE(resolver->set_peer_address("peer", {"host", 1}));
+  ASSERT_TRUE(wait_for_address("peer", "[::1]:1"));
+  for (const char* expected_address : {"127.0.0.2:1", "[::1]:1", "[::1]:1"}) {
+    resolver->handle_dial_failure("peer");
+    EXPECT_EQ(get_address("peer"), expected_address);
+  }
 }
 
 }  // namespace
