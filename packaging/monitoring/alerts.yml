@@ -34,7 +34,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no space, so writes that enlarge the store are refused"
-          description: Delete keys, enlarge its disk, or raise max_store_mib. See docs/operating/disk-space.md.
+          description: Delete keys, enlarge its disk, or raise max_store_mib. See docs/operating/sizing.md.
 
       - alert: SeqlinkMonitorSpaceLow
         expr: seqlink_monitor_space_low > 0
@@ -44,7 +44,7 @@ groups:
           summary: "{{ $labels.instance }} is running out of space"
           description: >-
             `seqlink status` names the limit, and `seqlink quota list` the tenants' usage.
-            See docs/operating/disk-space.md.
+            See docs/operating/sizing.md.
 
       - alert: SeqlinkMonitorDiskDamaged
         expr: seqlink_monitor_disk_damaged > 0 or seqlink_monitor_disk_quarantined > 0
