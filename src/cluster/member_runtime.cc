@@ -348,6 +348,10 @@ void MemberRuntime::update_sessions(std::span<const std::string> timed_peers,
     sessions.emplace_back(std::move(ended_session)).peer_name.clear();
 }
 
+bool MemberRuntime::is_hung() const { return detail::ProbeAccess::get_results(*messenger_).is_hung(); }
+
+void MemberRuntime::end_hang() { detail::ProbeAccess::get_results(*messenger_).end_hang(); }
+
 std::vector<session::PeerResponseSample> MemberRuntime::take_response_samples() {
   return detail::ProbeAccess::take_response_samples(*messenger_);
 }

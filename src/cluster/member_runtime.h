@@ -87,6 +87,8 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
     return messenger_->get_thread_metrics();
   }
   [[nodiscard]] std::vector<session::PeerResponseSample> take_response_samples() override;
+  [[nodiscard]] bool is_hung() const override;
+  void end_hang() override;
   void set_closely_observed(const std::string& name, bool is_observed) override {
     messenger_->set_closely_observed(name, is_observed);
   }
