@@ -30,11 +30,10 @@ CallGroup::CallGroup(CallGroupScheduler& scheduler, std::size_t target_count, Ca
 
 // The call stays outstanding during the report of its failure, so no other thread can end the group first.
 void CallGroup::handle_result(std::size_t index, CallResult& result) {
-  const std::shared_ptr<CallGroup> self = shared_from_this();
   const TimePoint now = Clock::now();
   const std::optional<Channel> reply_channel = result ? std::optional(result->message.channel) : std::nullopt;
   const bool is_accepted = result && (!options_.accept_reply || options_.accept_reply(index, *result));
-  scheduler_.mutex.lock();
+  lock_for_advance();
   end_timing(calls_[index], reply_channel, now);
   if (!is_accepted) {
     const ErrorCode error = result ? ErrorCode::corrupt_data : result.error();
@@ -111,8 +110,13 @@ bool CallGroup::cancel_group() {
   return was_pending;
 }
 
-void CallGroup::advance_group() {
+void CallGroup::lock_for_advance() {
   scheduler_.mutex.lock();
+  ++advancing_count_;
+}
+
+void CallGroup::advance_group() {
+  lock_for_advance();
   advance_and_unlock();
 }
 
@@ -128,7 +132,7 @@ void CallGroup::advance_and_unlock() {
   decltype(options_.choose_spare) choose_spare;
   decltype(options_.on_spare_started) on_spare_started;
   std::shared_ptr<PendingDelivery> source;
-  if (!is_choosing_spare_ && !state_.is_pending()) {
+  if (--advancing_count_ == 0 && !state_.is_pending()) {
     choose_spare.swap(options_.choose_spare);
     on_spare_started.swap(options_.on_spare_started);
     source.swap(source_);
@@ -176,7 +180,7 @@ void CallGroup::schedule_advance(TimePoint time) {
   scheduler_.get_shard().schedule_task(time, [weak_group = weak_from_this()] {
     const std::shared_ptr<CallGroup> group = weak_group.lock();
     if (!group) return;
-    group->scheduler_.mutex.lock();
+    group->lock_for_advance();
     group->is_advance_scheduled_ = false;
     group->state_.renew_spare_needs();
     group->advance_and_unlock();

@@ -87,7 +87,9 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
   void end_timing(Call& call, std::optional<Channel> reply_channel, TimePoint now)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
   void handle_acceptance(std::size_t index);
-  // The caller must own the group. The functions from here on can release the mutex meanwhile, except for
+  // The scheduler keeps the group from the first of these two until the end of the second.
+  void lock_for_advance() ABSL_EXCLUSIVE_LOCK_FUNCTION(scheduler_.mutex);
+  // The functions from here on can release the mutex meanwhile, except for
   // schedule_advance.
   void advance_and_unlock() ABSL_UNLOCK_FUNCTION(scheduler_.mutex);
   void start_spares() ABSL_EXCLUSIVE_LOCKS_REQUIRED(scheduler_.mutex);
@@ -114,6 +116,7 @@ class CallGroup : public std::enable_shared_from_this<CallGroup> {
   CallGroupCallback callback_;
   std::vector<Call, RecyclingAllocator<Call>> calls_;
   std::vector<CallGroupReply, RecyclingAllocator<CallGroupReply>> replies_;
+  int advancing_count_ = 0;
   bool is_choosing_spare_ = false;
   bool is_advance_scheduled_ = false;
   bool is_cancelled_ = false;  // Also after the group has ended.

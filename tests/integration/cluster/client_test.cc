@@ -39,6 +39,27 @@ TEST_F(ClusterClientTest, SendsByNameToADaemonThatBootsLaterAndToItsNextProcess)
   EXPECT_EQ(client->list_daemons().daemons.size(), 1);
 }
 
+TEST_F(ClusterClientTest, SessionIsAvailableWhileTheMapSaysSo) {
+  start_cluster({.daemon_count = 1});
+  const auto client = create_cluster_client();
+  const auto is_available = [](ClusterClient& cluster_client) {
+    return unwrap_result(cluster_client.get_messenger().open_session("daemon.0")).is_available();
+  };
+  Observer& daemon = start_member(load_config(0));
+  unwrap_result(daemon.member->wait_until_joined(kTimeout));
+  wait_until("an available session", [&] { return is_available(*client); });
+  daemon.member.reset();
+  wait_until("an unavailable session", [&] { return !is_available(*client); });
+
+  wait_until_state(0, "down");
+  const auto later_client = create_cluster_client();
+  unwrap_result(later_client->wait_for_map(kTimeout));
+  wait_until("the mark-down", [&] { return later_client->find_daemon("daemon.0") == get_daemon(0); });
+  EXPECT_FALSE(is_available(*later_client));
+  start_member(load_config(0));
+  wait_until("available sessions", [&] { return is_available(*client) && is_available(*later_client); });
+}
+
 TEST_F(ClusterClientTest, GetsEachChangeWhileTheMonitorsRestartInTurn) {
   start_cluster({.daemon_count = 1});
   unwrap_result(start_member(load_config(0)).member->wait_until_joined(kTimeout));
