@@ -32,7 +32,7 @@ queues of other shards. So a channel's first refused call is deferred, and sets 
 A deferred call pauses its source's channel. With a quorum, that would let the slowest replica stop the client. A group therefore starts all calls that have room, and defers the rest with holds
 only while fewer than `required_count` are accepted. Without holds nothing slows the source, so such calls get the share that the calls to a stuck peer already had, 1/32 of the limit.
 
-Eight daemons, 64 KiB client writes with three replicas, limits of 64 MiB, and one daemon paused for 30 s without a verdict:
+Eight daemons, 64 KiB client writes with three replicas, limits of 64 MiB, and one daemon paused for 30 s:
 
 | `required` | Largest queue, MB | Largest RSS, MB | Completed of 77,800 |
 | --- | ---: | ---: | ---: |
@@ -45,7 +45,7 @@ The third row is as in 0.5.1. The first three have no spare for a client whose p
 
 ## When a call is late
 
-The prototype moved its estimate by 3% for each sample, and ten times more slowly downward. From a first call that included a handshake, it would need 1,500 samples to recover.
+The prototype moved its estimate by 3% for each sample, and ten times more slowly downward. From an estimate that a handshake has made 100 times too high, it would need 1,500 samples to recover.
 A histogram has no such bias, and gives any percentile.
 
 The guard is that hedging costs at most 5% of the goodput at twice the capacity. Sixteen daemons on four cores, 4 KiB writes to two replicas, one to three runs each:
@@ -64,6 +64,9 @@ The guard is that hedging costs at most 5% of the goodput at twice the capacity.
 - Charging more budget for a hedge that the first call overtakes was not tried. A noisy network has many of those, and would have no budget left for a fault.
 
 The goodput itself varied by more than 5% between equal runs, so the share of hedges is the evidence.
+
+The prototype hedged without a witness only while the sender was idle. A busy client whose only primary hangs is never idle, and gets no witness either. So any sender now hedges one call
+without a witness, with the same backoff, and that spare's reply is the witness of the others. An outage of the sender's own costs about ten hedges.
 
 A class without samples first waited 250 ms. A rare message size can meet a fault with its first call, so that is now 10 ms.
 

@@ -3,9 +3,10 @@
 //
 // A call is late only by comparison. Its age must exceed the delay, which is twice the recent 90th percentile
 // and at least the 98th, and it needs a witness: a call that is no older, and was answered in half that age.
-// Without a witness the delay may be the sender's own, and hedging would double the load of a slow host. A
-// sender that has started no call for a whole delay cannot get a witness, so its oldest call is late without
-// one. That wait doubles until a reply arrives.
+// Without a witness the delay may be the sender's own, and hedging would double the load of a slow host. But
+// a sender that is idle, or calls only the failed peer, gets no witness. So one call is late without one, and
+// its spare can be the witness of the others. The wait for the next such call doubles until a reply is on
+// time.
 //
 // Both conditions hold for an older call whenever they hold for a newer one. So the calls are one queue, and
 // only its first needs a timer.
@@ -56,10 +57,11 @@ class LateCallDetector {
     if (ticket.start_time > witness_start_time_) {
       witness_start_time_ = ticket.start_time;
       witness_latency_ = latency;
-      backoff_factor_ = 1;
     }
     next_check_time_ = std::min(next_check_time_, now + get_delay() / 2);
-    return latency <= get_delay();
+    const bool is_on_time = latency <= get_delay();
+    if (is_on_time) backoff_factor_ = 1;
+    return is_on_time;
   }
 
   // `overlaps_late_call`: the call is late, and so is another one to its peer that has not ended.
@@ -80,14 +82,16 @@ class LateCallDetector {
   [[nodiscard]] std::optional<Call> take_late_call(TimePoint now) {
     if (now < get_next_deadline()) return std::nullopt;
     const auto [call, start_time] = entries_[0];
-    const Duration age = now - start_time;
-    const bool has_newer_reply = witness_start_time_ >= start_time;
-    if (has_newer_reply ? 2 * witness_latency_ > age
-                        : now - newest_start_time_ < backoff_factor_ * get_delay()) {
-      next_check_time_ = now + std::max(get_delay() / 2, age / 8);
-      return std::nullopt;
+    if (witness_start_time_ >= start_time) {
+      next_check_time_ = start_time + 2 * witness_latency_;
+      if (now < next_check_time_) return std::nullopt;
+    } else {
+      const Duration wait = backoff_factor_ * get_delay();
+      next_check_time_ = std::max(start_time, unwitnessed_time_) + wait;
+      if (now < next_check_time_) return std::nullopt;
+      unwitnessed_time_ = now;
+      if (wait < flow::kStuckTimeout) backoff_factor_ *= 2;
     }
-    if (!has_newer_reply && backoff_factor_ * get_delay() < flow::kStuckTimeout) backoff_factor_ *= 2;
     remove_call({.position = first_position_});
     return call;
   }
@@ -122,7 +126,8 @@ class LateCallDetector {
   RingQueue<Entry> entries_;
   std::uint64_t first_position_ = 0;
   TimePoint newest_start_time_{};
-  TimePoint next_check_time_{};  // While the first call waits for a witness.
+  TimePoint next_check_time_{};   // While the first call waits for a witness.
+  TimePoint unwitnessed_time_{};  // When a call was last late without one.
   // Of the answered call that has started last.
   TimePoint witness_start_time_{};
   Duration witness_latency_{};
