@@ -8,6 +8,12 @@ using testing::Each;
 using testing::ElementsAre;
 using testing::Pair;
 
+// On a slow machine, admission would refuse some of the many calls that a replica holds.
+MessengerConfig disable_admission(MessengerConfig config) {
+  config.target_queueing_delay = {};
+  return config;
+}
+
 TEST_F(CallGroupTest, LateCallGetsASpareAndMarksItsChannel) {
   start_nodes(2);
   replicas[0].is_holding = true;
@@ -68,7 +74,7 @@ TEST_F(CallGroupTest, QuorumNeedsNoSpareWhileEnoughCallsAreHealthy) {
 
 TEST_F(CallGroupTest, ResetsAndVerdictsNeedNoBudget) {
   constexpr std::size_t kGroupCount = 200;
-  start_nodes(3);
+  start_nodes(3, disable_admission(make_config(1)));
   replicas[0].is_holding = replicas[1].is_holding = true;
   for (std::size_t count = 0; count < kGroupCount; ++count)
     start_group(1, make_spare_options(/*hedges_late_calls=*/false));
@@ -83,7 +89,7 @@ TEST_F(CallGroupTest, ResetsAndVerdictsNeedNoBudget) {
 TEST_F(CallGroupTest, BudgetLimitsTheSparesForRejections) {
   constexpr std::size_t kGroupCount = 200;
   const TimePoint start_time = Clock::now();
-  start_nodes(2);
+  start_nodes(2, disable_admission(make_config(1)));
   replicas[0].is_holding = true;
   for (std::size_t count = 0; count < kGroupCount; ++count)
     start_group(1, make_spare_options(/*hedges_late_calls=*/false));
