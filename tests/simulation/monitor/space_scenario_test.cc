@@ -77,6 +77,7 @@ class SpaceScenarioTest : public ScenarioTest {
       cluster->scheduler.run_until([&] { return std::ranges::all_of(requests, is_finished); }, 100ms);
     }
     std::vector<Response> responses;
+    responses.reserve(requests.size());
     for (const Request& request : requests) responses.push_back(responses_.at(request.request_number()));
     return responses;
   }
