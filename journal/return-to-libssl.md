@@ -53,5 +53,5 @@ for each messenger and each reload.
 **A wrong guess:** that `errno` shows a failed allocation after a step, as the old adapter assumed. libssl clears it before each read and write, also before it writes the alert for that
 failure. So such handshakes were reported as protocol errors, and loading the credentials could fail. The message callback runs before each write, and now records `errno`.
 
-One sweep failed each of the 4,500 to 5,200 allocations of a handshake in turn, for three key types, and each of the 12,484 of loading credentials. None crashed, and the next handshake
+One sweep failed each of the 4,500 to 5,200 allocations of a handshake in turn, for three key types, and each of the 12,484 of loading credentials. None crashed or leaked, also under AddressSanitizer, and the next handshake
 always succeeded. Seven of each handshake remain hidden: libssl takes them for a mismatch of signature schemes, and the dialer's error names both causes.
