@@ -12,7 +12,7 @@ That was reproduced with 30 daemons on four cores, and one source of 20,000 writ
 | p50 of the writes scheduled in it, ms | 1,678 | 671 | 0.5 | 0.4 |
 | Refused | 1,057 | 2,089 | 0 | 0 |
 
-Release 0.5.1 gave the same picture. The source used 1.2 cores, and the four cores were 95% busy, so no timer or window held it back. The refusals are the load generator's: its queue for one peer holds one second of load.
+Release 0.5.1 gave the same picture. The source used 1.2 cores meanwhile, so its loop was probably saturated. The refusals are the load generator's: its queue for one peer holds one second of load.
 A closed loop on the same cores reaches 217,000 writes a second, so a deep backlog costs about twice as much for each write. Why was not examined.
 
 **Fix.** The error was in the report; **the source is no faster than before.** A fault's seconds now last while its targets' own operations are slow, and much slower than those of the other sources, for at most 10 s. `backlog_s` counts them.

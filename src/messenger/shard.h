@@ -165,7 +165,10 @@ class Shard {
   [[nodiscard]] bool is_standby_active() const { return is_standby_active_.load(std::memory_order_relaxed); }
   [[nodiscard]] Duration get_dispatch_stall(TimePoint now) const;
   [[nodiscard]] TimePoint get_last_pause_end() const { return last_pause_end_; }
-  void record_cpu_shortage(TimePoint now) { last_cpu_shortage_end_ = now; }
+  void record_cpu_shortage(TimePoint now) {
+    last_cpu_shortage_end_ = now;
+    probe_timers_.get_results().record_cpu_shortage(now);
+  }
   [[nodiscard]] TimePoint get_last_cpu_shortage_end() const { return last_cpu_shortage_end_; }
 
  private:

@@ -69,6 +69,10 @@ class ProbeResults {
     on_change_();
     return false;
   }
+  void record_cpu_shortage(TimePoint now) {
+    const MutexLock lock(mutex_);
+    watchdog_.record_cpu_shortage(now);
+  }
   // See ReplyWatchdog::end_stall. It does not call `on_change`.
   void end_hang() {
     const MutexLock lock(mutex_);

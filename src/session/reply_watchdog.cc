@@ -38,7 +38,8 @@ void ReplyWatchdog::record_calls(const CallCounts& counts, Duration probe_timeou
     if (stall_duration_ >= timeout + kHistoryDuration) end_stall();
     return;
   }
-  has_expired_ = kStallFactor * stall_.reply_count <= due_count && !is_waiting_for_peers();
+  const double max_reply_count = now < cpu_shortage_time_ + kHistoryDuration ? 0 : due_count / kStallFactor;
+  has_expired_ = stall_.reply_count <= max_reply_count && !is_explained_by_own_calls();
   if (!has_expired_) end_stall();
 }
 
@@ -92,7 +93,8 @@ double ReplyWatchdog::get_expected_reply_count() const {
 
 // If its workers all wait for a hung peer, the next stall has no calls of its own. So it expires too, but
 // later than that peer.
-bool ReplyWatchdog::is_waiting_for_peers() const {
+bool ReplyWatchdog::is_explained_by_own_calls() const {
+  if (stall_.own_request_count > kStallFactor * stall_.request_count) return true;
   if (stall_.own_reply_count >= stall_.own_request_count) return false;
   return kStallFactor * (stall_.own_request_count - stall_.own_reply_count) >=
          std::min(stall_.own_request_count, stall_.request_count - stall_.reply_count);

@@ -6,8 +6,9 @@
 // - The stall has lasted for several times the usual service time. So a group commit is none.
 // - Several daemons have made calls in it. So neither is one peer's slow call.
 // - Its replies are a small share of both its requests and the usual replies of that time. So a process that
-//   is only busy, or has always held its calls for long, does not expire.
-// - The process's own calls are answered. Otherwise it may only wait for another one.
+//   is only busy, or has always held its calls for long, does not expire. While it is short of CPU time,
+//   any reply counts as progress.
+// - Its own calls do not explain the stall: it neither waits for their replies, nor is busy making them.
 #pragma once
 
 #include "session/call_counter.h"
@@ -21,6 +22,7 @@ class ReplyWatchdog {
 
   // `counts` covers the time since the caller's last call. A stall gets at least `probe_timeout`.
   void record_calls(const CallCounts& counts, Duration probe_timeout, TimePoint now);
+  void record_cpu_shortage(TimePoint now) { cpu_shortage_time_ = now; }
   // For an owner that knows that no request is waiting. Some never get a reply.
   void end_stall();
 
@@ -41,13 +43,14 @@ class ReplyWatchdog {
   void record_service_times(const CallCounts& counts, Duration timeout, TimePoint now);
   [[nodiscard]] Duration get_timeout(Duration probe_timeout) const;
   [[nodiscard]] double get_expected_reply_count() const;
-  [[nodiscard]] bool is_waiting_for_peers() const;
+  [[nodiscard]] bool is_explained_by_own_calls() const;
 
   History history_;
   CallCounts stall_;
   Duration stall_duration_{};
   TimePoint last_sample_time_;
   TimePoint last_expired_time_;  // Of the last sample during which has_expired_ was set.
+  TimePoint cpu_shortage_time_ = TimePoint::min();
   bool has_expired_ = false;
 };
 

@@ -110,13 +110,27 @@ TEST_F(ReplyWatchdogTest, ClosedLoopsExpireWithoutFurtherRequests) {
 
 TEST_F(ReplyWatchdogTest, ProcessThatWaitsForItsOwnCallsDoesNotExpire) {
   CallCounts counts = make_counts(8, 0);
-  counts.own_request_count = 80;
-  counts.own_reply_count = 72;  // One of ten shards is missing.
+  counts.own_request_count = 24;
+  counts.own_reply_count = 16;  // One of three replicas is missing.
   run_healthy_load();
   EXPECT_EQ(run_load(5s, counts), kNever);
-  counts.own_reply_count = 79;
+  counts.own_reply_count = 23;
   run_healthy_load(10s);
   EXPECT_EQ(run_load(1s, counts), ReplyWatchdog::kMinTimeout);
+}
+
+TEST_F(ReplyWatchdogTest, ProcessThatIsBusyWithItsOwnCallsDoesNotExpire) {
+  CallCounts counts = make_counts(8, 0);
+  counts.own_request_count = counts.own_reply_count = 80;
+  run_healthy_load();
+  EXPECT_EQ(run_load(5s, counts), kNever);
+}
+
+TEST_F(ReplyWatchdogTest, ProcessThatIsShortOfCpuExpiresOnlyWithoutAnyReply) {
+  run_healthy_load();
+  watchdog.record_cpu_shortage(now);
+  EXPECT_EQ(run_load(1s, make_counts(8, 1)), kNever);
+  EXPECT_NE(run_load(1s, make_counts(8, 0)), kNever);
 }
 
 TEST_F(ReplyWatchdogTest, StallGetsTheProbeTimeoutAndOmitsAPauseOfTheProcess) {
