@@ -42,3 +42,35 @@ A daemon of 0.5.1 stamps nothing. A forward that a worker still holds from befor
 Crashes and flags already skipped the pacing. Boots, shutdowns and the other verdicts waited behind tenants. Two more rules let a tenant's epoch void a verdict: any epoch dropped the
 verdicts on slow daemons, and a cancellation repeated the cluster record, which counted as a change of the settings. Each share now has the former rate, so together they can cause twice the updates.
 Halving both would have slowed boots. An urgent epoch carries no value and no fence, which would delay its delivery.
+
+## Measurements
+
+Five monitors, 2,400 imitated daemons and 600 subscribers shared four CPUs of a busy machine. Ranges cover three runs.
+
+| 3,000 free locks, from the call until every peer has the fences (`seqlink-map-benchmark`) | Time, s | Map traffic, MB |
+| --- | ---: | ---: |
+| One call, 1 previous holder | 0.35 to 0.43 | 0 |
+| One call, 30 | 0.31 to 0.41 | 4 |
+| One call, 3,000 | 1.11 to 1.25 | 378 |
+| 300 concurrent calls, 30 | 0.64 to 1.15 | 11 to 20 |
+
+In one run each with a killed holder of 3,000 leases, a waiting call returned 0.14, 0.20 and 0.25 s after the last expiry, for 1, 30 and 3,000 IDs. Each took one epoch.
+What remains is the fan-out: every subscriber, clients included, gets 42 bytes for each fence. At 30,000 clients, 3,000 fences would be 4 GB, which was not measured.
+
+For the verdicts, six real daemons joined that load, with three monitors. Meanwhile one tenant changed a value without pause, and five took over locks, or on 0.5.1 fenced.
+Each cell has 9 faults or 18 restarts, timed until a client's map shows them.
+
+| Milliseconds | 0.5.1, quiet | 0.5.1, busy | Now, quiet | Now, busy |
+| --- | ---: | ---: | ---: | ---: |
+| SIGKILL, until unavailable | 31 to 62 | 38 to 70 | 39 to 57 | 23 to 77 |
+| SIGTERM, until unavailable | 9 to 25 | 16 to 258 | 9 to 36 | 10 to 25 |
+| Start, until available | 144 to 182 | 297 to 549 | 55 to 139 | 63 to 183 |
+
+I expected tenants to delay the verdict on a crash, and they did not. The delay was in every other change. The faster quiet start comes from other changes of this release.
+
+`Message` grew by 32 bytes, and a forward's frame by 24 to 32. `seqlink-datapath-benchmark trial --pattern replicate --peers 2 --threads 1 --bytes 512 --window 256` needed
+2.77 to 3.46 µs of user time for a write before (four runs), and 3.00 to 3.60 µs after (five). That noise could hide several percent. It has no client, so the cost of a stamped forward was not measured.
+
+## What the tests found
+
+The monitor simulator found that merged fences each added an equal event. Without the origin on the wire, the guide's test reads the old holder's write from the replica.

@@ -126,7 +126,9 @@ class Lock {
 inline constexpr std::size_t kMaxTakeOverLockCount = 10 * kMaxKeysPerLease;
 
 struct TakeOverOptions {
-  LockOptions lock;  // Its timeout limits the waits for holders, and the retries during an outage.
+  // Its timeout limits the waits for holders, and the retries during an outage. A cancellation can wait for
+  // one request to the map.
+  LockOptions lock;
   // How long the previous holders stay on the blocklist. It must exceed any pause of theirs.
   Duration fence_duration = kDefaultBlocklistDuration;
 };

@@ -66,7 +66,7 @@ class RequestRouterTest : public CommandTest {
 };
 
 // During an outage, each late renewal adds such requests. A scan of them at each event took the CPU time that
-// the renewals needed afterward. It made the ratio about 100.
+// the renewals needed afterward. It made the ratio about 50.
 TEST_F(RequestRouterTest, CostOfARequestDoesNotGrowWithThoseOutstandingAtSingleMonitors) {
   create_cluster({.monitor_count = 1});
   const auto mock = start_mock("monitor.0", [](const Session&, const Request&) {});

@@ -52,7 +52,8 @@ class TakeOverTest : public ClusterTest {
   }
 
   void revoke_leases(const std::vector<LeaseInfo>& leases) {
-    for (const LeaseInfo& lease : leases) unwrap_result(get_client().revoke_lease(lease.id));
+    for (const LeaseInfo& lease : leases)
+      std::ignore = get_client().revoke_lease(lease.id);  // Or it has expired.
   }
 
  private:
