@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "client/map_caller.h"
 #include "support/cluster/test_cluster.h"
 
 namespace seqlink::test {
@@ -143,6 +144,28 @@ TEST_F(TakeOverTest, CallerThatCannotFenceLeavesThePreviousHolderToTheNext) {
   EXPECT_THAT(list_fenced_clients(), testing::IsEmpty());
   unwrap_result(take_over(*start_holder(), keys));
   EXPECT_THAT(list_fenced_clients(), testing::ElementsAre(first->get_client_id()));
+}
+
+// The administrator does by hand what a caller does that pauses between its read of the writer and its fence.
+TEST_F(TakeOverTest, DelayedFenceDoesNotHitAWriterThatHasTakenItsLockAgain) {
+  const auto writer = start_holder();
+  const std::vector<std::string> keys = make_keys(0, 1);
+  unwrap_result(take_over(*writer, keys));
+  const Lock lock = unwrap_result(get_client().acquire_lock(keys[0], "", {.ttl = kTimeout}));
+  map::proto::AdminRequest fence;
+  fence.set_operation(map::proto::AdminRequest::TAKE_OVER);
+  fence.add_client_ids(writer->get_client_id());
+  fence.set_duration_ms(3'600'000);
+  for (const LeaseInfo& lease : unwrap_result(get_client().list_leases())) {
+    if (lease.owner_name == "admin.0") fence.add_lease_ids(lease.id.value);
+  }
+  unwrap_result(lock.release());
+  const TakeOver tenure = unwrap_result(take_over(*writer, keys));
+
+  const auto router = unwrap_result(client::RequestRouter::create(
+      unwrap_result(load_process_config(get_layout().get_config_path("admin.0"))), {kTimeout}));
+  EXPECT_TRUE(unwrap_result(client::MapCaller(*router).call_map_service(fence)).has_failed_condition());
+  EXPECT_THAT(list_fenced_clients(), testing::IsEmpty());
 }
 
 TEST_F(TakeOverTest, FailedWaitNamesTheHeldLockAndReleasesTheOthers) {
