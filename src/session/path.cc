@@ -35,7 +35,7 @@ void Path::record_write(ByteRange bytes, TimePoint now) {
   connection_.watch.record_write(bytes, is_awaited, now);
   if (!is_awaited || connection_.watch.get_start_time() != now) return;
   // An early expiry only restarts the timer, so a busy session rarely takes the timers' mutex.
-  const TimePoint deadline = get_ack_deadline(now);
+  const TimePoint deadline = get_sample_time(now);
   if (timers_ == nullptr || timer_expiry_ - now < (deadline - now) / 2) start_timer(deadline);
 }
 
@@ -51,6 +51,7 @@ void Path::end_answered_watch(TimePoint now) {
 
 TcpSample Path::take_sample(TimePoint now) {
   const TcpSample sample = context_.host.sample_tcp();
+  sampled_at_ = now;
   // Linux forgets a connection's minimum after this time, so a path that has become longer is learned too.
   constexpr Duration kBaseRoundTripLifetime = std::chrono::minutes(5);
   if (now - context_.session->connection.established_at > kBaseRoundTripLifetime)
@@ -58,7 +59,7 @@ TcpSample Path::take_sample(TimePoint now) {
   base_round_trip_time_ = std::min(base_round_trip_time_, sample.min_round_trip_time);
   round_trip_time_ = std::max(std::min(sample.min_round_trip_time, sample.round_trip_time),
                               sample.round_trip_time - peer_ack_delay_);
-  queueing_delay_ = *round_trip_time_ - std::min(sample.min_round_trip_time, *round_trip_time_);
+  queueing_delay_ = *round_trip_time_ - std::min(base_round_trip_time_, *round_trip_time_);
   if (context_.is_peer_client) return sample;  // It cannot be dialed.
 
   connection_.watch.record_sample(sample, now);
@@ -66,7 +67,7 @@ TcpSample Path::take_sample(TimePoint now) {
   if (!start_time) {
     stop_timer();
   } else if (!is_stalled()) {
-    start_timer(get_ack_deadline(*start_time));
+    start_timer(get_sample_time(*start_time));
   }
   return sample;
 }
@@ -75,10 +76,10 @@ void Path::check_acks(TimePoint now) {
   const std::optional<TimePoint> start_time = connection_.watch.get_start_time();
   const bool is_write_check_due = now >= connection_.write_check_at;
   if (is_write_check_due) connection_.write_check_at = TimePoint::max();
-  if (is_write_check_due || (start_time && now >= get_ack_deadline(*start_time))) {
+  if (is_write_check_due || (start_time && now >= get_sample_time(*start_time))) {
     take_sample(now);
   } else if (start_time && timer_.has_expired()) {
-    start_timer(get_ack_deadline(*start_time));
+    start_timer(get_sample_time(*start_time));
   }
 }
 
@@ -139,6 +140,13 @@ Duration Path::get_dial_round_trip_time() const {
   const Duration round_trip_time = round_trip_time_.value_or(kInitialRoundTripTime);
   return has_dial_timed_out_ ? get_connect_interval(context_.settings.handshake_timeout, round_trip_time) / 2
                              : round_trip_time;
+}
+
+// A queue that an earlier sample has shown may be gone, so it postpones no watch's first sample.
+TimePoint Path::get_sample_time(TimePoint start_time) const {
+  PathCondition condition = get_condition();
+  if (sampled_at_ < start_time) condition.round_trip_time -= std::exchange(condition.queueing_delay, {});
+  return start_time + get_ack_timeout(condition);
 }
 
 void Path::start_timer(TimePoint expiry) {

@@ -107,9 +107,7 @@ class Path {
   };
 
   void end_answered_watch(TimePoint now);
-  [[nodiscard]] TimePoint get_ack_deadline(TimePoint start_time) const {
-    return start_time + get_ack_timeout(get_condition());
-  }
+  [[nodiscard]] TimePoint get_sample_time(TimePoint start_time) const;
   void start_timer(TimePoint expiry);
   void stop_timer();
 
@@ -123,6 +121,7 @@ class Path {
   std::optional<Duration> round_trip_time_;  // Of the last sample, without the peer's ACK delay.
   Duration queueing_delay_{};
   Duration base_round_trip_time_ = Duration::max();  // TCP's minimum.
+  TimePoint sampled_at_;
   TimePoint replaced_at_;
   int recent_replacement_count_ = 0;  // At that time.
   bool checks_all_writes_ = false;

@@ -22,7 +22,7 @@ struct PathCondition {
   Duration connection_timeout{};
   Duration peer_ack_delay = kDefaultMaxAckDelay;
   Duration round_trip_time{};  // Without that delay.
-  Duration queueing_delay{};   // The part of it above the connection's minimum.
+  Duration queueing_delay{};   // The part of it above the minimum of the peer's connections.
   // This side's replacements after an ack stall. It falls by one for each connection_timeout without one.
   int recent_replacement_count = 0;
   Duration ack_stall{};  // For how long TCP has waited for an acknowledgement, without progress.

@@ -44,5 +44,17 @@ TEST_F(RelayTest, SlowFaultDelaysHandlersOrPacketsUntilItsEnd) {
   EXPECT_LT(report.at("traffic").at("writes").at("p50_ms"), 200);
 }
 
+// Both faults end before a silent connection would be replaced.
+TEST_F(BenchTest, SessionsLeaveADeadPathAndAFlushedFirewallWithoutAReset) {
+  const nlohmann::json report =
+      run_for_report(prepare_command(6, 1,
+                                     format_fault("bad_path", "hosts", 2) + "paths = 2\nsymmetric = true\n" +
+                                         format_fault("firewall_flush", "hosts", 2, 3.5)));
+  // Each of the 15 pairs connects once, and the flush alone ends the connections of 8.
+  EXPECT_GE(report.at("handshakes"), 15 + 8);
+  EXPECT_EQ(report.at("session_resets"), 0);
+  EXPECT_EQ(report.at("false_mark_downs"), 0);
+}
+
 }  // namespace
 }  // namespace seqlink::test

@@ -1,10 +1,10 @@
+#include "session/path.h"
+
 #include <gtest/gtest.h>
 
 #include <array>
 
 #include "common/connect_schedule.h"
-#include "session/ack_watch.h"
-#include "session/path_replacement.h"
 
 namespace seqlink::session {
 namespace {
@@ -149,6 +149,109 @@ TEST_F(AckWatchTest, ClosedWindowEndsTheWatch) {
   is_awaiting_ack = false;
   EXPECT_EQ(sample_stall_at(1s, 100, 1s), 0ms);
   EXPECT_FALSE(watch.get_start_time());
+}
+
+// A streaming connection with a daemon, whose TCP state the test sets.
+class PathTimerTest : public testing::Test, public PeerHost {
+ public:
+  PathTimerTest() {
+    timers.expire_timers(now);
+    context.session->connection.established_at = now;
+    path.set_parameters(settings.connection_timeout, kMinRetransmissionTimeout, /*checks_all_writes=*/false);
+    path.start_streaming(now);
+  }
+
+  std::shared_ptr<SessionState> create_session() override { return nullptr; }
+  void start_dial(Duration /*delay*/, bool /*is_urgent*/) override {}
+  void cancel_dial() override {}
+  [[nodiscard]] TimePoint get_time() const override { return now; }
+  TcpSample sample_tcp() override {
+    ++sample_count;
+    return sample;
+  }
+  ProbeTimers* get_probe_timers() override { return &timers; }
+  void send_frames(ConnectionId /*connection*/, wire::Bytes /*frames*/) override {}
+  void close_connection(ConnectionId /*connection*/) override {}
+  void set_active_connection(ConnectionId /*connection*/) override {}
+  void schedule_wakeup() override {}
+  void handle_superseded(Incarnation /*own*/, Incarnation /*reported*/,
+                         std::optional<TimePoint> /*start_time*/) override {}
+
+  void write_request() {
+    path.expect_answer();
+    path.record_write({sample.written_bytes, sample.written_bytes + 100}, now);
+    sample.written_bytes += 100;
+  }
+  void receive_answer() {
+    sample.acked_bytes = sample.written_bytes;
+    path.record_confirmation();
+    path.record_input(now);
+  }
+  // Returns the time until the last timer has expired.
+  Duration run_timers() {
+    const TimePoint start_time = now;
+    while (timers.get_next_deadline() != TimePoint::max()) {
+      timers.expire_timers(now = std::max(now, timers.get_next_deadline()));
+      path.check_acks(now);
+    }
+    return now - start_time;
+  }
+
+  TimePoint now{1h};
+  TcpSample sample{.min_round_trip_time = 100us, .round_trip_time = 100us, .is_awaiting_ack = true};
+  int sample_count = 0;
+  flow::MemoryBudget budget{8 << 20, 1 << 10};
+  PeerSettings settings{.handshake_timeout = 5s,
+                        .connection_timeout = 6s,
+                        .session_timeout = 120s,
+                        .send_budget = &budget,
+                        .inbox_budget = &budget};
+  PeerContext context{.settings = settings,
+                      .host = *this,
+                      .session = std::make_shared<SessionState>(),
+                      .is_peer_client = false};
+  ProbeResults results;
+  ProbeTimers timers{results};
+  Path path{context};
+};
+
+TEST_F(PathTimerTest, AnsweredRequestCostsNoWakeupAndNoSample) {
+  write_request();
+  receive_answer();
+  EXPECT_EQ(timers.get_next_deadline(), TimePoint::max());
+  path.check_acks(now += 1s);
+  EXPECT_EQ(sample_count, 0);
+}
+
+TEST_F(PathTimerTest, SlowAnswerCostsOneSample) {
+  write_request();
+  sample.acked_bytes = sample.written_bytes;
+  EXPECT_EQ(run_timers(), 20ms);
+  EXPECT_FALSE(path.is_stalled());
+  EXPECT_EQ(sample_count, 1);
+}
+
+TEST_F(PathTimerTest, QueuePostponesAStallOnlyWhileTcpStillShowsIt) {
+  sample.round_trip_time = 18100us;
+  write_request();
+  EXPECT_GT(run_timers(), 150ms);
+  EXPECT_TRUE(path.is_stalled());
+  receive_answer();
+  EXPECT_FALSE(path.is_stalled());
+
+  now += 1s;
+  sample.round_trip_time = 100us;
+  write_request();
+  EXPECT_EQ(run_timers(), 20ms);
+  EXPECT_TRUE(path.is_stalled());
+}
+
+TEST_F(PathTimerTest, ReplacementThatHasNeverSeenAnEmptyQueueKeepsTheEarlierMinimum) {
+  path.take_sample(now);
+  path.end_connection(now);
+  sample.min_round_trip_time = sample.round_trip_time = 15ms;
+  write_request();
+  EXPECT_GT(run_timers(), 200ms);
 }
 
 }  // namespace

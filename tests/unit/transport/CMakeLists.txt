@@ -3,7 +3,7 @@ seqlink_add_test(transport_test LABEL unit SOURCES record_codec_test.cc LIBRARIE
 seqlink_add_test(handshake_test LABEL unit
                  SOURCES connection_test.cc connector_test.cc cpu_count_test.cc exit_order_test.cc exit_test.cc
                          openssl_fork_test.cc resumption_test.cc revocation_test.cc secret_scope_test.cc
-                         send_rate_test.cc socket_limits_test.cc tls_test.cc
+                         socket_limits_test.cc tcp_sampler_test.cc tls_test.cc
                  LIBRARIES seqlink::transport OpenSSL::SSL)
 seqlink_add_test(tls_test LABEL unit
                  SOURCES tls_conformance_test.cc tls_libssl_test.cc
