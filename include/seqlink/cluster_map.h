@@ -143,6 +143,17 @@ struct BlocklistEntry {
 };
 
 // The map at `epoch`, or the part of it that changed. Sorted by name.
+// The sum of the daemons' BadPath entries between two hosts. A monitor's name stands for its host.
+struct BadHostPair {
+  friend bool operator==(const BadHostPair&, const BadHostPair&) = default;
+
+  static constexpr std::size_t kMaxListedCount = 1000;
+
+  std::string first_host;
+  std::string second_host;
+  std::uint64_t replacement_count = 0;
+};
+
 struct DaemonList {
   MapEpoch epoch;
   std::vector<DaemonInfo> daemons;
@@ -158,6 +169,8 @@ struct DaemonList {
   // Set only by MonitorClient::list_daemons: those whose address for clients has answered only their own host
   // for 10 s.
   std::vector<std::string> locally_verified_daemons;
+  // Likewise: the pairs with the most replacements, in descending order.
+  std::vector<BadHostPair> bad_paths;
 };
 
 // All that one epoch has changed. Each list is sorted.

@@ -142,6 +142,19 @@ struct StalledChannel {
   Duration duration{};
 };
 
+// Two addresses between which TCP got no acknowledgement on a connection, while a new connection worked. So
+// one of the network's paths between them has lost packets, or all of them did for a moment.
+struct BadPath {
+  static constexpr Duration kLifetime = std::chrono::minutes(10);  // After its last replacement.
+  static constexpr std::size_t kMaxListedCount = 10;
+
+  std::string local_ip;
+  std::string remote_ip;
+  std::string peer_name;                // Of the last replacement.
+  std::uint64_t replacement_count = 0;  // By this process.
+  TimePoint replaced_at;
+};
+
 struct LatencyHistogram {
   static constexpr Duration kFirstBound = std::chrono::microseconds(250);
 
@@ -196,6 +209,8 @@ struct MessengerMetrics {
   // The end of the last second in which an event loop waited for a CPU for half of the time, and for three
   // times as long as it ran.
   TimePoint last_cpu_shortage_end;
+  std::uint64_t path_replacement_count = 0;  // Connections that this process has replaced on a BadPath.
+  std::vector<BadPath> bad_paths;            // Those with the most replacements, in descending order.
 };
 
 }  // namespace seqlink

@@ -103,6 +103,18 @@ groups:
           summary: "{{ $value }} processes of {{ $labels.job }} cannot reach a daemon or a monitor"
           description: Run `seqlink sessions` to rank the daemons by their delay.
 
+      # The sessions have moved to other paths, so nothing else shows it. A few replacements are ordinary loss.
+      - alert: SeqlinkBadNetworkPath
+        expr: >-
+          topk by (job) (10, sum by (job, local_ip, remote_ip) (seqlink_bad_path_replacements))
+          and on (job) sum by (job) (increase(seqlink_path_replacements_total[10m])) >= 10
+        labels: {severity: warning}
+        annotations:
+          summary: "A network path between {{ $labels.local_ip }} and {{ $labels.remote_ip }} loses packets"
+          description: >-
+            No process is at fault. Run `seqlink status` for the pairs of hosts, and check the links, switches and
+            firewalls that they share.
+
       - alert: SeqlinkOverloaded
         expr: >-
           count by (job) (

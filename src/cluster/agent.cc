@@ -430,6 +430,11 @@ void Agent::send_status(bool is_urgent, TimePoint now) {
     if (response_report_) *status.mutable_response_report() = *std::exchange(response_report_, std::nullopt);
     status.set_probe_timeout_ms(
         static_cast<std::uint32_t>(host_.get_probe_timeout() / std::chrono::milliseconds(1)));
+    for (const BadPath& path : host_.list_bad_paths()) {
+      map::proto::BadPathReport& report = *status.add_bad_paths();
+      report.set_peer_name(path.peer_name);
+      report.set_replacement_count(static_cast<std::uint32_t>(path.replacement_count));
+    }
     status.set_is_overloaded(overload_detector_.is_overloaded(now));
     status.set_is_on_time(!overload_detector_.is_starved(now));
     for (const auto& [name, time] : queued_peers_) status.add_queued_peers(name);

@@ -37,6 +37,8 @@ class AgentHost : public virtual SubscriberHost {
   // As in session::ProbeResults. ProbeReporter::handle_probe_result follows a change.
   [[nodiscard]] virtual bool is_hung() const { return false; }
   virtual void end_hang() {}
+  // At most BadPath::kMaxListedCount, also those to the monitors.
+  [[nodiscard]] virtual std::vector<BadPath> list_bad_paths() const { return {}; }
   virtual void set_closely_observed(const std::string& name, bool is_observed) = 0;
   virtual void update_peer(const std::string& name, const PeerInfo& info) = 0;
   virtual void mark_joined() = 0;

@@ -302,6 +302,13 @@ std::vector<metrics::Metric> MemberRuntime::collect_metrics() const {
            MetricType::counter, static_cast<double>(retirement_count_)}};
 }
 
+std::vector<BadPath> MemberRuntime::list_bad_paths() const {
+  std::vector<BadPath> paths = detail::ProbeAccess::list_bad_paths(*monitor_messenger_);
+  std::ranges::move(detail::ProbeAccess::list_bad_paths(*messenger_), std::back_inserter(paths));
+  paths.resize(std::min(paths.size(), BadPath::kMaxListedCount));
+  return paths;
+}
+
 void MemberRuntime::start_protocol(const std::vector<std::string>& monitor_names,
                                    const std::string& cluster_id) {
   delay_reader_.emplace();

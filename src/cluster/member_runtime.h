@@ -83,6 +83,7 @@ class MemberRuntime final : public MapRuntime, private AgentHost {
 
   void update_sessions(std::span<const std::string> timed_peers,
                        std::vector<SessionStatus>& sessions) override;
+  [[nodiscard]] std::vector<BadPath> list_bad_paths() const override;
   [[nodiscard]] MessengerMetrics get_thread_metrics() const override {
     return messenger_->get_thread_metrics();
   }

@@ -5,7 +5,8 @@ seqlink_add_proto_library(probes_proto probes.proto)
 seqlink_add_proto_library(session_query_proto session_query.proto)
 
 seqlink_add_library(map
-  SOURCES address_verification.cc admin_operations.cc background_detector.cc cluster_record.cc crash_queries.cc daemon_map.cc daemon_requests.cc enum_names.cc
+  SOURCES address_verification.cc admin_operations.cc background_detector.cc bad_path_reports.cc
+          cluster_record.cc crash_queries.cc daemon_map.cc daemon_requests.cc enum_names.cc
           failure_detector.cc failure_evidence.cc fault_locator.cc map_leader.cc map_message.cc map_service.cc map_store.cc
           path_report.cc probe_relay.cc slow_detector.cc subscriptions.cc unresponsive_detector.cc
           indirect_probes.cc zone_link_detector.cc zone_link_probes.cc

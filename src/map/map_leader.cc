@@ -100,6 +100,7 @@ void MapLeader::handle_status(proto::DaemonStatus message, TimePoint now) {
   const proto::DaemonStatus& status = *shared_status;
   detector_.record_status(shared_status, now);
   unresponsive_detector_.record_status(shared_status);
+  bad_paths_.record_status(status);
   has_urgent_status_ |= is_urgent_status(status);
   has_refusal_ |= !status.refusing_peers().empty();
   const std::int64_t start_time_us = BootOrder::estimate_start_time_us(status, host_.get_wall_time_us());

@@ -26,6 +26,7 @@
 
 #include "map/admin_operations.h"
 #include "map/background_detector.h"
+#include "map/bad_path_reports.h"
 #include "map/boot_order.h"
 #include "map/epoch_pacer.h"
 #include "map/map_events.h"
@@ -64,6 +65,7 @@ class MapLeader {
   void fail_admin_requests();
 
   [[nodiscard]] const AddressVerification& get_verification() const { return result_.verification; }
+  [[nodiscard]] const BadPathReports& get_bad_paths() const { return bad_paths_; }
   [[nodiscard]] const Queries& get_queries() const { return result_.queries; }
   [[nodiscard]] proto::CrashQueries take_crash_queries() { return std::exchange(result_.crash_queries, {}); }
   [[nodiscard]] UnresponsiveDetector& get_unresponsive_detector() { return unresponsive_detector_; }
@@ -119,6 +121,7 @@ class MapLeader {
   DetectorResult result_;  // The latest, without the verdicts that are proposed or void.
   UnresponsiveDetector unresponsive_detector_;
   BootOrder boot_order_;
+  BadPathReports bad_paths_{map_};
   TimePoint last_evaluation_time_;
   // Since the start of the last evaluation.
   bool has_urgent_status_ = false;

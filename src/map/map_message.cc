@@ -227,6 +227,8 @@ Result<DaemonList> decode_admin_reply(const proto::AdminReply& reply) {
       .blocklist = std::move(*blocklist),
       .locally_verified_daemons = {reply.locally_verified_daemons().begin(),
                                    reply.locally_verified_daemons().end()}};
+  for (const proto::BadHostPair& pair : reply.bad_paths())
+    list.bad_paths.push_back({pair.first_host(), pair.second_host(), pair.replacement_count()});
   for (const std::string& encoded : reply.records()) {
     auto entry = decode_record(encoded);
     SEQLINK_RETURN_IF_ERROR(entry);

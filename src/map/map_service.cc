@@ -500,6 +500,12 @@ void MapService::handle_admin_request(std::string_view peer_name, const proto::A
         for (std::string& name :
              state_->select_up_daemons(state_->leader_->get_verification().locally_verified_names))
           reply->add_locally_verified_daemons(std::move(name));
+        for (const BadHostPair& pair : state_->leader_->get_bad_paths().list_host_pairs()) {
+          proto::BadHostPair& encoded = *reply->add_bad_paths();
+          encoded.set_first_host(pair.first_host);
+          encoded.set_second_host(pair.second_host);
+          encoded.set_replacement_count(pair.replacement_count);
+        }
       }
     }
     callback(std::move(reply));

@@ -292,7 +292,10 @@ std::vector<SlowCall> Messenger::list_slow_calls() const {
 
 MessengerMetrics Messenger::get_metrics() const {
   if (is_in_child(*runtime_)) return {};
-  return runtime_->get_metrics();
+  MessengerMetrics metrics = runtime_->get_metrics();
+  metrics.path_replacement_count = runtime_->get_bad_paths().get_replacement_count();
+  metrics.bad_paths = runtime_->get_bad_paths().list_paths(Clock::now());
+  return metrics;
 }
 
 MessengerMetrics Messenger::get_thread_metrics() const {

@@ -205,6 +205,7 @@ class PeerLink final : public std::enable_shared_from_this<PeerLink>,
   void set_abortive_close(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void close_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void set_active_connection(session::ConnectionId id) override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void handle_bad_path() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void handle_session_resumed() override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool may_connect() const override ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return may_connect_ && !is_shutting_down_;

@@ -196,6 +196,15 @@ void PeerLink::set_active_connection(session::ConnectionId id) {
   if (get_certificate_name(get_name()) == get_name()) store_peer_incarnation();
 }
 
+void PeerLink::handle_bad_path() {
+  const int socket = active_->connection.get_socket();
+  const Result<Address> local = transport::get_local_address(socket);
+  const Result<Address> remote = transport::get_remote_address(socket);
+  // Otherwise the peer has reset the connection, so its path works again.
+  if (local && remote)
+    runtime_->get_bad_paths().record_replacement(local->ip, remote->ip, get_name(), Clock::now());
+}
+
 void PeerLink::store_peer_incarnation() {
   const Incarnation incarnation = peer_.get_known_incarnation();
   if (std::exchange(last_stored_incarnation_, incarnation) == incarnation) return;

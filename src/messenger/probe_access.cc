@@ -6,6 +6,10 @@
 
 namespace seqlink::detail {
 
+std::vector<BadPath> ProbeAccess::list_bad_paths(const Messenger& messenger) {
+  return messenger.runtime_->get_bad_paths().list_paths(Clock::now());
+}
+
 void ProbeAccess::enable_tick_skipping(Messenger& messenger) {
   messenger.runtime_->get_first_shard().enable_tick_skipping();
 }

@@ -20,6 +20,8 @@ class ProbeAccess {
   [[nodiscard]] static Incarnation get_previous_incarnation(const Messenger& messenger);
   // For a SessionSampler or a Drain.
   [[nodiscard]] static Runtime& get_runtime(const Messenger& messenger) { return *messenger.runtime_; }
+  // MessengerMetrics::bad_paths, without a visit of each session.
+  [[nodiscard]] static std::vector<BadPath> list_bad_paths(const Messenger& messenger);
   // With the values that the kernel measures.
   [[nodiscard]] static std::optional<SessionStatus> find_session(const Messenger& messenger,
                                                                  const std::string& peer_name);

@@ -12,6 +12,7 @@
 #include "common/fork.h"
 #include "common/release_queue.h"
 #include "messenger/application_driver.h"
+#include "messenger/bad_path_table.h"
 #include "messenger/incarnation_file.h"
 #include "messenger/map_epoch_source.h"
 #include "messenger/peer_directory.h"
@@ -54,6 +55,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   void add_thread_metrics(MessengerMetrics& metrics) const;
   TaskHandle schedule_task(Shard& shard, TimePoint time, Task task);
   void remove_link(const std::shared_ptr<PeerLink>& link);
+  [[nodiscard]] BadPathTable& get_bad_paths() const { return bad_paths_; }
   void report_protocol_error(std::string_view peer_name, const Error& error);
 
   // runtime_tenants.cc
@@ -183,6 +185,7 @@ class Runtime : public std::enable_shared_from_this<Runtime> {
   std::atomic<std::uint16_t> listen_port_ = 0;
   std::atomic<std::uint64_t> protocol_error_count_ = 0;
   UnfinishedSessions unfinished_sessions_;
+  mutable BadPathTable bad_paths_;
   MapEpochSource map_epoch_source_;
 
   mutable Mutex revoked_keys_mutex_;  // No other mutex is taken under it.

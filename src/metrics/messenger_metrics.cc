@@ -59,6 +59,8 @@ std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
       make_counter("resumed_tls_handshakes", "Connections that resumed without certificates.",
                    values.resumed_tls_handshakes),
       make_counter("failed_handshakes", "Connection attempts that failed.", values.failed_handshakes),
+      make_counter("path_replacements", "Connections replaced because TCP got no acknowledgement.",
+                   values.path_replacement_count),
       make_counter("protocol_errors", "Connections closed for invalid input.", values.protocol_errors),
       make_counter("accept_errors", "Failed accept system calls.", values.accept_errors),
       make_counter("socket_writes", "Socket write system calls.", values.socket_writes),
@@ -85,6 +87,13 @@ std::vector<Metric> convert_messenger_metrics(const MessengerMetrics& values) {
     metrics.push_back(make_duration_gauge(
         "channel_stall", "Age of a stalled channel's oldest unconfirmed delivery.", stalled.duration));
     metrics.back().labels = {{"peer", stalled.peer_name}, {"channel", std::to_string(stalled.channel)}};
+  }
+  for (const BadPath& path : values.bad_paths) {
+    metrics.push_back(
+        make_gauge("bad_path_replacements",
+                   "Connections replaced between two addresses, until 10 minutes after the last.",
+                   path.replacement_count));
+    metrics.back().labels = {{"local_ip", path.local_ip}, {"remote_ip", path.remote_ip}};
   }
   return metrics;
 }

@@ -82,6 +82,14 @@ void append_daemon_summary(Report& report, const Result<DaemonList>& daemons) {
                            std::chrono::duration<double>(settings.status_timeout).count()));
   append_names(daemons->unverified_daemons,
                "unverified, because the address or client_address answers no probe");
+  std::vector<std::string> host_pairs;
+  counts["bad_paths"] = Json::array();
+  for (const auto& [first_host, second_host, count] : daemons->bad_paths) {
+    host_pairs.push_back(fmt::format("{} - {} ({})", first_host, second_host, count));
+    counts["bad_paths"].push_back(
+        {{"hosts", Json::array({first_host, second_host})}, {"replacement_count", count}});
+  }
+  append_names(host_pairs, "pairs of hosts have replaced connections on a bad network path");
   if (settings.is_in_maintenance || !settings.maintenance_hosts.empty())
     report.text += describe_maintenance(settings);
   counts["is_in_maintenance"] = settings.is_in_maintenance;

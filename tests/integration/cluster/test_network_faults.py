@@ -1,5 +1,7 @@
 """Faults of one process, host or address, on real sockets."""
 
+import json
+import re
 import signal
 import subprocess
 import sys
@@ -32,6 +34,33 @@ def check_mtu_black_hole():
     assert_no_state_change(13)
     remove_bridge_rules()
     poll_until(lambda: list_causes() == ["recovery", "boot", "boot", "boot"])
+
+
+def check_dead_path_between_two_hosts():
+    network = Network(4, load_options=["--rate", "50"])
+    network.start_mesh(range(4))
+    state_epochs = [daemon["state_epoch"] for daemon in list_daemons()]
+    # The dead path carries the connection of daemons 0 and 1, and a quarter of their later ones.
+    sockets = run_program(
+        "nsenter", "--net=/run/netns/host0", "ss", "-Htn", "state", "established", "dst", network.format_ip(1)
+    )
+    port_pairs = [" . ".join(re.findall(r":(\d+)(?:\s|$)", line)) for line in sockets.splitlines()]
+    add_bridge_rules(
+        f"iifname port0 oifname port1 tcp sport . tcp dport {{ {', '.join(port_pairs)} }} drop",
+        "iifname port0 oifname port1 jhash tcp sport . tcp dport mod 4 seed 1 == 0 drop",
+    )
+
+    def list_host_pairs():
+        status = subprocess.run([SEQLINK, "status", "--json", "--timeout=100"], capture_output=True)
+        return [pair["hosts"] for pair in (json.loads(status.stdout)["daemons"] or {}).get("bad_paths", [])]
+
+    poll_until(lambda: ["host.0", "host.1"] in list_host_pairs())
+    assert "host.0 - host.1 (" in run_program(SEQLINK, "status", "--wait=100")
+    assert [daemon["state_epoch"] for daemon in list_daemons()] == state_epochs
+    assert any(
+        "seqlink_bad_path_replacements" in read_json("sessions", f"daemon.{host}")["metrics"]
+        for host in (0, 1)
+    )
 
 
 def check_group_cut_from_its_peers():

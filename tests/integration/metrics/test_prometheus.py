@@ -29,6 +29,10 @@ FAULTS = {
     "SeqlinkProcessDown": {"seqlink_cluster_up": "0x20"},
     "SeqlinkDeliveryStalled": {"seqlink_stalled_channels": "1x20"},
     "SeqlinkPeersUnreachable": {"seqlink_sessions": "2x20", "seqlink_connected_sessions": "1x20"},
+    "SeqlinkBadNetworkPath": {
+        "seqlink_bad_path_replacements": "20x20",
+        "seqlink_path_replacements_total": "0+2x20",
+    },
     "SeqlinkOverloaded": {"seqlink_monitor_overloaded_requests_total": "0+1x20"},
     "SeqlinkHandshakesFail": {"seqlink_failed_handshakes_total": "0+1x20"},
     "SeqlinkAcceptErrors": {"seqlink_accept_errors_total": "0+1x20"},
@@ -151,7 +155,8 @@ def test_dashboard_and_alerts_follow_a_running_cluster(process_group, tmp_path):
     rules = prometheus.call_api("rules")["groups"][0]["rules"]
     used_text = " ".join([json.dumps(DASHBOARD), *(rule["query"] for rule in rules)])
     exported_names = set(prometheus.call_api("label/__name__/values"))
-    assert set(re.findall(r"seqlink_\w+", used_text)) - exported_names == set()
+    # That series exists only after a network fault, which test_network_faults.py injects.
+    assert set(re.findall(r"seqlink_\w+", used_text)) - exported_names <= {"seqlink_bad_path_replacements"}
     # The other two rules remember the start of the cluster for 5 minutes, and then end without firing.
     wait_until(lambda: prometheus.list_active_alerts() <= {"SeqlinkHandshakesFail", "SeqlinkOverloaded"})
 
