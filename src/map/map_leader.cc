@@ -9,6 +9,7 @@
 #include "map/daemon_requests.h"
 #include "map/requested_states.h"
 #include "map/timing.h"
+#include "seqlink/lease.h"
 
 namespace seqlink::map {
 namespace {
@@ -348,7 +349,11 @@ void MapLeader::add_admin_calls(Shares shares, Proposal& proposal) {
     }
     const bool may_change = (request.request_id() == 0 || request.has_prepared_epoch()) &&
                             are_conditions_met(map_, proposal.changes, request);
-    if (proposal.changes.values.contains(request.key()) ||
+    // Every subscriber gets an epoch's fences, and the monitors keep them for kRetainedEpochCount epochs.
+    const bool is_epoch_full =
+        is_blocklist_change(request) &&
+        proposal.changes.blocklist.size() + list_client_ids(request).size() > kMaxTakeOverLockCount;
+    if (is_epoch_full || proposal.changes.values.contains(request.key()) ||
         ((may_change || is_blocklist_change(request)) && answered_keys.has_conflict(request)) ||
         (may_change && (needs_reservation(request) || requested_states.has_conflict(request)))) {
       requested_states.add_postponed_request(request);

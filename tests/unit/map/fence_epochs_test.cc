@@ -138,6 +138,17 @@ TEST_F(FenceEpochsTest, BlocklistHoldsThirtyThousandClientsAndRefusesATakeOverAs
   EXPECT_EQ(get_blocklist().size(), 30'000U);
 }
 
+TEST_F(FenceEpochsTest, EpochHasNoMoreFencesThanTheLargestTakeOver) {
+  const Reply& first = send_request(make_take_over(1, 6000));
+  const Reply& second = send_request(make_take_over(10'001, 6000));
+  const Reply& third = send_request(make_fence(20'001));
+  run_step();
+  run_step();
+  EXPECT_EQ(first.value().value().epoch(), 1U);
+  EXPECT_EQ(second.value().value().epoch(), 2U);
+  EXPECT_EQ(third.value().value().epoch(), 1U);
+}
+
 TEST_F(FenceEpochsTest, TakeOverIsRefusedBesideAnEarlierReleaseButAPlainFenceIsNot) {
   send_boot("daemon.0", "0.5.1");
   run_step();

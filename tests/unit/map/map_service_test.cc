@@ -250,6 +250,38 @@ TEST_F(MapServiceTest, CrashIsProposedAlthoughTheEpochBudgetIsUsedUp) {
   EXPECT_EQ(service.get_summary().down_count, 1);
 }
 
+// A cancellation's epoch repeats the cluster record, which must not count as a change of the settings.
+TEST_F(MapServiceTest, CrashVerdictSurvivesATenantsEpochThatCommitsBeforeItsProposal) {
+  std::vector<DaemonStatus> statuses;
+  for (int index = 0; index <= 5; ++index) {
+    DaemonStatus& status = statuses.emplace_back(make_boot("daemon." + std::to_string(index)));
+    status.set_host("host." + std::to_string(index));
+    send_status(status);
+  }
+  commit_proposals();
+  AdminRequest cancellation;
+  cancellation.set_operation(AdminRequest::CANCEL);
+  cancellation.set_key("map:table");
+  cancellation.add_abandoned_request_ids(1);
+  service.handle_admin_request("client.0#1", cancellation, now, [](const auto&) {});
+  service.handle_tick(now += 100ms);
+  ASSERT_EQ(proposals.size(), 1U);
+
+  service.handle_disconnect("daemon.0#1", now);
+  for (DaemonStatus& status : std::span(statuses).subspan(1)) {
+    status.set_request(DaemonStatus::NONE);
+    status.set_map_epoch(service.get_epoch().value);
+    status.set_is_urgent(true);
+    status.set_echoed_time_ms(now.time_since_epoch() / 1ms);
+    status.add_refusing_peers("daemon.0");
+    send_status(status);
+  }
+  commit_proposals();  // The evaluation precedes the cancellation's commit.
+  ASSERT_EQ(proposals.size(), 1U);
+  std::ignore = service.apply_command(proposals[0], now);
+  EXPECT_EQ(service.get_summary().down_count, 1);
+}
+
 TEST_F(MapServiceTest, BootAfterManyCrashesWaitsForOneEpochIntervalAtMost) {
   constexpr int kDaemonCount = 5000;  // An interval of 0.5 s.
   constexpr int kCrashCount = 16;
