@@ -41,10 +41,6 @@ std::vector<Row> list_rows() {
   std::vector<Row> rows{
       {"Replicated 4 KiB writes, 1 core", kRate, "--pattern replicate", {tcp, batching_tcp}},
       {"Replicated 4 KiB writes, 4 cores", kRate, "--pattern replicate --threads 4", {tcp, batching_tcp}},
-      {"Replicated 4 KiB writes by call groups, 1 core",
-       kRate,
-       "--pattern replicate --call-groups 1",
-       {{"Two calls", "--call-groups 0"}}},
       {"Plain 4 KiB writes, 1 core", kRate, "", {tcp, batching_tcp}},
       {"Plain 4 KiB writes, 4 cores", kRate, "--threads 4", {tcp, batching_tcp}},
   };
@@ -54,6 +50,10 @@ std::vector<Row> list_rows() {
                     row.arguments + " --encrypt 0",
                     {{"ZeroMQ", "--backend zeromq"}, {"gRPC", "--backend grpc"}}});
   }
+  rows.push_back({"Replicated 4 KiB writes by call groups, 1 core",
+                  kRate,
+                  "--pattern replicate --call-groups 1",
+                  {{"Two calls", "--call-groups 0"}}});
   rows.push_back({"4 KiB writes from 2 application threads, 4 cores",
                   kRate,
                   "--threads 2 --senders 2 --window 512",

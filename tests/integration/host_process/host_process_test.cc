@@ -31,6 +31,14 @@ TEST_F(HostProcessTest, ForkedChildHoldsNothingOfAMemberOrAMonitorClient) {
   auto member = start_member();
   auto client = create_client("admin.0");
   unwrap_result(client->put_value("key", "parent"));
+  // A child inherits the temporary file of a write in progress, which keeps nothing from the parent.
+  const std::filesystem::path data_directory = load_config("daemon.0").messenger.data_directory;
+  wait_until("the member has saved the monitors, and holds only its lock", [&] {
+    return std::filesystem::exists(data_directory / "cluster-directory") &&
+           std::ranges::count_if(list_descriptor_targets(), [&](const std::string& target) {
+             return target.starts_with(std::filesystem::canonical(data_directory).string());
+           }) == 1;
+  });
 
   run_in_forked_child([&] {
     EXPECT_THAT(list_descriptor_targets(), testing::IsSubsetOf(initial_descriptors));
