@@ -7,6 +7,8 @@
 // 2. The daemon serves until no further call arrives, because earlier ones may be waiting for credit.
 // 3. It rejects later calls, so that a peer which ignores the map cannot prolong the drain. It finishes those
 //    that have begun, and waits until its own calls have ended and its messages are confirmed.
+//
+// The CLOSE that follows covers the messages that are still under way. See wire::Close::Cause::drained.
 #pragma once
 
 #include <atomic>

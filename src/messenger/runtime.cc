@@ -64,7 +64,6 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
   auto file = IncarnationFile::open(config_.is_client ? std::filesystem::path() : config_.data_directory);
   SEQLINK_RETURN_IF_ERROR(file);
   incarnation_file_ = std::move(*file);
-  const bool has_restarted = incarnation_file_.has_stored_incarnation();
   const auto incarnation = incarnation_file_.take_incarnation({});
   SEQLINK_RETURN_IF_ERROR(incarnation);
   identity_ = {*incarnation, draw_random_number()};
@@ -84,15 +83,6 @@ Result<void> Runtime::start_threads(Messenger& messenger) ABSL_NO_THREAD_SAFETY_
   connector_ = std::make_unique<transport::Connector>(std::move(*poller), std::move(*authenticator), config_,
                                                       std::move(callbacks));
   connector_->set_joined(may_connect_to_any_peer());
-  // A first start usually has no traffic to protect, and a monitor has few peers that are servers.
-  if (get_peer_role(config_.name) != PeerRole::monitor) {
-    if (has_restarted) connector_->start_pacing();
-    for (const auto& group : groups_) {
-      session::DialSpread& spread = *group->peer_settings.dial_spread;
-      (has_restarted ? spread.restart_end_time : spread.first_start_end_time) =
-          Clock::now() + transport::StartupPacer::kDuration;
-    }
-  }
   if (!config_.is_client) {
     auto address = connector_->replace_listener(config_.listen_address);
     SEQLINK_RETURN_IF_ERROR(address);

@@ -61,7 +61,13 @@ Result<void> check_incarnation(Identity identity, Incarnation max_incarnation) {
 }
 
 // After a change of incarnation, a Restart or the next handshake gives the peer the exact reason.
-std::optional<wire::Close::Cause> get_close_cause(ResetReason reason) {
+std::optional<wire::Close::Cause> get_close_cause(ResetReason reason, const SessionState& session) {
+  // A shutdown discards the messages that it has not dispatched.
+  const auto has_held_message = [](const ChannelState& channel) {
+    return channel.receiver.get_held_count() > 0;
+  };
+  if (reason == ResetReason::shutdown && !session.channels.has_channel(has_held_message))
+    return wire::Close::Cause::drained;
   if (reason == ResetReason::local_close || reason == ResetReason::shutdown ||
       reason == ResetReason::session_timeout || reason == ResetReason::map_epoch_unsupported ||
       reason == ResetReason::fence_missed)
@@ -382,6 +388,9 @@ void ConnectionManager::observe_incarnation(Incarnation incarnation, bool is_ret
   if (lowest_valid <= handshake_.get_peer_incarnation()) return;
   // These lead to a process that may be gone, and would delay a dial for handshake_timeout.
   close_candidates({Candidate::State::spare, Candidate::State::requested});
+  // The failed dials were those of the earlier process.
+  dialer_.reset_backoff();
+  dialer_.clear_delay_limit();
   // A session that has not opened was meant for the incarnation that was known. If none was, as before the
   // first map, it waits for the peer's next boot.
   const bool ends_unopened_session =
@@ -496,7 +505,7 @@ void ConnectionManager::reset_session(ResetReason reason, Disposal disposal, Tim
     if (reason != ResetReason::peer_closed) {
       for (ChannelState& channel : context_.session->channels) channel.receiver.write_ack(writer);
     }
-    if (const auto cause = get_close_cause(reason)) {
+    if (const auto cause = get_close_cause(reason, *context_.session)) {
       writer.write_frame(wire::Close{*cause});
       context_.host.set_graceful_close(connection);
     }
@@ -510,7 +519,7 @@ void ConnectionManager::reset_session(ResetReason reason, Disposal disposal, Tim
       candidates_.push_back({.id = connection,
                              .state = Candidate::State::spare,
                              .started_at = now,
-                             .reopen_at = now + dialer_.draw_idle_delay(get_dial_side()),
+                             .reopen_at = now + dialer_.draw_reopening_delay(get_dial_side()),
                              .is_reopenable = reason != ResetReason::incarnation_changed &&
                                               reason != ResetReason::peer_restarted});
     } else {

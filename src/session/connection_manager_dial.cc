@@ -1,7 +1,6 @@
 // When a ConnectionManager connects: at once for a waiting message, and otherwise at a random time. See
 // docs/internals/sessions.md#dials.
 #include <algorithm>
-#include <numeric>
 
 #include "session/connection_manager.h"
 
@@ -12,8 +11,6 @@ namespace {
 constexpr Duration kMinConnectionLifetime = std::chrono::milliseconds(100);
 // A refused redial is the evidence of a crash.
 constexpr Duration kObserverRedialWindow = std::chrono::milliseconds(25);
-
-bool has_odd_sum(std::string_view name) { return std::accumulate(name.begin(), name.end(), 0) % 2 != 0; }
 
 }  // namespace
 
@@ -30,25 +27,13 @@ bool ConnectionManager::has_waiting_message() const {
 DialScheduler::Side ConnectionManager::get_dial_side() const {
   using Side = DialScheduler::Side;
   if (needs_replacement_) return Side::first;
-  const bool is_first_connection = context_.session->connection.connection_count == 0;
-  const std::optional<ResetReason> reason = sessions_.get_last_reset_reason();
-  if (is_first_connection && (reason == ResetReason::peer_restarted || reason == ResetReason::peer_retired))
-    return Side::last;
-  const DialSpread& spread = *context_.settings.dial_spread;
-  const bool is_new_pair = is_first_connection && !reason && dialer_.has_many_peers();
+  if (context_.session->connection.connection_count > 0)
+    return handshake_.is_controller() ? Side::first : Side::second;
   // The later process is the first to learn the other's address. Both sides see one order in the map.
-  const Incarnation own_incarnation = handshake_.get_identity().incarnation;
-  if (const Incarnation peer_incarnation = handshake_.get_peer_incarnation();
-      is_new_pair && peer_incarnation != Incarnation{} && peer_incarnation != own_incarnation) {
-    if (own_incarnation < peer_incarnation) return Side::second;
-    return context_.host.get_time() < spread.first_start_end_time ? Side::starting : Side::first;
-  }
-  if (is_first_connection && context_.host.get_time() < spread.restart_end_time) return Side::first;
-  // By the order of names alone, some new processes would have nothing to dial in the first part of the
-  // window.
-  const bool is_reversed =
-      is_new_pair && has_odd_sum(context_.settings.local_name) != has_odd_sum(context_.peer_name);
-  return handshake_.is_controller() != is_reversed ? Side::first : Side::second;
+  const std::optional<ResetReason> reason = sessions_.get_last_reset_reason();
+  if (reason == ResetReason::peer_restarted || reason == ResetReason::peer_retired) return Side::last;
+  if (handshake_.get_identity().incarnation >= handshake_.get_peer_incarnation()) return Side::opening;
+  return reason ? Side::last : Side::second;
 }
 
 // The active connection is streaming, and about to be closed.

@@ -23,12 +23,18 @@ Duration DialScheduler::draw_backoff() {
 }
 
 Duration DialScheduler::draw_idle_delay(Side side) {
-  if (side == Side::starting) return {};
+  if (side == Side::opening) return {};
   const Duration window = get_window();
   const Duration spread = window - DialSpread::kMinWindow;
   if (side == Side::first) return draw_duration(spread * 3 / 4);
   return window * 3 / 4 + draw_duration(window / 4) +
          (side == Side::last ? spread * 5 / 4 : Duration::zero());
+}
+
+// It needs no connect, and costs a small part of a redial.
+Duration DialScheduler::draw_reopening_delay(Side side) {
+  return side == Side::first ? draw_duration((get_window() - DialSpread::kMinWindow) / 16)
+                             : draw_idle_delay(side);
 }
 
 std::optional<DialedConnection> DialScheduler::request_dial(Side side, bool has_waiting_message) {

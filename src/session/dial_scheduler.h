@@ -1,7 +1,8 @@
 // When one peer is dialed. Guarded like its Peer.
 //
-// A connection that a message waits for is made at once. Any other is made at a random time within a window,
-// so that the reconnects after a fault do not take the CPU from the messages. See journal/urgency.md.
+// A session's first dial starts at once, and so does one that a message waits for. An idle session
+// replaces a lost connection at a random time within a window, so that the redials of hundreds of processes
+// after a fault do not take the CPU from the messages. See journal/urgency.md and journal/handshake-limit.md.
 #pragma once
 
 #include <atomic>
@@ -19,18 +20,17 @@ struct DialSpread {
 
   Duration window_per_peer = kMaxWindow / 200;
   std::atomic<int> peer_count = 0;
-  // Until then the process has just started for the first time. Set before any peer exists.
-  TimePoint first_start_end_time = TimePoint::min();
-  // Likewise after a restart. Its peers wait for its dials.
-  TimePoint restart_end_time = TimePoint::min();
 };
 
 class DialScheduler {
  public:
-  // Usually only the first side dials, because its connection cancels the dial of the second.
-  // The last one waits for a peer that has just restarted, and dials at its own pace.
-  // In its first start, a process has no traffic to protect, and dials without a delay.
-  enum class Side { starting, first, second, last };
+  // Usually only one side dials, because its connection cancels the dial of the other.
+  enum class Side {
+    opening,  // Makes a session's first connection, without a delay.
+    first,    // Replaces a lost connection, in the first part of the window.
+    second,
+    last,  // Waits for a later process, which makes all its first connections.
+  };
 
   DialScheduler(Dialer& host, std::minstd_rand& random, std::shared_ptr<DialSpread> spread);
   DialScheduler(const DialScheduler&) = delete;
@@ -70,10 +70,11 @@ class DialScheduler {
 
   // For work that no message waits for.
   [[nodiscard]] Duration draw_idle_delay(Side side);
+  // The same for the next session on a connection that a reset has kept.
+  [[nodiscard]] Duration draw_reopening_delay(Side side);
   [[nodiscard]] Duration draw_duration(Duration max) {
     return max * static_cast<int>(1 + random_() % 1024) / 1024;
   }
-  [[nodiscard]] bool has_many_peers() const { return get_window() > DialSpread::kMinWindow; }
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
   [[nodiscard]] bool is_dialing() const { return is_dialing_; }
 

@@ -121,6 +121,9 @@ void Peer::handle_close(ConnectionId connection, const wire::Close& close, wire:
   } else if (close.cause == wire::Close::Cause::fenced && context_.settings.is_client && context_.session) {
     handle_fence(connection, wire::read_fence_refusal_epoch(rest), now);
   } else if (is_established(connection)) {
+    if (close.cause == wire::Close::Cause::drained) {
+      for (ChannelState& channel : context_.session->channels) channel.sender.mark_unconfirmed_as_unsent();
+    }
     connections_.reset_session(get_reset_reason(close), Disposal::keep_as_spare, now);
   }
 }

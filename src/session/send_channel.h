@@ -37,6 +37,8 @@ class SendChannel {
   [[nodiscard]] bool try_end_refusal(const flow::PeerCondition& peer, TimePoint now);
   void request_confirmation() { ack_requested_ = get_last_accepted(); }
   void close_channel() { get_account().close_account(); }
+  // The peer has ended the session, and has dispatched none of them.
+  void mark_unconfirmed_as_unsent() { started_ = last_overtaken_; }
   [[nodiscard]] ResetNotice::ChannelNotice take_unconfirmed();
   // Returns false if the process has no memory for a longer queue.
   [[nodiscard]] bool try_reserve_slot() { return messages_.try_reserve_slot(); }

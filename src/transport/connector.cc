@@ -80,6 +80,7 @@ Connector::Connector(Poller poller, std::shared_ptr<Authenticator> authenticator
     : authenticator_(std::move(authenticator)),
       name_(config.name),
       source_ip_(config.listen_address.ip),
+      is_client_(config.is_client),
       is_client_of_daemon_(config.is_client && get_peer_role(config.name) == PeerRole::daemon),
       may_suspend_thread_(config.is_client && !is_client_of_daemon_),
       peer_prefix_before_join_(config.peer_prefix_before_join),
@@ -116,7 +117,7 @@ bool Connector::try_suspend_thread() {
 
 void Connector::restart_thread() {
   if (thread_.joinable()) thread_.join();
-  dial_throttle_ = {};  // It has the previous thread's counters.
+  handshake_limit_ = {};  // It has the previous thread's counters.
   is_suspended_ = !start_thread();
 }
 
@@ -286,7 +287,7 @@ TimePoint Connector::get_next_start(DialClass dial_class) const {
   // dialed.
   if (!tls_queue_.empty() && tls_queue_.begin()->first.first <= TlsStep::server_hello)
     return TimePoint::max();
-  return std::max({start_at, dial_throttle_.get_next_start(), startup_pacer_.get_next_start()});
+  return std::max(start_at, handshake_limit_.get_next_start());
 }
 
 void Connector::begin_due_dials(TimePoint now) {
@@ -296,13 +297,13 @@ void Connector::begin_due_dials(TimePoint now) {
       const DialQueue::Dial dial = dial_queue_.take_earliest_dial(dial_class);
       const bool may_yield = !dial.has_yielded && dial_class != DialClass::resumption;
       if (may_yield && yield_dial(dial, dial_class, now)) continue;
+      const HandshakeLimit::Ticket ticket =
+          dial_class == DialClass::resumption
+              ? 0
+              : handshake_limit_.acquire_slot(delay_reader_->read_delay(), now);
       // Of two running dials, the follower's stays, because its session handshake has one flight less.
       add_dial(dial, connect_to_peer(dial.peer_name, dial.address),
-               may_yield && name_ < dial.peer_name ? std::optional(dial_class) : std::nullopt);
-      if (dial_class == DialClass::resumption) continue;
-      const RunQueueDelay delay = delay_reader_->read_delay();
-      dial_throttle_.record_dial(delay, now);
-      record_paced_handshake(delay, now);
+               may_yield && name_ < dial.peer_name ? std::optional(dial_class) : std::nullopt, ticket);
     }
   }
 }
@@ -324,8 +325,9 @@ Result<FileDescriptor> Connector::connect_to_peer(const std::string& peer_name, 
 }
 
 void Connector::add_dial(const DialQueue::Dial& dial, Result<FileDescriptor> socket,
-                         std::optional<DialClass> yield_class) {
+                         std::optional<DialClass> yield_class, HandshakeLimit::Ticket limit_ticket) {
   if (!socket) {
+    handshake_limit_.release_slot(limit_ticket, /*needs_gap=*/false, Clock::now());
     callbacks_.on_dial_failed(dial.peer_name,
                               {socket.error().code, to_string(dial.address) + ": " + socket.error().message});
     return;
@@ -334,6 +336,7 @@ void Connector::add_dial(const DialQueue::Dial& dial, Result<FileDescriptor> soc
   attempt.address = dial.address;
   attempt.round_trip_time = dial.round_trip_time;
   attempt.yield_class = yield_class;
+  attempt.limit_ticket = limit_ticket;
   attempt.stage = Stage::connecting;
   dials_by_name_[dial.peer_name] = &attempt;
   has_running_dial_ = true;
@@ -447,19 +450,9 @@ TimePoint Connector::send_queue_notices(TimePoint now) {
   return TimePoint::max();
 }
 
-// A peer whose ClientHello waits usually has a queued dial too.
-void Connector::record_paced_handshake(const RunQueueDelay& delay, TimePoint now) {
-  startup_pacer_.record_handshake(delay, std::max(dial_queue_.get_dial_count(), tls_queue_.size()), now);
-}
-
 Connector::TlsQueue::iterator Connector::choose_tls_step() {
-  auto first = tls_queue_.begin();
-  if (first != tls_queue_.end() && first->first.first == TlsStep::server_hello &&
-      Clock::now() < startup_pacer_.get_next_start())
-    first = tls_queue_.lower_bound({TlsStep::daemon_hello, TimePoint::min()});
-  if (first == tls_queue_.end() || first->first.first == TlsStep::continuation ||
-      ++hello_count_ % kClientHelloInterval != 0)
-    return first;
+  const auto first = tls_queue_.begin();
+  if (first->first.first == TlsStep::continuation || ++hello_count_ % kClientHelloInterval != 0) return first;
   const auto client = tls_queue_.lower_bound({TlsStep::client_hello, TimePoint::min()});
   return client != tls_queue_.end() ? client : first;
 }
@@ -473,9 +466,6 @@ void Connector::finish_tls_step(Attempt& attempt, const Result<State>& state, Du
 TimePoint Connector::run_tls_steps() {
   while (!tls_queue_.empty()) {
     const auto next = choose_tls_step();
-    if (next == tls_queue_.end()) return startup_pacer_.get_next_start();
-    if (next->first.first == TlsStep::server_hello)
-      record_paced_handshake(delay_reader_->read_delay(), Clock::now());
     const bool is_hello = next->first.first != TlsStep::continuation;
     const std::shared_ptr<Attempt> attempt = *tls_queue_.extract(next).mapped()->position;
     attempt->stage = Stage::running_tls_step;
@@ -509,8 +499,6 @@ TimePoint Connector::expire_attempts(Attempts& attempts, TimePoint now) {
     Attempt& attempt = *attempts.front();
     const TimePoint deadline = attempt.get_timeout_start() + handshake_timeout_;
     if (deadline > now) return deadline;
-    if (&attempts == &dials_ && attempt.setup.has_sent_flight() && !attempt.is_answered)
-      dial_throttle_.record_answer(handshake_timeout_);
     fail_attempt(attempt, {ErrorCode::timed_out, "handshake_timeout expired"});
   }
   return TimePoint::max();
@@ -616,11 +604,8 @@ void Connector::handle_setup_state(Attempt& attempt, const Result<State>& state)
 
 void Connector::queue_tls_step(Attempt& attempt) {
   if (attempt.dialed_name.empty() && !attempt.setup.has_sent_flight()) return admit_client_hello(attempt);
-  if (attempt.setup.has_received_input()) {
-    if (!attempt.dialed_name.empty() && !std::exchange(attempt.is_answered, true))
-      dial_throttle_.record_answer(get_answer_delay(attempt.socket));
-    attempt.yield_class.reset();  // The peer has already paid for its answer.
-  }
+  attempt.is_answered = attempt.setup.has_received_input();
+  if (attempt.is_answered) attempt.yield_class.reset();  // The peer has already paid for its answer.
   attempt.stage = Stage::awaiting_tls_step;
   attempt.tls_position = tls_queue_.emplace(std::pair(TlsStep::continuation, attempt.connected_at), &attempt);
 }
@@ -726,6 +711,9 @@ void Connector::close_after_refusal(Attempt& attempt) {
 std::shared_ptr<Connector::Attempt> Connector::remove_attempt(Attempt& attempt) {
   if (attempt.stage == Stage::awaiting_tls_step) tls_queue_.erase(attempt.tls_position);
   if (attempt.admitted_role) admission_.release_slot(*attempt.admitted_role);
+  // A dial without an answer has used little CPU time, and a client's application waits for each of its
+  // dials.
+  handshake_limit_.release_slot(attempt.limit_ticket, attempt.is_answered && !is_client_, Clock::now());
   deferred_accepts_.erase(&attempt);
   unanswered_hellos_.erase({attempt.connected_at, &attempt});
   if (attempt.is_polled) poller_.remove_descriptor(attempt.socket);

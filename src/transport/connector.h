@@ -6,8 +6,8 @@
 //
 // A resumption is served at once. Certificate handshakes wait in a queue, those that have begun first: under
 // overload, serving all in turn would make all of them time out. New ones follow in the order of DialerRole,
-// but clients keep a share. HandshakeAdmission bounds the queue. The listeners are always read, so that no
-// kind of connection waits behind another in the kernel.
+// but clients keep a share. HandshakeAdmission bounds the queue, and HandshakeLimit the own dials. The
+// listeners are always read, so that no kind of connection waits behind another in the kernel.
 //
 // Under overload, an attempt that is discarded returns and costs more. So one that advances in the second
 // half of handshake_timeout is extended, once. A ClientHello that still waits then gets a notice, which
@@ -30,11 +30,10 @@
 #include "transport/connect_repeater.h"
 #include "transport/connection_setup.h"
 #include "transport/dial_queue.h"
-#include "transport/dial_throttle.h"
+#include "transport/handshake_limit.h"
 #include "transport/handshake_workers.h"
 #include "transport/listeners.h"
 #include "transport/source_selector.h"
-#include "transport/startup_pacer.h"
 
 namespace seqlink::transport {
 
@@ -84,8 +83,6 @@ class Connector {
   // A process that has not joined refuses most peers, which then back off. So while `is_joined` is false,
   // their connections wait for the join, for at most three quarters of handshake_timeout.
   void set_joined(bool is_joined);
-  // See StartupPacer. Precondition: the thread has not started.
-  void start_pacing() { startup_pacer_.start_pacing(Clock::now()); }
   // Tasks run in call order. The thread need not wake for this one before `deadline`.
   void post_task(std::function<void()> task, TimePoint deadline = TimePoint::min());
   void add_metrics(MessengerMetrics& metrics) const;
@@ -114,6 +111,7 @@ class Connector {
     bool is_polled = false;
     bool is_taken = false;                    // `setup` no longer owns the socket.
     bool is_answered = false;                 // A dial has received bytes after its ClientHello.
+    HandshakeLimit::Ticket limit_ticket = 0;  // Of a dial with certificates.
     std::string claimed_name;                 // By its ClientHello. Empty for a client.
     std::optional<DialerRole> admitted_role;  // Of the slot that it holds.
     Attempts* list = nullptr;                 // Null once it is removed.
@@ -149,16 +147,15 @@ class Connector {
   void begin_due_dials(TimePoint now);
   [[nodiscard]] Result<FileDescriptor> connect_to_peer(const std::string& peer_name, const Address& address);
   void add_dial(const DialQueue::Dial& dial, Result<FileDescriptor> socket,
-                std::optional<DialClass> yield_class = std::nullopt);
+                std::optional<DialClass> yield_class = std::nullopt, HandshakeLimit::Ticket limit_ticket = 0);
   // Queues the dial until the handshake from its peer has ended. Returns false if there is none.
   [[nodiscard]] bool yield_dial(DialQueue::Dial dial, DialClass dial_class, TimePoint started_at);
   void stop_polling_repeated_connect(const Attempt& attempt) const;
   void finish_connect(Attempt& attempt);
   void accept_connections();
   void evict_accepted_attempt();
-  // Returns the queue's end if no step may run.
+  // Precondition: the queue is not empty.
   [[nodiscard]] TlsQueue::iterator choose_tls_step();
-  void record_paced_handshake(const RunQueueDelay& delay, TimePoint now);
   [[nodiscard]] Attempt& add_attempt(Attempts& attempts, FileDescriptor socket,
                                      const std::string& dialed_name);
   // Moves `attempt` to the position of its timeout in `attempts`.
@@ -185,6 +182,7 @@ class Connector {
   const std::shared_ptr<Authenticator> authenticator_;
   const std::string name_;
   const std::string source_ip_;
+  const bool is_client_;
   const bool is_client_of_daemon_;
   const bool may_suspend_thread_;
   const std::string peer_prefix_before_join_;
@@ -222,8 +220,7 @@ class Connector {
   std::set<std::pair<TimePoint, Attempt*>> unanswered_hellos_;  // By connected_at, until their notice.
   DialQueue dial_queue_;
   std::map<std::string, std::pair<Address, TimePoint>> retry_times_;  // That acceptors have named.
-  DialThrottle dial_throttle_;
-  StartupPacer startup_pacer_;
+  HandshakeLimit handshake_limit_;
   std::optional<RunQueueDelayReader> delay_reader_;
   HandshakeWorkers workers_;
   bool is_joined_ = true;

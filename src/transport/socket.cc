@@ -170,12 +170,6 @@ std::size_t count_unacked_bytes(int socket) {
   return ::ioctl(socket, SIOCOUTQ, &byte_count) == 0 ? static_cast<std::size_t>(byte_count) : 0;
 }
 
-Duration get_answer_delay(int socket) {
-  const auto info = get_tcp_info(socket);
-  return std::chrono::milliseconds(info.tcpi_last_data_sent -
-                                   std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv));
-}
-
 Duration get_max_ack_delay(int socket) {
   int timeout_us = 0;
   socklen_t size = sizeof(timeout_us);

@@ -22,8 +22,6 @@ namespace seqlink::transport {
 [[nodiscard]] std::size_t count_unacked_bytes(int socket);
 // Since the last bytes arrived, or since the connection was made. Includes time in the listener's backlog.
 [[nodiscard]] Duration get_receive_idle_time(int socket);
-// From the last bytes that were sent to the last that arrived, or 0 if those were earlier.
-[[nodiscard]] Duration get_answer_delay(int socket);
 // For how long this kernel may delay an ACK on a short path. Precondition: the connect has ended.
 [[nodiscard]] Duration get_max_ack_delay(int socket);
 // False during the connect, and after the peer's close, even while bytes from before it are unread.

@@ -244,7 +244,10 @@ struct Close {
     peer_limit,
     tenant_limit,
     fenced,
-    map_epoch_timeout
+    map_epoch_timeout,
+    // Like `closed`, and no message beyond the preceding acks has been or will be dispatched. Release 0.5.1
+    // reads it as `closed`.
+    drained
   };
 
   Cause cause = Cause::closed;

@@ -597,7 +597,11 @@ void Checker::record_notice(SessionRecord& session, const ResetNotice& notice) {
                  session.id, index);
       check_payload(session, index, entry.message);
       const bool is_never_sent = entry.state == DeliveryState::never_sent;
-      check_that(is_never_sent == (index >= stream.written_count),
+      // A peer that shuts down can say which of the written messages it has not dispatched.
+      const SessionRecord* counterpart = session.connection_counterpart;
+      const bool may_be_discarded = index >= stream.dispatched_count && counterpart != nullptr &&
+                                    counterpart->reset_reason == ResetReason::shutdown;
+      check_that(index >= stream.written_count ? is_never_sent : !is_never_sent || may_be_discarded,
                  "P1: message {} of session {} has the wrong delivery state", index, session.id);
       stream.messages[index].is_reported_never_sent = is_never_sent;
       ++(is_never_sent ? statistics.never_sent_messages : statistics.maybe_delivered_messages);

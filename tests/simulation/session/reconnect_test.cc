@@ -283,6 +283,36 @@ TEST_P(SessionReconnectTest, MessageQueuedAfterAFailedDialIsReportedAsNeverSent)
   EXPECT_EQ(statistics.never_sent_messages, 1U);
 }
 
+// Bug 927.
+TEST_P(SessionReconnectTest, MessageThatCrossesAShutdownIsReportedAsNeverSent) {
+  connect_daemons();
+  simulation->run_for(5s);
+  send_message(*sender, *receiver);
+  ASSERT_EQ(get_status(*sender, *receiver).unwritten_messages, 0U);
+  receiver->shut_down();
+  const Statistics statistics = simulation->finish_run();
+  EXPECT_EQ(statistics.never_sent_messages, 1U);
+  EXPECT_EQ(statistics.maybe_delivered_messages, 0U);
+}
+
+// Bug 916.
+TEST_P(SessionReconnectTest, NewIncarnationOfThePeerEndsTheBackoffOfAnUnopenedSession) {
+  connect_daemons();
+  const std::size_t node_index = receiver->get_node_index();
+  receiver->shut_down();
+  simulation->run_for(1s);
+  send_message(*sender, *receiver);
+  simulation->run_for(10s);
+  const std::uint64_t delivery_count = simulation->get_statistics().deliveries;
+  simulation->start_process(node_index);
+  Link& link = sender->get_link(receiver->name);
+  link.update_peer([&](Peer& peer) {
+    peer.observe_incarnation(simulation->get_process(node_index).stored_incarnation, false, link.get_time());
+  });
+  simulation->run_for(30ms);
+  EXPECT_EQ(simulation->get_statistics().deliveries, delivery_count + 1);
+}
+
 TEST_P(SessionReconnectTest, RequestsAndRepliesNeedNoOtherRecord) {
   connect_daemons({.limit_bytes = MessengerConfig().inbox_limit_bytes});
   const std::size_t first_count = get_network().get_record_count();

@@ -40,9 +40,6 @@ void Simulation::start_process(std::size_t node_index) {
         std::max<std::int64_t>(1, static_cast<std::int64_t>(incarnation.value - scheduler.draw_below(5)));
   }
   nodes_[node_index] = &world_.processes.emplace_back(world_, node_index, name, incarnation);
-  if (node_index >= world_.options.daemon_count) return;
-  DialSpread& spread = *nodes_[node_index]->settings.dial_spread;
-  (previous != nullptr ? spread.restart_end_time : spread.first_start_end_time) = scheduler.get_time() + 5s;
 }
 
 std::vector<Process*> Simulation::list_live_processes() {

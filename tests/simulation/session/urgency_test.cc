@@ -1,4 +1,5 @@
-// When sessions connect: at once for a waiting message or an observer, and otherwise spread over the window.
+// When sessions connect: at once at their start, for a waiting message or an observer, and otherwise spread
+// over the window.
 #include <gmock/gmock.h>
 
 #include "simulation/session/simulation.h"
@@ -58,14 +59,17 @@ TEST_P(SessionUrgencyTest, IdleRedialsAreSpreadAndDoNotCross) {
   EXPECT_EQ(hub.world.network.get_connection_count() - connection_count, peers.size());
 }
 
-TEST_P(SessionUrgencyTest, IdleReopeningsAreSpread) {
+TEST_P(SessionUrgencyTest, IdleSessionsReopenWithinTwoTicksAndNotAllAtOnce) {
   for (Link* link : hub.list_links()) hub.application.close_session(*link);
   simulation.run_for(10ms);
   for (Process* process : peers) {
     for (Link* link : {&hub.get_link(process->name), &process->get_link(hub.name)})
       link->update_peer([&](Peer& peer) { std::ignore = peer.open_session(link->get_time()); });
   }
-  expect_spread_reconnects();
+  simulation.run_for(10ms);
+  EXPECT_LT(count_connected_sessions(), peers.size() / 4);
+  simulation.run_for(400ms);
+  EXPECT_EQ(count_connected_sessions(), peers.size());
 }
 
 TEST_P(SessionUrgencyTest, IdleSessionsLeaveTheDialToARestartedPeerForAWhile) {
@@ -88,7 +92,7 @@ TEST_P(SessionUrgencyTest, IdleSessionsLeaveTheDialToARestartedPeerForAWhile) {
   EXPECT_TRUE(std::ranges::all_of(links, is_connected));
 }
 
-TEST_P(SessionUrgencyTest, RestartedProcessDialsAllItsPeersInTheFirstPartOfTheWindow) {
+TEST_P(SessionUrgencyTest, RestartedProcessDialsAllItsPeersAtOnce) {
   hub.crash_process(/*is_silent=*/true);
   simulation.start_process(GetParam());
   Process& successor = simulation.get_process(GetParam());
@@ -96,7 +100,7 @@ TEST_P(SessionUrgencyTest, RestartedProcessDialsAllItsPeersInTheFirstPartOfTheWi
     Link& link = successor.get_link(process->name);
     link.update_peer([&](Peer& peer) { std::ignore = peer.open_session(link.get_time()); });
   }
-  simulation.run_for(1450ms);
+  simulation.run_for(50ms);
   EXPECT_EQ(std::ranges::count_if(successor.list_links(), is_connected), peers.size());
 }
 
@@ -117,7 +121,6 @@ TEST_P(SessionFirstStartTest, OnlyTheLaterProcessDialsAtOnce) {
     }
   }
   Process& hub = simulation.get_process(5);
-  hub.settings.dial_spread->first_start_end_time = hub.world.scheduler.get_time() + 5s;
   for (std::size_t index = 0; index < kDaemonCount; ++index) {
     const Process* process = &simulation.get_process(index);
     if (process == &hub) continue;

@@ -24,93 +24,66 @@ namespace {
 
 using namespace std::literals;
 
-class DialThrottleTest : public testing::Test {
+class HandshakeLimitTest : public testing::Test {
  protected:
-  // Returns the interval after a dial that follows `wait_count` waits of `wait` each.
-  Duration record_dial(Duration wait, std::int64_t wait_count = 3) {
-    delay_ = {delay_.wait_time + wait * wait_count, delay_.wait_count + wait_count};
-    throttle_.record_dial(delay_, now_);
-    return throttle_.get_next_start() - now_;
-  }
-  Duration record_answer(Duration delay) {
-    throttle_.record_answer(delay);
-    return throttle_.get_next_start() - now_;
+  // Returns how long the dialer needs to start 200 handshakes, if each of its wake-ups waits for `wait`, and
+  // each handshake is answered after `duration`.
+  Duration start_handshakes(Duration wait, Duration duration) {
+    HandshakeLimit limit;
+    RunQueueDelay delay;
+    TimePoint now;
+    std::deque<std::pair<TimePoint, HandshakeLimit::Ticket>> running;
+    for (int count = 0; count < 200;) {
+      if (!running.empty() && running.front().first <= std::max(now, limit.get_next_start())) {
+        now = running.front().first;
+        limit.release_slot(running.front().second, /*needs_gap=*/true, now);
+        running.pop_front();
+        continue;
+      }
+      now = std::max(now, limit.get_next_start());
+      delay.wait_time += wait;
+      ++delay.wait_count;
+      running.emplace_back(now + duration, limit.acquire_slot(delay, now));
+      max_running_count = std::max(max_running_count, running.size());
+      ++count;
+    }
+    return now - TimePoint();
   }
 
- private:
-  const TimePoint now_ = Clock::now();
-  RunQueueDelay delay_;
-  DialThrottle throttle_;
+  std::size_t max_running_count = 0;
 };
 
-TEST_F(DialThrottleTest, IntervalGrowsAtOnceWithTheSquareOfTheWait) {
-  EXPECT_EQ(record_dial(0ms, 0), 0ms);
-  EXPECT_LE(record_dial(1ms), 10us);
-  EXPECT_EQ(record_dial(100ms), 100ms);
-  EXPECT_EQ(record_dial(400ms), 1600ms);
-  EXPECT_EQ(record_dial(1h), DialThrottle::kMaxInterval);
+TEST_F(HandshakeLimitTest, IdleCpusStartAHandshakeWhenOneEnds) {
+  EXPECT_EQ(start_handshakes(0ms, 2ms), 198ms);
+  EXPECT_EQ(max_running_count, HandshakeLimit::kSlotCount);
 }
 
-TEST_F(DialThrottleTest, KeepsItsIntervalWithinATimeSliceAndRecoversInAFewDials) {
-  EXPECT_EQ(record_dial(400ms), 1600ms);
-  EXPECT_EQ(record_dial(0ms, 0), 1600ms);
-  EXPECT_EQ(record_dial(0ms), 400ms);
-  EXPECT_EQ(record_dial(0ms), 100ms);
+TEST_F(HandshakeLimitTest, BusyCpusGetGapsOfBoundedLength) {
+  EXPECT_GT(start_handshakes(1ms, 5ms), 2s);
+  EXPECT_LT(start_handshakes(3ms, 10ms), 5s);
+  EXPECT_EQ(max_running_count, HandshakeLimit::kSlotCount);
 }
 
-TEST_F(DialThrottleTest, IntervalNeedsBothAnOwnWaitAndLateAnswers) {
-  EXPECT_EQ(record_dial(400ms), 1600ms);
-  EXPECT_EQ(record_answer(0ms), 0ms);
-  EXPECT_EQ(record_dial(400ms), 0ms);
-  EXPECT_EQ(record_answer(200ms), 400ms);
-  EXPECT_EQ(record_answer(0ms), 100ms);
-  EXPECT_EQ(record_answer(5s), 1600ms);
+TEST_F(HandshakeLimitTest, OverloadStartsNoFurtherHandshakes) {
+  EXPECT_GT(start_handshakes(300ms, 1500ms), 100s);
+  EXPECT_EQ(max_running_count, HandshakeLimit::kSlotCount);
 }
 
-// Returns when the last of `dial_count` dials begins, if each wake-up waits for `wait`.
-Duration measure_startup(std::size_t dial_count, Duration wait, Duration first_dial_delay = {}) {
-  const TimePoint start_time(1h);
-  StartupPacer pacer;
-  pacer.start_pacing(start_time);
-  TimePoint now = start_time + first_dial_delay;
-  for (RunQueueDelay delay; dial_count-- > 0;) {
-    now = std::max(now, pacer.get_next_start());
-    delay = {delay.wait_time + wait, delay.wait_count + 1};
-    pacer.record_handshake(delay, dial_count, now);
-  }
-  return now - start_time;
+TEST_F(HandshakeLimitTest, PausedOrDistantPeersLoseTheirSlots) {
+  EXPECT_LE(start_handshakes(0ms, 1h), 100 * HandshakeLimit::kMaxComputeTime);
 }
 
-TEST(StartupPacerTest, SpreadsDialsOnlyWhileTheyWaitForACpu) {
-  EXPECT_LT(measure_startup(200, 20us), 300ms);
-  EXPECT_GT(measure_startup(200, 4ms), 4s);
-}
-
-TEST(StartupPacerTest, BeginsSeveralDialsInEachWakeupAndCatchesUpAfterLongWaits) {
-  for (const Duration wait : {2ms, 200ms}) {
-    const TimePoint start_time(1h);
-    StartupPacer pacer;
-    pacer.start_pacing(start_time);
-    RunQueueDelay delay;
-    TimePoint now = start_time;
-    for (std::size_t dial_count = 200; dial_count > 0;) {
-      now = std::max(now, pacer.get_next_start()) + wait;
-      delay = {delay.wait_time + wait, delay.wait_count + 1};
-      while (dial_count > 0 && pacer.get_next_start() <= now)
-        pacer.record_handshake(delay, --dial_count, now);
-      if (now - start_time >= 4s) {
-        EXPECT_LE(dial_count, 50) << "wait " << wait / 1ms << " ms";
-      }
-    }
-    EXPECT_LE(delay.wait_count, 50) << "wait " << wait / 1ms << " ms";
-  }
-}
-
-TEST(StartupPacerTest, DelaysNoDialBeyondItsDurationAndFewDialsHardly) {
-  for (const std::size_t dial_count : {200, 5000})
-    EXPECT_LE(measure_startup(dial_count, 1s), StartupPacer::kDuration);
-  EXPECT_EQ(measure_startup(200, 1s, 8s), 8s);
-  EXPECT_LE(measure_startup(5, 1s), 120ms);
+TEST_F(HandshakeLimitTest, GapIsOptionalAndALostSlotIsNotReleased) {
+  HandshakeLimit limit;
+  const RunQueueDelay delay{.wait_time = 1ms, .wait_count = 1};
+  const HandshakeLimit::Ticket lost_ticket = limit.acquire_slot(delay, TimePoint());
+  std::ignore = limit.acquire_slot(delay, TimePoint(1ms));
+  const TimePoint now = limit.get_next_start();
+  const HandshakeLimit::Ticket ticket = limit.acquire_slot(delay, now);
+  limit.release_slot(lost_ticket, /*needs_gap=*/false, now);
+  EXPECT_GT(limit.get_next_start(), now);
+  limit.release_slot(ticket, /*needs_gap=*/false, now);
+  EXPECT_EQ(limit.get_next_start(), now);
 }
 
 TEST(HandshakeWorkersTest, RunsJobsInParallelOnlyWhileManyWait) {
@@ -258,26 +231,6 @@ class ConnectorTest : public SetupTest {
 };
 
 // The thread is not started, so no time passes for the previous listener.
-TEST_F(ConnectorTest, AnswerDelayExcludesTheTimeForWhichTheAnswerIsUnread) {
-  create_connector(1h);
-  const FileDescriptor listener = unwrap_result(open_listener({"127.0.0.1", 0}));
-  const FileDescriptor dialer =
-      unwrap_result(start_connect("0.0.0.0", unwrap_result(get_local_address(listener.get()))));
-  wait_for_event(dialer.get(), POLLOUT);
-  const TimePoint sent_at = Clock::now();
-  ASSERT_EQ(::send(dialer.get(), "?", 1, 0), 1);
-  wait_for_event(listener.get(), POLLIN);
-  const FileDescriptor acceptor =
-      FileDescriptor::create_close_on_fork([&] { return ::accept(listener.get(), nullptr, nullptr); });
-  std::this_thread::sleep_for(100ms);
-  ASSERT_EQ(::send(acceptor.get(), "!", 1, 0), 1);
-  wait_for_event(dialer.get(), POLLIN);
-  const Duration elapsed = Clock::now() - sent_at;
-  std::this_thread::sleep_for(200ms);
-  EXPECT_GE(get_answer_delay(dialer.get()), 80ms);
-  EXPECT_LE(get_answer_delay(dialer.get()), elapsed + 20ms);
-}
-
 TEST_F(ConnectorTest, KernelKeepsTheSocketOfAFailedDialOnlyBriefly) {
   std::latch failure(1);
   create_connector(1h, {.on_dial_failed = [&](const std::string&, const Error&) { failure.count_down(); }});
@@ -633,16 +586,6 @@ TEST_F(ConnectorTest, AnswersEveryClientHelloOfABurst) {
   create_connector(1h);
   std::vector<int> sockets(60);
   std::ranges::generate(sockets, [&] { return queue_client_hello(); });
-  unwrap_result(connector->start_thread());
-  for (const int socket : sockets) EXPECT_TRUE(is_flight_answered(socket));
-}
-
-TEST_F(ConnectorTest, PacedConnectorAnswersEveryServerAndClient) {
-  create_connector(1h);
-  connector->start_pacing();
-  std::vector<int> sockets(20);
-  std::ranges::generate(sockets, [&] { return queue_client_hello(); });
-  sockets.push_back(queue_first_flight(create_client()));
   unwrap_result(connector->start_thread());
   for (const int socket : sockets) EXPECT_TRUE(is_flight_answered(socket));
 }

@@ -1,0 +1,1 @@
+# A restart waits for no timer
