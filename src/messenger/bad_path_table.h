@@ -27,12 +27,12 @@ class BadPathTable {
     const MutexLock lock(mutex_);
     erase_expired_paths(now);
     std::vector<const BadPath*> ranked_paths;
+    ranked_paths.reserve(paths_.size());
     for (const auto& [ips, path] : paths_) ranked_paths.push_back(&path);
     // It is stable, so that equal paths do not replace each other's series at each scrape.
     std::ranges::stable_sort(ranked_paths, std::greater(), &BadPath::replacement_count);
-    std::vector<BadPath> paths;
-    for (std::size_t index = 0; index < std::min(ranked_paths.size(), BadPath::kMaxListedCount); ++index)
-      paths.push_back(*ranked_paths[index]);
+    std::vector<BadPath> paths(std::min(ranked_paths.size(), BadPath::kMaxListedCount));
+    for (std::size_t index = 0; index < paths.size(); ++index) paths[index] = *ranked_paths[index];
     return paths;
   }
 

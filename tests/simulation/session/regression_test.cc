@@ -82,6 +82,19 @@ TEST_P(FalseDeadlockTest, QueuesOfTheRingWaitForAReplayOnASlowLink) {
   options.uplink_bytes_per_second = 4 * kMaxMessageBytes;
   Simulation simulation(GetParam(), options);
   simulation.run_for(2s);
+  // Only a message that the partition interrupts is replayed.
+  Network& network = simulation.get_process(0).world.network;
+  const auto has_message_on_link = [&](const Link* link) {
+    const ConnectionId connection = link->peer.get_active_connection();
+    if (connection.value == 0) return false;
+    const TcpSample sample = network.sample_tcp(network.get_socket(connection));
+    return sample.written_bytes - sample.acked_bytes >= kMaxMessageBytes;
+  };
+  for (Duration time{}; std::ranges::none_of(simulation.get_process(0).list_links(), has_message_on_link);
+       time += 1ms) {
+    ASSERT_LT(time, 10s);
+    simulation.run_for(1ms);
+  }
   simulation.set_isolated(0, true);
   simulation.run_for(15s);
   simulation.set_isolated(0, false);
