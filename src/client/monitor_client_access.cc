@@ -80,10 +80,8 @@ Result<AccessPolicy> MonitorClient::get_access_policy() {
   for (const auto& grant : response->access_policy().grants()) {
     policy.grants.push_back({grant.name(), grant.prefix(), grant.can_write()});
   }
-  for (const auto* revocations :
-       {&response->access_policy().archived_revocations(), &response->access_policy().revocations()}) {
-    for (const auto& revocation : *revocations)
-      policy.revoked_certificates.push_back({revocation.key_fingerprint(), revocation.name()});
+  for (const auto& revocation : response->access_policy().revocations()) {
+    policy.revoked_certificates.push_back({revocation.key_fingerprint(), revocation.name()});
   }
   return policy;
 }

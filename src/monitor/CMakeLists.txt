@@ -62,7 +62,6 @@ seqlink_add_library(monitor_core
     state/leases.cc
     state/log_replay.cc
     state/retry_records.cc
-    state/revocation_list.cc
     state/state_machine.cc
     state/stored_bytes.cc
     state/transaction.cc

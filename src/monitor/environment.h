@@ -12,7 +12,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -96,8 +95,6 @@ class Environment {
 
   // The key fingerprints of the certificate chain of the monitor whose message the node is handling.
   [[nodiscard]] virtual std::vector<std::string> get_sender_keys() { return {}; }
-  // The key fingerprints of the authorities that this monitor trusts now. Empty if they are unknown.
-  [[nodiscard]] virtual std::set<std::string> list_authority_keys() { return {}; }
   // Opens a new connection to each of `addresses`, which maps names to HOST:PORT, and omits the members that
   // do not answer. `done` runs as that of run_in_background does, or at once on a host that omits this.
   virtual void fetch_revoked_keys(const std::map<std::string, std::string>& /*addresses*/,

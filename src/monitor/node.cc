@@ -532,7 +532,7 @@ bool Node::send_map_message(const std::string& peer_name, const Message& message
 
 // Neither term decreases along the log, so the sum reaches the leader's only if both do.
 std::uint64_t Node::get_directory_version() const {
-  return count_revoked_keys(*client_service_->get_access_policy()) +
+  return static_cast<std::uint64_t>(client_service_->get_access_policy()->revocations_size()) +
          replica_->get_committed_membership().index.value;
 }
 

@@ -86,7 +86,7 @@ std::map<std::string, ClientKeys> RevocationExchange::list_missing_keys(
     const std::shared_ptr<const client::proto::AccessPolicy>& policy, std::size_t max_count) {
   add_policy(policy);
   std::map<std::string, ClientKeys> missing;
-  if (keys_.size() > count_revoked_keys(*policy)) {
+  if (std::ssize(keys_) > policy->revocations_size()) {
     const GrantTable committed(*policy);
     for (const std::string& key : keys_) {
       if (missing.size() < max_count && !committed.is_key_revoked(key)) missing.try_emplace(key);
@@ -105,12 +105,11 @@ std::map<std::string, ClientKeys> RevocationExchange::list_missing_keys(
 
 void RevocationExchange::add_policy(const std::shared_ptr<const client::proto::AccessPolicy>& policy) {
   if (policy == added_policy_) return;
-  const bool has_new_archive =
-      policy->archived_revocations_size() != added_policy_->archived_revocations_size();
   added_policy_ = policy;
   const std::size_t old_count = keys_.size();
-  for (const std::string& key : list_revoked_keys(*policy)) add_key(key);
-  if (keys_.size() != old_count || has_new_archive) update_refused_keys();
+  for (const client::proto::Revocation& revocation : policy->revocations())
+    add_key(revocation.key_fingerprint());
+  if (keys_.size() != old_count) update_refused_keys();
 }
 
 void RevocationExchange::handle_digest(const std::string& peer_name, std::uint64_t digest) {
@@ -126,8 +125,7 @@ void RevocationExchange::handle_digest(const std::string& peer_name, std::uint64
 void RevocationExchange::handle_request(const std::string& peer_name) {
   proto::RevokedKeys reply;
   reply.set_digest(digest_);
-  const std::set<std::string> keys = omit_archived_keys(keys_, *added_policy_);
-  reply.mutable_key_fingerprints()->Add(keys.begin(), keys.end());
+  reply.mutable_key_fingerprints()->Add(keys_.begin(), keys_.end());
   environment_.send_to_monitor(peer_name,
                                make_peer_message(cluster_id_, PeerMessageKind::revoked_keys, reply));
 }

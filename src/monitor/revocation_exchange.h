@@ -67,8 +67,7 @@ class RevocationExchange {
 
   const std::string cluster_id_;
   Environment& environment_;
-  std::shared_ptr<const client::proto::AccessPolicy> added_policy_ =
-      std::make_shared<const client::proto::AccessPolicy>();
+  std::shared_ptr<const client::proto::AccessPolicy> added_policy_;
   std::set<std::string> keys_;  // The own set, which only grows.
   std::set<std::string> refused_keys_;
   std::uint64_t digest_ = 0;

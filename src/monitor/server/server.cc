@@ -435,29 +435,17 @@ class MessengerServer final : public Server, Environment {
   void enforce_revocations() {
     client::proto::Directory update;
     update.set_cluster_id(config_.node.cluster_id);
-    const int old_archived_count = published_policy_->archived_revocations_size();
-    published_policy_ = node_->get_client_service().get_access_policy();
-    for (const auto& revocation : published_policy_->revocations())
+    for (const auto& revocation : node_->get_client_service().get_access_policy()->revocations())
       update.add_revoked_keys(revocation.key_fingerprint());
     const bool has_changed = !update.revoked_keys().empty() && saved_directory_.apply_update(update).value();
     std::set<std::string> keys = saved_directory_.get_revoked_keys();
     keys.insert(node_->get_revoked_keys().begin(), node_->get_revoked_keys().end());
     messenger_->set_revoked_keys(std::move(keys));
-    if (has_changed || published_policy_->archived_revocations_size() != old_archived_count)
-      publish_directory();
+    if (has_changed) publish_directory();
   }
 
   void report_revocation_change() override { has_revocation_change_ = true; }
   std::vector<std::string> get_sender_keys() override { return sender_session_->get_peer_key_fingerprints(); }
-
-  std::set<std::string> list_authority_keys() override {
-    const std::string& pem = reloaded_config_.process.messenger.credentials.ca_certificate_pem;
-    std::set<std::string> keys;
-    for (const CertificateInfo& authority :
-         describe_certificates(pem).value_or(std::vector<CertificateInfo>()))
-      keys.insert(authority.key_fingerprint);
-    return keys;
-  }
 
   void enforce_session_quotas() {
     enforced_policy_ = node_->get_client_service().get_access_policy();
@@ -521,9 +509,6 @@ class MessengerServer final : public Server, Environment {
     directory.set_member_list_version(members_.version);
     directory.set_history_version(members_.history_version);
     directory.set_origin(members_.origin);
-    const std::set<std::string> keys =
-        omit_archived_keys(saved_directory_.get_revoked_keys(), *published_policy_);
-    directory.mutable_revoked_keys()->Assign(keys.begin(), keys.end());
     directory.set_accepts_revoked_keys(true);
     directory.clear_log_id();
     if (members_.log_id) directory.set_log_id(*members_.log_id);
@@ -705,9 +690,6 @@ class MessengerServer final : public Server, Environment {
   // Its revocations apply from the start, although a crash can leave the store behind the log.
   client::ClusterDirectory saved_directory_{config_.process};
   bool has_revocation_change_ = false;
-  // As of the last enforce_revocations.
-  std::shared_ptr<const client::proto::AccessPolicy> published_policy_ =
-      std::make_shared<const client::proto::AccessPolicy>();
   const Session* sender_session_ = nullptr;  // While the node handles a message of a monitor.
   std::shared_ptr<const client::proto::AccessPolicy> enforced_policy_;
   MemberAddresses members_;

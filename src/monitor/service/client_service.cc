@@ -478,19 +478,10 @@ void ClientService::refuse_disabled_feature(const std::string& client_name, cons
   send_response(client_name, response);
 }
 
-AuthorityKeys ClientService::list_logged_authorities(const Request& request) const {
-  if (!request.change_access().has_revoke_certificate() ||
-      host_.get_feature_gate().get_enabled_version() < kRevocationArchiveFeatureVersion)
-    return {};
-  const std::set<std::string> keys = environment_.list_authority_keys();
-  return {keys.begin(), keys.end()};
-}
-
 Result<void> ClientService::check_policy_limits(const Request& request) const {
   if (!request.has_change_access()) return {};
   AccessPolicy policy = *policy_;
-  SEQLINK_RETURN_IF_ERROR(
-      apply_access_change(policy, request.change_access(), /*version=*/0, list_logged_authorities(request)));
+  SEQLINK_RETURN_IF_ERROR(apply_access_change(policy, request.change_access(), /*version=*/0));
   return {};
 }
 
@@ -512,7 +503,6 @@ void ClientService::fill_proposal(std::string_view certificate_name, Request& re
     if (first_kind == Operation::REVOKE_LEASE && feature_version >= kLeaseAccessFeatureVersion)
       *proposal.mutable_writable_prefixes() = grants_.list_writable_prefixes(certificate_name);
   }
-  if (request.has_change_access()) *proposal.mutable_authority_keys() = list_logged_authorities(request);
   if (request.has_change_access() && feature_version >= kEventFeatureVersion) {
     map::proto::EventBatch events;
     events.add_events(make_access_event(request.change_access(), certificate_name).SerializeAsString());

@@ -207,8 +207,6 @@ class ClientService final : ReadQueueHost {
   void start_queued_changes();
   void start_change(Change change);
   // Errors: invalid_argument (the request would add to a full list of the applied policy).
-  // For Proposal.authority_keys.
-  [[nodiscard]] AuthorityKeys list_logged_authorities(const client::proto::Request& request) const;
   [[nodiscard]] Result<void> check_policy_limits(const client::proto::Request& request) const;
   // Errors: unavailable.
   [[nodiscard]] Result<void> check_map_history() const;

@@ -29,14 +29,16 @@ Result<AccessPolicy> decode_policy(std::string_view encoded) {
   return std::move(*policy);
 }
 
-Result<bool> append_grant(google::protobuf::RepeatedPtrField<Grant>& grants, const Grant& grant) {
-  std::size_t byte_count = grant.ByteSizeLong();
-  for (const Grant& other : grants) byte_count += other.ByteSizeLong();
-  if (byte_count > kMaxGrantListBytes) {
-    return make_error(ErrorCode::invalid_argument, fmt::format("{} grants reach the limit of {} bytes",
-                                                               grants.size(), kMaxGrantListBytes));
+template <typename Item>
+Result<bool> append_item(google::protobuf::RepeatedPtrField<Item>& list, const Item& item,
+                         std::string_view list_name, std::size_t max_bytes) {
+  std::size_t byte_count = item.ByteSizeLong();
+  for (const Item& other : list) byte_count += other.ByteSizeLong();
+  if (byte_count > max_bytes) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("{} {} reach the limit of {} bytes", list.size(), list_name, max_bytes));
   }
-  *grants.Add() = grant;
+  *list.Add() = item;
   return true;
 }
 
@@ -94,18 +96,25 @@ Result<void> write_access_policy(StoreTransaction& transaction, const AccessPoli
   return transaction.write_value(Family::access, kPolicyKey, policy.SerializeAsString());
 }
 
-Result<bool> apply_access_change(AccessPolicy& policy, const ChangeAccess& change, std::uint64_t version,
-                                 const AuthorityKeys& authority_keys) {
+Result<bool> apply_access_change(AccessPolicy& policy, const ChangeAccess& change, std::uint64_t version) {
   if (client::is_quota_change(change)) return apply_quota_change(policy, change, version);
-  if (change.has_revoke_certificate())
-    return add_revocation(policy, change.revoke_certificate(), authority_keys);
+  if (change.has_revoke_certificate()) {
+    const Revocation& revocation = change.revoke_certificate();
+    const auto is_same = [&](const Revocation& other) {
+      return other.key_fingerprint() == revocation.key_fingerprint();
+    };
+    if (std::any_of(policy.revocations().begin(), policy.revocations().end(), is_same)) return false;
+    return append_item(*policy.mutable_revocations(), revocation, "revoked certificates",
+                       kMaxRevocationListBytes);
+  }
   const Grant& grant = change.has_add_grant() ? change.add_grant() : change.remove_grant();
   auto& grants = *policy.mutable_grants();
   const auto existing = std::find_if(grants.begin(), grants.end(), [&](const Grant& other) {
     return other.name() == grant.name() && other.prefix() == grant.prefix();
   });
   if (existing == grants.end()) {
-    return change.has_add_grant() ? append_grant(grants, grant) : Result<bool>(false);
+    return change.has_add_grant() ? append_item(grants, grant, "grants", kMaxGrantListBytes)
+                                  : Result<bool>(false);
   }
   if (change.has_remove_grant()) {
     grants.erase(existing);
@@ -161,7 +170,9 @@ tl::unexpected<Error> make_revocation_error(const std::string& key_fingerprint) 
                     fmt::format("the certificate of this connection is revoked (key {})", key_fingerprint));
 }
 
-GrantTable::GrantTable(const AccessPolicy& policy) : revoked_keys_(list_revoked_keys(policy)) {
+GrantTable::GrantTable(const AccessPolicy& policy) {
+  for (const Revocation& revocation : policy.revocations())
+    revoked_keys_.insert(revocation.key_fingerprint());
   for (const Grant& grant : policy.grants()) {
     if (grant.name().ends_with('*')) {
       wildcard_grants_.emplace_back(grant).mutable_name()->pop_back();

@@ -7,13 +7,13 @@
 
 #include "client/protocol.pb.h"
 #include "map/events.pb.h"
-#include "monitor/state/revocation_list.h"
 #include "monitor/storage/store.h"
 
 namespace seqlink::monitor {
 
-// Of the encoded list: about 25,000 typical grants.
+// Each limits the encoded size of its list: about 25,000 typical grants, and 13,000 revocations.
 inline constexpr std::size_t kMaxGrantListBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kMaxRevocationListBytes = std::size_t{1} << 20;
 inline constexpr int kMaxQuotaCount = 16384;
 
 // The policy of a store that has no record yet. Release 0.1.0 let every certificate write every key, which
@@ -27,8 +27,7 @@ inline constexpr int kMaxQuotaCount = 16384;
 // full).
 [[nodiscard]] Result<bool> apply_access_change(client::proto::AccessPolicy& policy,
                                                const client::proto::ChangeAccess& change,
-                                               std::uint64_t version,
-                                               const AuthorityKeys& authority_keys = {});
+                                               std::uint64_t version);
 [[nodiscard]] map::proto::Event make_access_event(const client::proto::ChangeAccess& change,
                                                   std::string_view peer_name);
 [[nodiscard]] std::string describe_access_change(const client::proto::ChangeAccess& change);

@@ -22,7 +22,6 @@ inline constexpr FeatureVersion kEventNumberFeatureVersion{3};       // See skip
 inline constexpr FeatureVersion kEpochReservationFeatureVersion{3};  // See map::MapLeader.
 inline constexpr FeatureVersion kTakeOverFeatureVersion{
     4};  // No leader then admits a daemon of 0.5.1 beside a fence.
-inline constexpr FeatureVersion kRevocationArchiveFeatureVersion{4};  // See revocation_list.h.
 inline constexpr FeatureVersion kLatestFeatureVersion{4};
 
 // The body of CommandKind::enable_features, and the stored record.

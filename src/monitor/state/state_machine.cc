@@ -59,8 +59,7 @@ Result<WriteResult> change_access(StoreTransaction& transaction, const client::p
                                   consensus::LogIndex index, AppliedEntry& applied) {
   Result<client::proto::AccessPolicy> policy = read_access_policy(transaction);
   SEQLINK_RETURN_IF_ERROR(policy);
-  const Result<bool> has_changed =
-      apply_access_change(*policy, request.change_access(), index.value, request.proposal().authority_keys());
+  const Result<bool> has_changed = apply_access_change(*policy, request.change_access(), index.value);
   SEQLINK_RETURN_IF_ERROR(has_changed);
   if (*has_changed) {
     SEQLINK_RETURN_IF_ERROR(replace_policy(transaction, std::move(*policy), applied));

@@ -34,7 +34,6 @@ class NodeCluster::Machine final : public Environment {
     cluster_.announced_members[id_] = members;
   }
   std::vector<std::string> get_sender_keys() override { return {get_key(cluster_.sender_id_)}; }
-  std::set<std::string> list_authority_keys() override { return cluster_.authority_keys; }
   void close_monitor_session(const std::string& monitor_name) override {
     cluster_.closed_session_names.insert(monitor_name);
   }
@@ -103,8 +102,6 @@ NodeCluster::~NodeCluster() {
 }
 
 Node& NodeCluster::get_node(std::size_t id) { return *machines_[id]->node; }
-Environment& NodeCluster::get_environment(std::size_t id) { return *machines_[id]; }
-
 MemoryDisk& NodeCluster::get_disk(std::size_t id) { return machines_[id]->disk; }
 const std::string& NodeCluster::get_log(std::size_t id) const { return machines_[id]->log; }
 

@@ -36,7 +36,6 @@ class NodeCluster {
     return std::string(63, '0') + std::to_string(id);
   }
   [[nodiscard]] Node& get_node(std::size_t id);
-  [[nodiscard]] Environment& get_environment(std::size_t id);
   [[nodiscard]] MemoryDisk& get_disk(std::size_t id);
   [[nodiscard]] const std::string& get_log(std::size_t id) const;
   [[nodiscard]] TimePoint get_time() const { return now_; }
@@ -71,7 +70,6 @@ class NodeCluster {
   std::vector<client::proto::WatchProgress> watch_progress_messages;
   std::vector<client::proto::WatchEvents> watch_events_messages;
   std::map<std::size_t, consensus::WallTime> wall_times;  // By monitor. They do not advance.
-  std::set<std::string> authority_keys;                   // Those that each monitor trusts.
   std::set<std::string> closed_session_names;
   std::set<std::string> refusing_addresses;  // check_monitor_address fails for these.
   std::map<std::size_t, MemberAddresses> announced_members;
