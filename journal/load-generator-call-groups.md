@@ -47,3 +47,31 @@ A restart is worse than a partition, because 4,000 certificate handshakes with l
 We first blamed `limit_wakeups`, which had become off by default. Turning it on changes little.
 
 Groups cost 4 to 5% more CPU time than plain messages, with or without hedging. The profile is flat, and looks like cold cache lines. About a third of the difference is in the generator and the recorder.
+
+### The whole workloads
+
+One run for each cell, at commit f5cece85 with seed 201. Faults are separated by semicolons. The figures of 0.5.1 are from other seeds, and were not alternated with these.
+
+| Workload | 0.5.1 | Hedged | Verdict alone | Quorum of one |
+| --- | --- | --- | --- | --- |
+| `silent` | 37-128 | 52/453; 67/554 | | 24/176; 21/92 |
+| `failover` | 21-33 | 58/247; 48/264 | | |
+| `slow` | 5-36 | 3/3; 8/51 | | |
+| `repeated-faults` | 62-973 | 8; 35; 73; 88 | 69; 66; 71; 62 | |
+| `power-loss-leader` | 344-487 | 73/344; 29/132 | 403/587; 15/33 | |
+| `hung-workers` | 3,900, and refusals | 18; 17 | 226; 197 | |
+| `zone-link` | 3,020/3,221 | 319/3,020 | | |
+| `zone-loss` | 520/570 | 2,953/6,577, and 12,862 writes over 5 s | | |
+| `silent-fleet-network` | 755-1,107 | 638/refused; 503/789. Quiet: 344/411 | | |
+
+- **Path dials cost CPU time during a real outage.** With 900 sessions cut between 90 daemons, the daemons went from 1.8 to 2.8 cores for two seconds, with or without hedging. 0.5.1 went from 1.5 to 1.9.
+  Before the path rules, `zone-link` had 39/256 in its first second, and `silent` had 7 to 9 for `peak`.
+- **`zone-loss` restarts 133 daemons,** whose handshakes starve the survivors. Its first second has 56/226.
+- An earlier series had heavy steal time, and `silent` then had 99/705 and 40/1,476. These workloads leave too little idle CPU time for a shared host.
+
+| Guard | Target | Measured |
+| --- | --- | --- |
+| Hedges without a fault | Under 2% | 0.0 to 0.2%, and 1.1% on the fleet's network |
+| CPU time without a fault | 2% more | The same as with `hedging = false`: 24.5 and 24.6 cores, and 17.2 and 17.5 for client writes. But 7 to 11% more than 0.5.1 |
+| Twice the capacity | 5% of the goodput | 1.5% of the calls are hedged. The daemons deliver 76,100 messages a second, hedges included, and 74,500 without hedging |
+| A replica paused for 30 s, without a verdict, under writes of 256 KiB | Bounded memory | At most 88 MiB resident for a quorum of client writes, 37 MiB with hedges, and 29 MiB for a quorum under a send limit of 64 MiB. These ran on four cores |
