@@ -110,7 +110,7 @@ class Lock {
   [[nodiscard]] Result<void> release() const { return lease_.revoke(); }
   // Releases a lock of take_over_locks, so that its next take-over does not fence this process. Precondition:
   // every write under this lock has been answered. Errors: not_found (it was lost or released), and those of
-  // a write, after which the lock may still be held.
+  // a write. The lock can still be held after an error, but never after outcome_unknown.
   [[nodiscard]] Result<void> hand_over() const;
 
  private:

@@ -345,8 +345,8 @@ class MonitorClient {
   // kMaxKeysPerLease of the locks share a lease. Unlike acquire_lock, it does not queue behind earlier
   // callers. It needs write access to each prefix in `keys`, and the grant of blocklist_client for each
   // previous holder. It stores this client's ID in each KEY.writer, where the next holder finds it. After an
-  // error it holds no lock, and can be repeated. Errors: unavailable (at once, while a monitor or a daemon
-  // that is not retired runs a release before 0.6.0), and those of acquire_lock and blocklist_client.
+  // error it holds no lock, and can be repeated. Errors: invalid_argument (in a daemon), unavailable (while a
+  // monitor or an unretired daemon runs release 0.5.1), and those of acquire_lock and blocklist_client.
   [[nodiscard]] Result<TakeOver> take_over_locks(const std::vector<std::string>& keys,
                                                  const TakeOverOptions& options = {});
   // An election is a lock whose value names the leader. Releasing the lock resigns.

@@ -131,7 +131,9 @@ Result<std::unique_ptr<MonitorClient>> MonitorClient::create(const ProcessConfig
                                                              MonitorClientOptions options) try {
   auto router = RequestRouter::create(config, options);
   SEQLINK_RETURN_IF_ERROR(router);
-  return std::unique_ptr<MonitorClient>(new MonitorClient(std::make_unique<State>(std::move(*router))));
+  auto state = std::make_unique<State>(std::move(*router));
+  state->is_daemon = !config.messenger.is_client && get_peer_role(config.messenger.name) == PeerRole::daemon;
+  return std::unique_ptr<MonitorClient>(new MonitorClient(std::move(state)));
 } catch (const std::bad_alloc&) {
   return make_allocation_error();
 }

@@ -21,6 +21,7 @@ struct seqlink::MonitorClient::State {
 
   std::shared_ptr<client::RequestRouter> router;  // Shared with each Watch.
   client::MapCaller map_caller;
+  bool is_daemon = false;  // The process reaches daemons under its own name, and not under its client ID.
   std::shared_ptr<client::WatchStream> watch_stream = std::make_shared<client::WatchStream>(router);
 };
 

@@ -265,6 +265,13 @@ class MonitorClient::TakeOverAttempt {
 
 Result<TakeOver> MonitorClient::take_over_locks(const std::vector<std::string>& keys,
                                                 const TakeOverOptions& options) {
+  if (state_->is_daemon) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        fmt::format("take_over_locks: {} is a daemon, and the blocklist fences only clients; use "
+                    "acquire_lock, and let the replicas compare its fencing token",
+                    state_->router->get_messenger().get_name()));
+  }
   std::vector<std::string> sorted_keys = keys;
   std::ranges::sort(sorted_keys);
   SEQLINK_RETURN_IF_ERROR(validate_keys(sorted_keys));
@@ -295,6 +302,8 @@ Result<void> Lock::hand_over() const {
   const Result<TransactionResult> result =
       client::call_leader(lease_.state_->get_router(), client::encode_transaction(std::move(deletion)))
           .and_then(client::decode_transaction_result);
+  // The writer may be deleted, so no successor would fence a further write. The release repeats by itself.
+  if (!result && result.error().code == ErrorCode::outcome_unknown) std::ignore = release();
   SEQLINK_RETURN_IF_ERROR(result);
   if (result->is_applied) return release();
   return make_error(ErrorCode::not_found, fmt::format("the lock {:?} is no longer held", key_));

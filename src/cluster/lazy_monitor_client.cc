@@ -14,6 +14,7 @@ Result<MonitorClient*> LazyMonitorClient::get_client() {
   auto client = MonitorClient::create(needs_reload ? config::reload_process_config(config_) : config_);
   SEQLINK_RETURN_IF_ERROR(client);
   client_ = std::move(*client);
+  client_->state_->is_daemon = true;  // config_ describes only its session with the monitors.
   return client_.get();
 }
 

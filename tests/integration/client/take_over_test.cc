@@ -1,9 +1,11 @@
 // MonitorClient::take_over_locks, against real monitors.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
 #include "client/map_caller.h"
+#include "seqlink/cluster.h"
 #include "support/cluster/test_cluster.h"
 
 namespace seqlink::test {
@@ -131,6 +133,24 @@ TEST_F(TakeOverTest, HandOverFencesNobodyAndTheEpochStillCoversEarlierFences) {
   EXPECT_THAT(list_fenced_clients(), testing::ElementsAre(first->get_client_id()));
 }
 
+// The deletion of the writer can commit later. Nobody would then fence a holder that continues to write.
+TEST_F(TakeOverTest, HandOverWithUnknownOutcomeEndsTheLock) {
+  const auto holder = create_client("client.0", {1s});
+  const std::vector<std::string> keys = make_keys(0, 2);
+  Result<TakeOver> tenure;
+  wait_until("the take-over", [&] { return (tenure = take_over(*holder, keys)).has_value(); });
+  wait_until("an unknown outcome", [&] {
+    const std::array monitor_names{"monitor.0", "monitor.1", "monitor.2"};
+    for (const char* name : monitor_names) pause_process(name);
+    const Result<void> result = tenure->locks[0].hand_over();
+    for (const char* name : monitor_names) resume_process(name);
+    return !result && result.error().code == ErrorCode::outcome_unknown;
+  });
+  ASSERT_FALSE(tenure->locks[0].is_held());
+  wait_until("the release", [&] { return !has_key(keys[0]); });
+  EXPECT_TRUE(tenure->locks[1].is_held());
+}
+
 // To the store, that is a caller that has died between its locks and its fence.
 TEST_F(TakeOverTest, CallerThatCannotFenceLeavesThePreviousHolderToTheNext) {
   const auto first = start_holder();
@@ -208,6 +228,47 @@ TEST_F(TakeOverTest, RefusesInvalidArgumentsAndAWriterThatIsNoClient) {
   unwrap_result(holder->put_value("client.0/a.writer", "text"));
   EXPECT_THAT(take_over(*holder, {"client.0/a"}).error().message,
               HasSubstr("expected a token and a client ID"));
+}
+
+using DaemonTakeOverTest = ClusterTest;
+
+// No fence covers the sessions of a daemon, so its writes would outlast the next take-over.
+TEST_F(DaemonTakeOverTest, IsRefusedUnlessTheConfigurationIsAClients) {
+  start_cluster({.monitor_count = 1, .daemon_count = 1});
+  const std::filesystem::path config_path = get_layout().get_config_path("daemon.0");
+  const auto member =
+      unwrap_result(ClusterMember::create(unwrap_result(load_cluster_config(config_path)), {}));
+  ProcessConfig config = unwrap_result(load_process_config(config_path));
+  const auto separate_client = unwrap_result(MonitorClient::create(config, {kTimeout}));
+  for (MonitorClient* monitors : {unwrap_result(member->get_monitor_client()), separate_client.get()}) {
+    const Result<TakeOver> result = monitors->take_over_locks({"daemon.0/lock"});
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, ErrorCode::invalid_argument);
+    EXPECT_THAT(result.error().message, HasSubstr("daemon.0 is a daemon"));
+  }
+  config.messenger.is_client = true;
+  const auto client = unwrap_result(MonitorClient::create(config, {kTimeout}));
+  EXPECT_TRUE(client->take_over_locks({"daemon.0/lock"}));
+}
+
+using FullStoreKnownIssueTest = ClusterTest;
+
+// The holder's hand_over deletes KEY.writer, and a full store refuses to create it again.
+TEST_F(FullStoreKnownIssueTest, LockThatWasHandedOverCanBeTakenOver) {
+  start_cluster({.monitor_count = 1, .monitor_toml = "[monitor]\nmax_store_mib = 1\n"});
+  MonitorClient& client = get_client();
+  const TakeOver tenure =
+      unwrap_result(client.take_over_locks({"released", "handed-over"}, {.lock = {.ttl = kTimeout}}));
+  std::size_t key_count = 0;
+  wait_until("a full store", [&] {
+    const auto write = client.put_value(std::to_string(++key_count), std::string(400'000, 'x'));
+    return !write && write.error().code == ErrorCode::resource_exhausted;
+  });
+  unwrap_result(tenure.locks[0].release());
+  unwrap_result(tenure.locks[1].hand_over());
+  unwrap_result(client.take_over_locks({"released"}));
+  const Result<TakeOver> result = client.take_over_locks({"handed-over"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << result.error().message, "max_store_mib");
 }
 
 }  // namespace
