@@ -4,7 +4,10 @@
 
 **Cause.** A superseded voter that the quorum does not need leaves its successor 30 s to recover. It never asked whether that process still ran.
 
-**Fix.** A monitor's status lists the members that it has not heard for a second. The voter has no session meanwhile, so whoever is heard under its name is the other process.
-It waits only while that process and the monitors that hear it are a majority. Release 0.5.1 lists nobody, so it counts as hearing.
+**Fix.** A monitor's status lists the members that have no connection to it. The voter has no session meanwhile, so whoever is connected under its name is the other process.
+It waits only while some monitor has such a connection. Release 0.5.1 lists nobody, so it counts as having one.
+
+The first version asked whether the other process had announced itself within a second. That displaced a replacement that was only waiting for its disk,
+which `SupersededProcessLeavesASlowReplacementConnected` showed.
 
 **Test.** `test_voter_returns_once_the_second_process_is_dead`.

@@ -78,6 +78,7 @@ class Environment {
   // Only reported in the status.
   [[nodiscard]] virtual Incarnation get_incarnation() { return {}; }
   [[nodiscard]] virtual std::string describe_session_refusal() { return {}; }
+  [[nodiscard]] virtual bool is_monitor_disconnected(const std::string& /*monitor_name*/) { return false; }
 
   // Called in the first Node::flush that knows the list, and whenever the list or an address changes.
   virtual void announce_members(const MemberAddresses& /*members*/) {}

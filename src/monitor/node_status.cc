@@ -231,8 +231,7 @@ client::proto::MonitorStatus Node::get_status() const {
     status.add_member_names(std::move(name));
   for (const auto& [id, member] : replica_->get_membership().members) {
     if (member.is_voter) status.add_voter_names(member.name);
-    if (member.name != config_.name && !has_recent_announcement(member.name))
-      status.add_silent_names(member.name);
+    if (environment_.is_monitor_disconnected(member.name)) status.add_disconnected_names(member.name);
   }
   for (std::string& name : directory_->list_configured_names()) status.add_configured_names(std::move(name));
   for (const auto& [id, registration] : replica_->get_metadata().registrations) {

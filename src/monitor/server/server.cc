@@ -565,6 +565,12 @@ class MessengerServer final : public Server, Environment {
   }
   Incarnation get_incarnation() override { return messenger_->get_incarnation(); }
   std::string describe_session_refusal() override { return session_refusals_.describe_last_refusal(); }
+  // False from a reset until the next announcement opens a session, which may have a connection already.
+  bool is_monitor_disconnected(const std::string& monitor_name) override {
+    const auto outbox = monitors_.find(monitor_name);
+    return outbox != monitors_.end() &&
+           outbox->second.get_session().get_status().connection.state == ConnectionState::disconnected;
+  }
 
   WriteMarker load_write_marker() override {
     const WriteMarker marker = write_marker_file_ ? write_marker_file_->get_initial_marker() : WriteMarker{};

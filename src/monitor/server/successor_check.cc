@@ -45,22 +45,20 @@ std::vector<client::proto::MonitorStatus> fetch_other_statuses(const ServerConfi
 SuccessorState check_successor(const ServerConfig& config, consensus::Generation generation,
                                const consensus::Membership& membership) {
   std::set<consensus::MonitorId> voting_ids;
-  std::set<consensus::MonitorId> reached_ids{consensus::get_monitor_id(config.node.name)};
+  bool is_connected = false;
   for (const client::proto::MonitorStatus& status : fetch_other_statuses(config)) {
     const auto found = status.confirmed_generations().find(consensus::get_monitor_id(config.node.name));
     if (found != status.confirmed_generations().end() && found->second > generation.value)
       return SuccessorState::confirmed;
     if (!status.leader_name().empty() && status.wait_reason().empty())
       voting_ids.insert(consensus::get_monitor_id(status.name()));
-    // This process has no session, so whoever announces under its name is the other one.
-    if (std::ranges::count(status.silent_names(), config.node.name) == 0)
-      reached_ids.insert(consensus::get_monitor_id(status.name()));
+    // This process has no session, so whoever is connected under its name is the other one. That may be
+    // silent while it waits for its disk.
+    is_connected |= std::ranges::count(status.disconnected_names(), config.node.name) == 0;
   }
-  const auto is_majority = [&](const std::set<consensus::MonitorId>& ids) {
-    return membership.has_majority([&](consensus::MonitorId id) { return ids.contains(id); });
-  };
-  return is_majority(voting_ids) && is_majority(reached_ids) ? SuccessorState::possible
-                                                             : SuccessorState::impossible;
+  const auto is_voting = [&](consensus::MonitorId id) { return voting_ids.contains(id); };
+  return is_connected && membership.has_majority(is_voting) ? SuccessorState::possible
+                                                            : SuccessorState::impossible;
 }
 
 bool is_predecessor_needed(const ServerConfig& config) {

@@ -9,8 +9,8 @@ namespace seqlink::monitor {
 enum class SuccessorState {
   // A monitor reports a confirmed generation of this name above the own one.
   confirmed,
-  // The others are a working majority, so this process is not needed, and the other one still reaches enough
-  // of them to recover.
+  // The others are a working majority, so this process is not needed, and the other one is still connected to
+  // one of them.
   possible,
   impossible,
 };

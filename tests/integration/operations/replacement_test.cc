@@ -41,9 +41,14 @@ TEST_F(ReplacementTest, SuccessorIsConfirmedByItsGenerationAndPossibleBesideAMaj
     });
   };
   wait_for_state(0, monitor::SuccessorState::confirmed);
-  kill_process("monitor.2");
+  // The running monitor.2 stands for a successor whose generation is not confirmed yet.
   wait_for_state(UINT64_MAX, monitor::SuccessorState::possible);
   kill_process("monitor.1");
+  wait_for_state(UINT64_MAX, monitor::SuccessorState::impossible);
+  start_process("monitor.1");
+  wait_for_state(UINT64_MAX, monitor::SuccessorState::possible);
+  kill_process("monitor.2");
+  run_json({"kv", "put", "key", "value", "--timeout", "60"});
   wait_for_state(UINT64_MAX, monitor::SuccessorState::impossible);
 }
 
