@@ -65,6 +65,10 @@ The guard is that hedging costs at most 5% of the goodput at twice the capacity.
 
 The goodput itself varied by more than 5% between equal runs, so the share of hedges is the evidence.
 
+**A percentile follows one hot peer.** If a peer gets over a tenth of a sender's calls, and its queue grows gradually, each reply is on time by the previous ones. In one run without spare CPU time, the delay
+rose to 790 ms that way. We took that for the cause of slow first seconds in a cut between zones, and tried a cap of 6 times the median, with and without counting overlapping late replies once. In three seeds with 60 daemons,
+the first second's p99 was 21-132 ms without a cap, 35-252 and 20-206 ms with it, and 47-302 ms with the first rule. So the rule stayed. A profile then showed repeated connects to the unreachable peers using 0.9 of the four cores in that second.
+
 The prototype hedged without a witness only while the sender was idle. A busy client whose only primary hangs is never idle, and gets no witness either. So any sender now hedges one call
 without a witness, with the same backoff, and that spare's reply is the witness of the others. An outage of the sender's own costs about ten hedges.
 
