@@ -351,18 +351,25 @@ void Connector::add_dial(const DialQueue::Dial& dial, Result<FileDescriptor> soc
 
 TimePoint Connector::repeat_connects(TimePoint now) {
   TimePoint deadline = TimePoint::max();
-  for (const std::shared_ptr<Attempt>& attempt : dials_) {
+  // The newest dial gets the budget first, so that those to a dead host do not delay the end of a later
+  // outage.
+  for (auto next = dials_.rbegin(); next != dials_.rend(); ++next) {
+    const std::shared_ptr<Attempt>& attempt = *next;
     if (!attempt->repeater) continue;
     ConnectRepeater& repeater = *attempt->repeater;
-    if (now >= repeater.get_deadline()) {
+    const auto get_due_time = [&] {
+      return std::max(repeater.get_deadline(), connect_budget_.get_earliest_time());
+    };
+    if (now >= get_due_time()) {
       if (repeater.has_any_connect_ended()) continue;  // Its event is pending.
+      connect_budget_.record_repetition(now);
       stop_polling_repeated_connect(*attempt);
       repeater.repeat_connect(now);
       // After an error, the first connect continues alone.
       std::ignore =
           poller_.add_descriptor(repeater.get_latest_socket().get(), EPOLLOUT | EPOLLONESHOT, attempt.get());
     }
-    deadline = std::min(deadline, repeater.get_deadline());
+    deadline = std::min(deadline, get_due_time());
   }
   return deadline;
 }
@@ -381,6 +388,7 @@ void Connector::finish_connect(Attempt& attempt) {
   }
   attempt.repeater.reset();
   const Result<void> result = get_connect_result(attempt.socket);
+  if (result) connect_budget_.record_success(Clock::now());
   if (is_client_of_daemon_) source_selector_.record_connect_result(attempt.address, attempt.socket, result);
   handle_setup_state(attempt, result.map([&] { return attempt.setup.begin_dial(); }));
 }

@@ -219,6 +219,7 @@ class Connector {
   TlsQueue tls_queue_;
   std::set<std::pair<TimePoint, Attempt*>> unanswered_hellos_;  // By connected_at, until their notice.
   DialQueue dial_queue_;
+  ConnectBudget connect_budget_;
   std::map<std::string, std::pair<Address, TimePoint>> retry_times_;  // That acceptors have named.
   HandshakeLimit handshake_limit_;
   std::optional<RunQueueDelayReader> delay_reader_;

@@ -83,6 +83,22 @@ TEST(ConnectScheduleTest, IntervalIsAQuarterOfTheAgeAndAtLeastTwoRoundTrips) {
   EXPECT_EQ(get_connect_interval(400ms, 150ms), 300ms);
 }
 
+TEST(ConnectScheduleTest, DialsOfAnOutageShareABudgetThatEachSuccessRefills) {
+  ConnectBudget budget;
+  const auto count_repetitions = [&](TimePoint now) {
+    int count = 0;
+    for (; budget.get_earliest_time() <= now; ++count) budget.record_repetition(now);
+    return count;
+  };
+  TimePoint now{1h};
+  EXPECT_EQ(count_repetitions(now), ConnectBudget::kMaxSavedCount);
+  EXPECT_EQ(count_repetitions(now += 1s), 25);
+  budget.record_success(now);
+  EXPECT_EQ(count_repetitions(now), ConnectBudget::kRepetitionsPerSuccess);
+  for (int count = 0; count < 100; ++count) budget.record_success(now);
+  EXPECT_EQ(count_repetitions(now), ConnectBudget::kMaxSavedCount);
+}
+
 class AckWatchTest : public testing::Test {
  protected:
   // Times count from the first write.
