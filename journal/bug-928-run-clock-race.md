@@ -6,4 +6,4 @@
 
 **Fix.** The class is [deleted](real-host-defaults.md), and time slices use the steady clock. A preemption can now end a link's turn early.
 
-**Test.** That test, unchanged.
+**Test.** That test, unchanged. With 32 copies on four cores, 640 of 640 runs passed.

@@ -72,10 +72,10 @@ The log of the original failure is gone, so that it had this cause is an inferen
 It failed once under `tsan`, and its log shows the daemon dialing the monitors of its file instead of the test's mock. The first reload, after 1 s, applies the file's list even if the file is unchanged.
 So the test passed only if it ended before that. That was [bug 866](bug-866-reload-replaces-values-of-the-program.md), and the test has its original form again.
 
-## `TimeSliceTest.BusySessionsShareALoopByChannelWeight` (open)
+## `TimeSliceTest.BusySessionsShareALoopByChannelWeight`
 
 It failed once under ASan in a full run of f3cd7be8, with 319 deliveries of the heavier channel instead of 320. With 64 copies on eight cores, 12 of 600 runs gave the same count.
 
 **Cause,** by reading. `RunClock` gets the time, and then reads the thread's wait for a CPU. A preemption between the two is subtracted from the step before it, so a handler that has used its slice can count as shorter, and its link gets one more message.
 
-A fix would read the time again after the wait. None was tried, and the test is unchanged.
+That was [bug 928](bug-928-run-clock-race.md). The class is deleted, and the test is unchanged.
