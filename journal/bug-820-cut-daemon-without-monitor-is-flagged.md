@@ -57,3 +57,5 @@ They were found after the sweep of 100,000 seeds had begun, which a change of th
 | 4009419 | A rack spans both zones. Its one healthy daemon has lost its monitor, and is flagged with the other two | Indirect probes of each daemon that is flagged only with its host or rack. Not attempted |
 
 On a46c1e26, 1 of 1,200 further seeds with up to 24 hosts failed, as it does on da8f3a00. In seed 4100761, an idle daemon of the cut-off zone with very few peers is flagged 1.6 s after the cut. It is an expected failure too, and was not diagnosed.
+
+Release 0.6.0 changed the simulator's schedule, and seed 4008109 passes since 02e543e6 without a fix for it. Seed 4021989 took its role as an expected failure. It passes on release 0.5.1, and was not diagnosed.

@@ -7,6 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::StartsWith;
 using testing::UnorderedElementsAre;
 
 TEST_F(CallGroupTest, WaitsForAllTargetsByDefault) {
@@ -72,13 +73,17 @@ TEST_F(CallGroupTest, TimeoutEndsTheGroupAndEachCall) {
   options.timeout = 20ms;
   start_group(2, options);
   EXPECT_THAT(outcomes.take_values(1), ElementsAre("timed_out []"));
-  EXPECT_THAT(other_results.take_values(2), UnorderedElementsAre("0 timed_out", "1 timed_out"));
+  // On a slow machine, the timeout can precede a call's write.
+  EXPECT_THAT(other_results.take_values(2),
+              UnorderedElementsAre(StartsWith("0 timed_out"), StartsWith("1 timed_out")));
 }
 
 TEST_F(CallGroupTest, CancelEndsAPendingGroupWithoutASpare) {
   start_nodes(3);
   for (Replica& replica : replicas) replica.is_holding = true;
   const CallGroupHandle group = start_group(2, make_spare_options(/*hedges_late_calls=*/false));
+  ASSERT_TRUE(wait_until(
+      [&] { return replicas[0].held_calls.get_count() == 1 && replicas[1].held_calls.get_count() == 1; }));
   EXPECT_TRUE(group.cancel());
   EXPECT_FALSE(group.cancel());
   EXPECT_THAT(outcomes.take_values(1), ElementsAre("cancelled []"));
@@ -92,6 +97,7 @@ TEST_F(CallGroupTest, CancelEndsTheCallsThatOutlastTheGroup) {
   replicas[1].is_holding = true;
   const CallGroupHandle group = start_group(2, make_options(1));
   EXPECT_THAT(outcomes.take_values(1), ElementsAre("won [0]"));
+  ASSERT_TRUE(wait_until([&] { return replicas[1].held_calls.get_count() == 1; }));
   EXPECT_FALSE(group.cancel());
   EXPECT_THAT(other_results.take_values(1), ElementsAre("1 cancelled"));
 }

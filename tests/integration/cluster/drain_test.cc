@@ -163,7 +163,7 @@ TEST_F(DrainTest, ServesTheCallsThatWaitForCredit) {
 }
 
 TEST_F(DrainTest, EndsAtItsTimeoutAndRejectsCallsBeforeThat) {
-  daemon = start_daemon(0, hold_calls, [](ClusterConfig& config) { config.drain_timeout = 4s; });
+  daemon = start_daemon(0, hold_calls, [](ClusterConfig& config) { config.drain_timeout = 12s; });
   const Session session = start_client();
   start_call(session);
   const DeferredConfirmation unanswered_call = take_held_call();

@@ -98,7 +98,7 @@ def test_store_limit_of_one_monitor_refuses_growth_and_makes_the_cluster_unhealt
         refusal, prefixes = fill_store(client, BATCH_BYTES)
         assert "max_store_mib = 2 of monitor.2" in refusal
         wait_until(lambda: read_status(directory)[1].get("is_full"))
-        assert read_status(directory)[0] == EXIT_DEGRADED
+        wait_until(lambda: read_status(directory)[0] == EXIT_DEGRADED)  # An election gives another status.
         assert write_batch(client, prefixes[0].rstrip("/"), BATCH_BYTES) is None
         assert len(client.take_over_locks(keys, ttl=100)[0]) == len(keys)
         command = [SEQLINK, "kv", "put", "new", "value", "--timeout=100", "-d", directory]

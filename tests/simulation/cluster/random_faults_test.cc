@@ -128,7 +128,7 @@ class RandomRun {
       case 3:
         world_.slow_down_daemon(index, duration);
         process->set_handler_blocked(true);
-        process->set_hung(true);
+        process->set_hung(index % 2 == 0);  // A blocked handler alone must not lead to a flag.
         world_.schedule_action(duration, [process] {
           process->set_handler_blocked(false);
           process->set_hung(false);

@@ -201,6 +201,57 @@ TEST_P(TlsLibsslTest, RefusesInvalidChains) {
               HasSubstr("invalid CA"));
 }
 
+TEST_P(TlsLibsslTest, FirstCommonNameIsThePeersName) {
+  const auto add_first_name = [](X509* certificate) {
+    add_attribute(X509_get_subject_name(certificate), "CN", "daemon.2", 0);
+  };
+  peer_credentials = create_credentials("admin.0", "P-256", {.edit_certificate = add_first_name});
+  EXPECT_EQ(unwrap_result(run_handshake()).peer_chain.front().name, "daemon.2");
+}
+
+TEST_P(TlsLibsslTest, EnforcesTheConstraintsOfAnAuthority) {
+  const Extensions authority_extensions{{NID_basic_constraints, "critical,CA:TRUE"}};
+  const CertificateAuthority root = create_certificate("root", nullptr, "P-256", authority_extensions);
+  const CertificateAuthority middle =
+      create_certificate("middle", &root, "P-256",
+                         {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                          {NID_name_constraints, "critical,excluded;DNS:excluded.example"}});
+  const CertificateAuthority lower = create_certificate("lower", &middle, "P-256", authority_extensions);
+  own_credentials.ca_certificate_pem += root.certificate_pem;
+  const auto present_leaf = [this](const char* name, const CertificateAuthority& issuer,
+                                   const std::string& intermediates) {
+    const auto [certificate, key] = create_certificate(name, &issuer, "P-256");
+    peer_credentials = {authority.certificate_pem, certificate + intermediates, key};
+    return run_handshake();
+  };
+  expect_same_keys(present_leaf("daemon.2", middle, middle.certificate_pem));
+  EXPECT_THAT(get_error(present_leaf("daemon.2", middle, "")).message,
+              HasSubstr("unable to get local issuer"));
+  EXPECT_THAT(get_error(present_leaf("excluded.example", middle, middle.certificate_pem)).message,
+              HasSubstr("excluded subtree"));
+  EXPECT_THAT(
+      get_error(present_leaf("daemon.2", lower, lower.certificate_pem + middle.certificate_pem)).message,
+      HasSubstr("path length"));
+}
+
+TEST_P(TlsLibsslTest, AcceptsAnAuthorityThatWasRenewedWithItsKey) {
+  const Extensions extensions{{NID_basic_constraints, "critical,CA:TRUE"}};
+  const CertificateAuthority root = create_certificate("root", nullptr, "P-256", extensions);
+  const auto make_expired_copy = [&](X509* certificate) {
+    X509_set_pubkey(certificate, parse_private_key(root.private_key_pem).get());
+    X509_gmtime_adj(X509_getm_notAfter(certificate), -60);
+  };
+  const std::string expired_pem =
+      create_certificate("root", &root, "P-256", extensions, {.edit_certificate = make_expired_copy})
+          .certificate_pem;
+  const auto [certificate, key] = create_certificate("daemon.2", &root, "P-256");
+  peer_credentials = {authority.certificate_pem, certificate, key};
+  for (const std::string& roots : {expired_pem + root.certificate_pem, root.certificate_pem + expired_pem}) {
+    own_credentials.ca_certificate_pem = authority.certificate_pem + roots;
+    expect_same_keys(run_handshake());
+  }
+}
+
 TEST_P(TlsLibsslTest, RefusesOtherVersionsCiphersGroupsAndSchemes) {
   const std::vector<ConfigureContext> settings{
       [](SSL_CTX* context) { SSL_CTX_set_max_proto_version(context, TLS1_2_VERSION); },
