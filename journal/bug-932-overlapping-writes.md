@@ -15,4 +15,4 @@ loop that is about to sleep, the handover to and from the standby thread, and a 
 Letting the second thread wait for the first was rejected: it would hold the link's mutex while a preempted thread holds the socket.
 
 **Test.** `OverlappingWriteTest` blocks a writer in `send` and sends from another thread. Its three cases got no delivery for 90 s without the fix.
-`ShardTest` counts writes, so all of its cases now wait for `seqlink-peers` first.
+`ShardTest` counts writes, so all of its cases now wait for `seqlink-peers` first. So does `BlockedLoopTest`, which once missed a write in its count under AddressSanitizer.

@@ -48,7 +48,9 @@ TEST_P(BlockedLoopTest, OtherLoopWritesALinkThatTheBlockedLoopHasQueued) {
   const Session& session = sessions[1];
   ASSERT_TRUE(session.send(make_message(0)));
   session.request_confirmation();
-  ASSERT_TRUE(AttachedLoops(node, 2).run_until([&] { return session.get_confirmed_sequence().value == 1; }));
+  ASSERT_TRUE(AttachedLoops(node, 2).run_until([&] {
+    return session.get_confirmed_sequence().value == 1 && has_stored_peer_incarnation(environment);
+  }));
   const auto run_round = [&](std::size_t shard_index, std::function<void()> task) {
     node->post_task(sessions[shard_index], std::move(task));
     EXPECT_TRUE(
