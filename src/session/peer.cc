@@ -24,6 +24,17 @@ bool has_work(const ChannelState& channel) {
          channel.sender.has_refusal() || channel.sender.needs_tick() || channel.receiver.needs_tick();
 }
 
+// Such a session waits only for its client's return or for session_timeout.
+bool is_absent_idle_client(const PeerContext& context, const ConnectionManager& connections,
+                           const LivenessTracker& liveness) {
+  const auto has_message = [](const ChannelState& channel) {
+    return has_work(channel) || channel.receiver.get_oldest_waiting().value != 0;
+  };
+  return context.is_peer_client && !connections.has_active_connection() && !connections.has_candidates() &&
+         liveness.get_condition().unanswered_time >= flow::kStuckTimeout &&
+         !context.session->channels.has_channel(has_message);
+}
+
 }  // namespace
 
 Peer::Peer(const PeerSettings& settings, PeerHost& host, std::string peer_name, Identity identity,
@@ -167,8 +178,9 @@ void Peer::handle_local_pause(Duration duration, TimePoint now) {
 TimePoint Peer::get_next_deadline() const {
   // The host removes a client instance without a session at a tick.
   if (!context_.session) return context_.is_peer_client ? kNextTick : connections_.get_next_deadline();
-  // In a cold start, most sessions wait like this.
-  if (connections_.is_awaiting_address() && !context_.session->channels.has_channel(has_work)) {
+  // In a cold start, most sessions wait like this. So can thousands of clients that have gone.
+  if ((connections_.is_awaiting_address() && !context_.session->channels.has_channel(has_work)) ||
+      is_absent_idle_client(context_, connections_, liveness_)) {
     return std::min({liveness_.get_last_tick_time() + liveness_.get_keepalive_interval(),
                      calls_.get_next_deadline(),
                      context_.session->disconnected_at + context_.settings.session_timeout});
@@ -198,7 +210,9 @@ void Peer::handle_tick(TimePoint now, Duration dispatch_stall) {
   record_message_ages(now);
   if (dispatch_stall >= flow::kStallTimeout) flow_.handle_blocked_handler();
   // A late tick shows that this process waited for a CPU, and may not have read the peer's progress.
-  liveness_.advance_probe(connections_.is_awaiting_address() ? elapsed : std::min(elapsed, kMaxTickInterval));
+  const bool is_tick_rare =
+      connections_.is_awaiting_address() || is_absent_idle_client(context_, connections_, liveness_);
+  liveness_.advance_probe(is_tick_rare ? elapsed : std::min(elapsed, kMaxTickInterval));
   handle_memory_tick(std::min(elapsed, kMaxTickInterval), now);
   if (connections_.is_streaming()) {
     liveness_.update_keepalive(now);

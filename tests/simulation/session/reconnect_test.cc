@@ -298,19 +298,27 @@ TEST_P(SessionReconnectTest, MessageThatCrossesAShutdownIsReportedAsNeverSent) {
 // Bug 916.
 TEST_P(SessionReconnectTest, NewIncarnationOfThePeerEndsTheBackoffOfAnUnopenedSession) {
   connect_daemons();
-  const std::size_t node_index = receiver->get_node_index();
   receiver->shut_down();
   simulation->run_for(1s);
   send_message(*sender, *receiver);
-  simulation->run_for(10s);
-  const std::uint64_t delivery_count = simulation->get_statistics().deliveries;
-  simulation->start_process(node_index);
   Link& link = sender->get_link(receiver->name);
+  const auto count_failed_dials = [&] {
+    MessengerMetrics metrics;
+    link.peer.add_metrics(metrics);
+    return metrics.failed_handshakes;
+  };
+  // The backoff is then 320 to 640 ms, and has just begun.
+  for (int count = 0; count_failed_dials() < 7; ++count) {
+    ASSERT_LT(count, 5000);
+    simulation->run_for(10ms);
+  }
+  const std::size_t node_index = receiver->get_node_index();
+  simulation->start_process(node_index);
   link.update_peer([&](Peer& peer) {
     peer.observe_incarnation(simulation->get_process(node_index).stored_incarnation, false, link.get_time());
   });
   simulation->run_for(30ms);
-  EXPECT_EQ(simulation->get_statistics().deliveries, delivery_count + 1);
+  EXPECT_EQ(get_delivery_count(), 2U);
 }
 
 TEST_P(SessionReconnectTest, RequestsAndRepliesNeedNoOtherRecord) {
@@ -351,6 +359,28 @@ TEST(SessionCrossingTest, NeitherSideReportsAnOutageWhenFirstDialsCross) {
 
 INSTANTIATE_TEST_SUITE_P(Sender, SessionReconnectTest, testing::Values(0, 1),
                          testing::PrintToStringParamName());
+
+TEST(AbsentClientTest, IdleSessionTicksRarelyAndExpiresOnTime) {
+  Simulation simulation{1, {.daemon_count = 2, .client_count = 1, .send_interval = 1'000'000h}};
+  Process& daemon = simulation.get_process(0);
+  Process& client = simulation.get_process(2);
+  client.application.send_message(client.get_link(daemon.name), 0, 100);
+  simulation.run_for(5s);
+  const auto count_client_sessions = [&] {
+    return std::ranges::count_if(daemon.list_links(), [&](const Link* link) {
+      return link->peer_name.starts_with(client.name) && link->peer.get_current_session() != nullptr;
+    });
+  };
+  client.crash_process(/*is_silent=*/false);
+  simulation.run_for(10s);
+  const std::uint64_t tick_count = simulation.get_statistics().link_ticks;
+  simulation.run_for(10s);
+  EXPECT_LE(simulation.get_statistics().link_ticks - tick_count, 6);
+  simulation.run_for(daemon.settings.session_timeout - 20s - 100ms);
+  EXPECT_EQ(count_client_sessions(), 1);
+  simulation.run_for(400ms);
+  EXPECT_EQ(count_client_sessions(), 0);
+}
 
 TEST(SessionWithoutAddressTest, TicksRarelyUntilItHasAMessageAndExpiresOnTime) {
   Simulation simulation{1, {.send_interval = 1'000'000h}};
