@@ -65,7 +65,7 @@ One run for each cell, at commit f5cece85 with seed 201. Faults are separated by
 | `silent-fleet-network` | 755-1,107 | 638/refused; 503/789. Quiet: 344/411 | | |
 
 - **Path dials cost CPU time during a real outage.** With 900 sessions cut between 90 daemons, the daemons went from 1.8 to 2.8 cores for two seconds, with or without hedging. 0.5.1 went from 1.5 to 1.9.
-  Before the path rules, `zone-link` had 39/256 in its first second, and `silent` had 7 to 9 for `peak`.
+  Before the path rules, `zone-link` had 39/256 in its first second, and `silent` had 7 to 9 for `peak`. With the budget for connects (97d60850), the same 90 daemons go from 1.9 to 2.1 cores, and the first second has 6 ms. The table precedes that budget and the limit on handshakes.
 - **`zone-loss` restarts 133 daemons,** whose handshakes starve the survivors. Its first second has 56/226.
 - An earlier series had heavy steal time, and `silent` then had 99/705 and 40/1,476. These workloads leave too little idle CPU time for a shared host.
 
