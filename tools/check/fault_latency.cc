@@ -22,6 +22,7 @@ struct SurvivingLatency {
   std::vector<std::pair<std::size_t, double>> p99_ms_by_second;
 };
 
+// Leaves out the records whose source is unknown.
 RecordsBySecond index_records(const History& history) {
   RecordsBySecond records(count_seconds(history));
   for (const auto& processes : history.daemons) {

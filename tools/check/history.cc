@@ -41,16 +41,33 @@ Result<void> write_json(const fs::path& path, nlohmann::json value) {
                                value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
 }
 
+void upgrade_from_format_1(nlohmann::json& value) {
+  value["format_version"] = 2;
+  value["version"] = kFirstVersion;
+  value["times_unix_s"] = nlohmann::json::array();
+  // Its mark-downs replaced every connection.
+  if (value["kind"] == "mark_down") value["kind"] = "rebind";
+  if (value["kind"] == "mark_down_reset") value["kind"] = "rebind_reset";
+}
+
+void upgrade_from_format_2(nlohmann::json& value) {
+  value["format_version"] = 3;
+  value["first_side"] = nlohmann::json::array();
+}
+
 template <typename T>
 Result<T> read_json(const fs::path& path) {
   const auto text = read_file(path);
   SEQLINK_RETURN_IF_ERROR(text);
   try {
     auto value = nlohmann::json::parse(*text);
-    value.emplace("required_replica_counts", nlohmann::json::array());  // Release 0.5.1 has none.
+    if (value.at("format_version") == 1) upgrade_from_format_1(value);
+    if (value.at("format_version") == 2) upgrade_from_format_2(value);
+    for (const char* optional_key : {"spare_peer_counts", "required_replica_counts"})
+      value.emplace(optional_key, nlohmann::json::array());
     if (value.at("format_version") == kFormatVersion) return value.get<T>();
     return make_error(ErrorCode::corrupt_data,
-                      fmt::format("{}: format_version is not {}", path.string(), kFormatVersion));
+                      fmt::format("{}: format_version is not 1 to {}", path.string(), kFormatVersion));
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::corrupt_data, fmt::format("{}: {}", path.string(), error.what()));
   }
@@ -191,6 +208,16 @@ bool Fault::separates_daemons(std::uint32_t left, std::uint32_t right) const {
 std::int64_t to_microseconds(double seconds) { return std::llround(std::clamp(seconds, -9e9, 9e9) * 1e6); }
 std::int64_t History::get_start_us() const { return to_microseconds(run.start_unix_s); }
 std::int64_t History::get_end_us() const { return get_start_us() + to_microseconds(run.duration_s); }
+
+bool History::has_operation_details() const {
+  for (const auto& processes : daemons) {
+    for (const ProcessHistory& process : processes) {
+      if (std::ranges::count(process.latencies, LatencyRecord::kUnknownSource, &LatencyRecord::source) > 0)
+        return false;
+    }
+  }
+  return true;
+}
 
 Result<void> write_manifest(const fs::path& history_directory, const RunManifest& manifest) {
   return write_json(history_directory / fmt::format("manifest-{}.json", manifest.host_index), manifest);

@@ -12,6 +12,9 @@
 
 namespace seqlink::check {
 
+// The release that wrote history format 1, whose manifest has no version.
+inline constexpr std::string_view kFirstVersion = "0.1.0";
+
 struct Fault : FaultRecord {
   bool is_external = false;
   std::vector<std::uint32_t> hosts;  // Only for an external fault.
@@ -37,6 +40,8 @@ struct History {
   std::map<std::uint32_t, LoadRecord> loads;  // By host index.
   std::vector<std::filesystem::path> dump_paths;
 
+  // Whether the operations' sources and retries were recorded, as they are from history format 3 on.
+  [[nodiscard]] bool has_operation_details() const;
   [[nodiscard]] std::int64_t get_start_us() const;
   [[nodiscard]] std::int64_t get_end_us() const;
 };

@@ -70,7 +70,8 @@ std::int64_t find_map_recovery_us(const DaemonTimeline& target, const Fault& fau
   return up_us;
 }
 
-FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, const Fault& fault) {
+FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, const Fault& fault,
+                               bool has_backlog_events) {
   const Interval interval = get_interval(fault);
   FaultRecovery recovery{.detection = measure_detection(timelines, fault)};
   // Ignores a wait that another fault or a dead process can explain. A wait that lasts until the end of
@@ -93,7 +94,7 @@ FaultRecovery measure_recovery(const std::vector<DaemonTimeline>& timelines, con
   for (const std::uint32_t daemon : fault.daemons) {
     const DaemonTimeline& target = timelines[daemon];
     add_wait(find_map_recovery_us(target, fault), target, target);
-    if (is_mark_down(fault)) {
+    if (is_mark_down(fault) && has_backlog_events) {
       const auto end_us =
           target.backlog_end_times_us.lower_bound(interval.start_us - target.clock_tolerance_us);
       add_wait(end_us != target.backlog_end_times_us.end() ? *end_us : kNever, target, target);
@@ -237,7 +238,7 @@ LivenessSummary check_liveness(const History& history, Findings& findings) {
   for (const Fault& fault : history.faults) {
     FaultRecovery& recovery = summary.recoveries.emplace_back();
     if (fault.is_transparent()) continue;
-    recovery = measure_recovery(timelines, fault);
+    recovery = measure_recovery(timelines, fault, history.run.version != kFirstVersion);
     Interval interval = get_interval(fault);
     interval.end_us += std::min(recovery.duration_us, kMaxRecoveryUs);
     for (const std::uint32_t daemon : fault.daemons) timelines[daemon].unhealthy.push_back(interval);

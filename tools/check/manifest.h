@@ -29,7 +29,7 @@ struct RunManifest {
   std::uint64_t inbox_limit_bytes = 0;
   std::vector<std::string> traffic_names;  // In the order of Recorder::record_operation's traffic_index.
   // By traffic_index: how many daemons can fail while each request still has a peer to fail over to. It is 0
-  // without `failover`.
+  // without `failover`, and absent from the histories of releases up to 0.5.0.
   std::vector<std::uint32_t> spare_peer_counts;
   // By traffic_index: the distinct replicas that a completed write needs.
   std::vector<std::uint32_t> required_replica_counts;
@@ -59,7 +59,7 @@ struct FaultRecord {
 struct FailureRecord {
   std::uint32_t host_index = 0;
   std::vector<std::string> descriptions;  // Each starts with the name of the process and the cause.
-  std::vector<double> times_unix_s;       // One for each description.
+  std::vector<double> times_unix_s;       // One for each description. Empty in format 1.
 };
 
 struct LoadRecord {

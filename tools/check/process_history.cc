@@ -15,6 +15,9 @@ namespace seqlink::check {
 namespace {
 
 constexpr std::string_view kPackMagic = "SQLPACK3";
+// History formats 1 and 2 had these.
+constexpr std::string_view kFormat2PackMagic = "SQLPACK2";
+constexpr std::string_view kFormat2ProcessFileMagic = "SQLHIST1";
 constexpr std::uint64_t kMaxDecompressedBytes = std::uint64_t{8} << 30;
 // A time after 2255 or before 1970 is corrupt, and sums of valid times cannot overflow.
 constexpr std::int64_t kMaxTimeUs = std::int64_t{1} << 53;
@@ -39,9 +42,25 @@ tl::unexpected<Error> make_corrupt_error(std::string message) {
 }
 
 template <typename T>
-bool read_value(std::string_view& input, T& value) {
-  if (input.size() < sizeof(T)) return false;
-  input.remove_prefix(input.copy(reinterpret_cast<char*>(&value), sizeof(T)));
+std::size_t get_stored_size(bool is_format_2) {
+  return is_format_2 && std::is_same_v<T, LatencyRecord> ? offsetof(LatencyRecord, source) : sizeof(T);
+}
+
+// Its daemons failed over on `down`, and did not record the end of that state.
+void upgrade_from_format_2(ProcessHistory& process, std::uint32_t source) {
+  for (LatencyRecord& record : process.latencies) record.source = source;
+  for (const EventRecord& event : std::exchange(process.events, {})) {
+    process.events.push_back(event);
+    if (event.kind != EventKind::peer_down) continue;
+    for (const EventKind kind : {EventKind::peer_unresponsive, EventKind::peer_responsive})
+      process.events.emplace_back(event).kind = kind;
+  }
+}
+
+template <typename T>
+bool read_value(std::string_view& input, T& value, std::size_t size = sizeof(T)) {
+  if (input.size() < size) return false;
+  input.remove_prefix(input.copy(reinterpret_cast<char*>(&value), size));
   return true;
 }
 
@@ -57,11 +76,11 @@ void write_table(std::string& output, const std::vector<T>& rows) {
 }
 
 template <typename T>
-bool read_table(std::string_view& input, std::vector<T>& rows) {
+bool read_table(std::string_view& input, std::vector<T>& rows, std::size_t row_size = sizeof(T)) {
   std::uint64_t row_count = 0;
-  if (!read_value(input, row_count) || row_count > input.size() / sizeof(T)) return false;
+  if (!read_value(input, row_count) || row_count > input.size() / row_size) return false;
   rows.resize(row_count);
-  for (std::size_t column = 0; column < sizeof(T); ++column) {
+  for (std::size_t column = 0; column < row_size; ++column) {
     for (std::size_t row = 0; row < row_count; ++row)
       reinterpret_cast<char*>(&rows[row])[column] = input[row];
     input.remove_prefix(row_count);
@@ -123,7 +142,7 @@ Result<void> validate_process(const ProcessHistory& process) {
              }) &&
       all_of(process.latencies, [](const auto& latency) {
         return latency.octave >= LatencyRecord::kMinOctave && latency.octave <= LatencyRecord::kMaxOctave &&
-               latency.source <= kClientIndex;
+               latency.source <= LatencyRecord::kUnknownSource;
       });
   if (is_valid) return {};
   return make_corrupt_error(fmt::format("daemon {} process {} has a record with an out-of-range value",
@@ -149,7 +168,8 @@ void merge_latency_record(LatencyRecord& total, const LatencyRecord& record) {
 Result<std::vector<ProcessHistory>> parse_process_file(std::string_view bytes) {
   std::vector<ProcessHistory> processes;
   if (bytes.find_first_not_of('\0') == std::string_view::npos) return processes;
-  if (!bytes.starts_with(kProcessFileMagic)) {
+  const bool is_format_2 = bytes.starts_with(kFormat2ProcessFileMagic);
+  if (!is_format_2 && !bytes.starts_with(kProcessFileMagic)) {
     return make_corrupt_error(fmt::format("the file does not start with {}", kProcessFileMagic));
   }
   std::string_view input = bytes.substr(kProcessFileMagic.size());
@@ -161,8 +181,8 @@ Result<std::vector<ProcessHistory>> parse_process_file(std::string_view bytes) {
                   read_value(input, processes.emplace_back().record);
     } else {
       visit_tables([&]<typename T>(std::vector<T> ProcessHistory::* table) {
-        if (prefix.type != T::kType || prefix.size != sizeof(T)) return;
-        is_parsed = read_value(input, (processes[0].*table).emplace_back());
+        if (prefix.type != T::kType || prefix.size != get_stored_size<T>(is_format_2)) return;
+        is_parsed = read_value(input, (processes[0].*table).emplace_back(), prefix.size);
       });
     }
     if (!is_parsed) {
@@ -170,7 +190,10 @@ Result<std::vector<ProcessHistory>> parse_process_file(std::string_view bytes) {
                                             offset, prefix.type, prefix.size));
     }
   }
-  for (const ProcessHistory& process : processes) SEQLINK_RETURN_IF_ERROR(validate_process(process));
+  for (ProcessHistory& process : processes) {
+    if (is_format_2) upgrade_from_format_2(process, process.record.daemon_index);
+    SEQLINK_RETURN_IF_ERROR(validate_process(process));
+  }
   return processes;
 }
 
@@ -209,7 +232,8 @@ Result<std::vector<ProcessHistory>> decode_pack(std::string_view bytes) {
   const auto contents = decompress_bytes(bytes);
   SEQLINK_RETURN_IF_ERROR(contents);
   std::string_view input = *contents;
-  if (!input.starts_with(kPackMagic)) {
+  const bool is_format_2 = input.starts_with(kFormat2PackMagic);
+  if (!is_format_2 && !input.starts_with(kPackMagic)) {
     return make_corrupt_error(fmt::format("the contents do not start with {}", kPackMagic));
   }
   input.remove_prefix(kPackMagic.size());
@@ -217,10 +241,12 @@ Result<std::vector<ProcessHistory>> decode_pack(std::string_view bytes) {
   bool is_valid = read_table(input, process_records);
   std::vector<ProcessHistory> processes(process_records.size());
   visit_tables([&]<typename T>(std::vector<T> ProcessHistory::* table) {
-    if (T::kType >= LockRecord::kType && input.empty()) return;  // Release 0.5.1 ends its packs here.
+    if (is_format_2 && std::is_same_v<T, ReplyRunRecord>) return;
+    if (T::kType >= LockRecord::kType && input.empty()) return;  // The packs of earlier releases end here.
     std::vector<std::uint64_t> row_counts;
     std::vector<T> rows;
-    is_valid = is_valid && read_table(input, row_counts) && read_table(input, rows) &&
+    is_valid = is_valid && read_table(input, row_counts) &&
+               read_table(input, rows, get_stored_size<T>(is_format_2)) &&
                row_counts.size() == processes.size();
     std::span<const T> remaining_rows = rows;
     for (std::size_t index = 0; is_valid && index < processes.size(); ++index) {
@@ -235,6 +261,7 @@ Result<std::vector<ProcessHistory>> decode_pack(std::string_view bytes) {
   for (std::size_t index = 0; index < processes.size(); ++index) {
     processes[index].record = process_records[index];
     decode_differences(processes[index]);
+    if (is_format_2) upgrade_from_format_2(processes[index], LatencyRecord::kUnknownSource);
     SEQLINK_RETURN_IF_ERROR(validate_process(processes[index]));
   }
   return processes;

@@ -1,4 +1,5 @@
 // The records of one process in memory, and their two file formats: raw and packed. Pure functions.
+// The readers also accept the files of earlier releases.
 #pragma once
 
 #include <span>

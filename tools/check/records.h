@@ -117,7 +117,8 @@ struct LatencyRecord {
   static constexpr unsigned kBucketBits = 5;
   static constexpr unsigned kMinOctave = 10;
   static constexpr unsigned kMaxOctave = 45;
-  std::uint32_t second;  // In which the operations were scheduled.
+  static constexpr std::uint32_t kUnknownSource = kClientIndex;  // Packs before format 3 merged all sources.
+  std::uint32_t second;                                          // In which the operations were scheduled.
   std::uint16_t traffic_index;
   std::uint8_t is_healthy;
   std::uint8_t octave;

@@ -297,6 +297,9 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
   }
   report["traffic"] = timeline["traffic"] = Report::object();
   std::uint64_t retried_count = 0;
+  const auto get_retry_figure = [&](std::uint64_t count) {
+    return history.has_operation_details() ? Report(count) : Report();
+  };
   std::uint64_t healthy_late_count = 0;
   for (std::size_t index = 0; index < traffics.size(); ++index) {
     const auto& [all, healthy, quiet, all_by_second, healthy_by_second] = traffics[index];
@@ -310,7 +313,7 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
     report["traffic"][name] = {{"completed", count_completed(all)},
                                {"refused", all.get_refused_count()},
                                {"reset", all.get_reset_count()},
-                               {"retried", all.get_retried_count()},
+                               {"retried", get_retry_figure(all.get_retried_count())},
                                {"p50_ms", all.compute_percentile_ms(0.5)},
                                {"p99_ms", all.compute_percentile_ms(0.99)},
                                {"p999_ms", all.compute_percentile_ms(0.999)},
@@ -343,7 +346,7 @@ void add_traffic(const History& history, const LivenessSummary& liveness, Report
       report["faults"][fault_index]["reset"][name] = reset_count;
     }
   }
-  report["retried_operations"] = retried_count;
+  report["retried_operations"] = get_retry_figure(retried_count);
   report["healthy_operations_over_1_s"] = healthy_late_count;
 }
 

@@ -194,8 +194,9 @@ TEST_F(ClusterMetricsTest, ProcessesExportTheDocumentedMetricsWithNoPeerLabel) {
   EXPECT_THAT(labels, testing::ElementsAre("index", "le", "name", "state", "version"));
   const std::string manual = read_file(SEQLINK_SOURCE_DIRECTORY "/docs/operating/metrics.md").value();
   std::set<std::string> exported_names = find_matches(text, R"(# TYPE (seqlink_\w+))");
-  // This series exists only while a channel is stalled.
+  // These series exist only while a channel is stalled, and while a network path is bad.
   EXPECT_TRUE(exported_names.insert("seqlink_channel_stall_seconds").second);
+  EXPECT_TRUE(exported_names.insert("seqlink_bad_path_replacements").second);
   for (const Metric& metric : convert_tenant_metrics({{.name = "client.a"}}))
     exported_names.insert(metric.name);
   EXPECT_EQ(exported_names, find_matches(manual, R"(`(seqlink_\w+))"));

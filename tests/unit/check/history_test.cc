@@ -52,6 +52,23 @@ TEST(PackTest, RestoresDecreasingAndExtremeValuesAndKeepsTheOrderOfOneSendersRun
               testing::ElementsAre(kMaxValue, kMaxValue / 2, 7));
 }
 
+// During an upgrade run, the previous release's daemons write such files.
+TEST(ProcessFileTest, Format2GetsItsSourceAndItsVerdictsFromTheProcess) {
+  std::string bytes = "SQLHIST1";
+  const auto append_record = [&]<typename T>(const T& record, std::uint32_t size) {
+    const RecordPrefix prefix{T::kType, size};
+    bytes.append(reinterpret_cast<const char*>(&prefix), sizeof(prefix));
+    bytes.append(reinterpret_cast<const char*>(&record), size);
+  };
+  append_record(ProcessRecord{.daemon_index = 7}, 96);
+  append_record(LatencyRecord{.octave = 20, .refused_count = 3}, 152);
+  append_record(EventRecord{.peer = 2, .kind = EventKind::peer_down}, 24);
+  const ProcessHistory process = parse_process_file(bytes).value().at(0);
+  EXPECT_EQ(process.latencies.at(0).source, 7U);
+  EXPECT_EQ(process.latencies.at(0).refused_count, 3U);
+  EXPECT_EQ(process.events.at(1).kind, EventKind::peer_unresponsive);
+}
+
 TEST_F(HistoryTest, PackingKeepsTheReport) {
   deliver_counters(send_messages(0, recorders[0]->open_handle(1), 4), {1, 3, 3});
   for (const std::uint32_t daemon : {0, 1}) {

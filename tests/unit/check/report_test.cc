@@ -109,6 +109,32 @@ TEST_F(ReportTest, PageNamesDateVersionSeedAndTheUntestedPromise) {
   EXPECT_THAT(html, HasSubstr("P5 was not tested"));
 }
 
+TEST(ReleasedHistoryTest, HistoryOfFormat1GivesTheFiguresThatItsReleaseReported) {
+  const std::filesystem::path directory = SEQLINK_SOURCE_DIRECTORY "/tests/unit/check/history-0.1.0";
+  Report expected = Report::parse(read_file(directory / "report.json").value());
+  expected["violations"]["undrained"] = 0;  // That release counted them as lost.
+  for (const char* key : {"slow_operation", "missing_replica", "call_result"})
+    expected["violations"][key] = 0;  // It had no such checks.
+  const Report report = build_report({directory}).value();
+  EXPECT_EQ(report["version"], "0.1.0");
+  for (const char* key : {"checked_messages", "violations", "errors", "handshakes", "monitor"})
+    EXPECT_EQ(nlohmann::json(report[key]), nlohmann::json(expected[key])) << key;
+  EXPECT_EQ(report["faults"][0]["recovery_ms"], expected["faults"][0]["recovery_ms"]);
+}
+
+TEST(ReleasedHistoryTest, HistoryOfFormat2GivesEveryFigureThatItsReleaseReported) {
+  const std::filesystem::path directory = SEQLINK_SOURCE_DIRECTORY "/tests/unit/check/history-0.4.0";
+  const Report expected = Report::parse(read_file(directory / "report.json").value()).flatten();
+  const Report report = build_report({directory}).value();
+  const Report figures = report.flatten();
+  for (const auto& figure : expected.items())
+    EXPECT_EQ(figures.at(figure.key()), figure.value()) << figure.key();
+  // Its verdict was `down`, and its pack names neither sources nor retries.
+  EXPECT_EQ(report["faults"][0].at("unresponsive_ms"), report["faults"][0].at("detection_ms"));
+  EXPECT_TRUE(report["faults"][0]["surviving_max_ms"]["writes"].is_null());
+  EXPECT_TRUE(report["retried_operations"].is_null());
+}
+
 TEST(ReleasedHistoryTest, HistoryOfThePreviousReleaseGivesEveryFigureThatItReported) {
   const std::filesystem::path directory = SEQLINK_SOURCE_DIRECTORY "/tests/unit/check/history-0.5.1";
   const Report expected = Report::parse(read_file(directory / "report.json").value()).flatten();
