@@ -1,7 +1,7 @@
 # Review of the checks that changed since release 0.5.1
 
 A changed test must be as strict as before, unless its mechanism is gone. A model that wrote none of these changes read every removed or changed line of `tests/`, `workloads/` and
-`tools/check/` from 3c081f79 to dbe57e6e, and the new tests of real processes. Of deleted files, it read the lists of tests, and the bodies of some. The verdicts are model-labelled.
+`tools/check/` from 3c081f79 to b325397f, and the new tests of real processes. Of deleted files, it read the lists of tests, and the bodies of some. The verdicts are model-labelled.
 
 ## Weakened without need
 
@@ -9,6 +9,7 @@ A changed test must be as strict as before, unless its mechanism is gone. A mode
 | --- | --- | --- |
 | Cluster simulator: every blocked handler of a random run also counts as hung, which exempts it from the invariants on flags | No random run showed any longer that a blocked handler alone leads to no flag | Only every second daemon hangs. The default seeds pass |
 | `certificate_verifier_test.cc` is deleted with its verifier | Which common name counts is still this project's code. Name constraints, path lengths, a missing intermediate and an authority renewed with its key had no test left | Three new tests in `TlsLibsslTest`, which pass |
+| The readers and tests of history formats 1 and 2 were deleted | Released formats must stay readable | b325397f restored them, with their assertions |
 
 ## Weaker, and left so
 
@@ -30,7 +31,7 @@ A changed test must be as strict as before, unless its mechanism is gone. A mode
 | Change | Verdict |
 | --- | --- |
 | Tests of `RunClock`, `SendCoalescer`, held links, the long poll interval and `cpu_shortage_test.cc` | Gone with their code. The one test that still applies moved to `LongHandlerTest` |
-| Tests of running programs before 0.5.1: `test_release_0_4_0.py`, support of flags, compact records, address checks, history formats 1 and 2 | Gone with their code. The disks and backups of every release keep their tests, and 0.5.1 has joined them |
+| Tests of running programs before 0.5.1: `test_release_0_4_0.py`, support of flags, compact records, address checks | Gone with their code. The disks and backups of every release keep their tests, and 0.5.1 has joined them |
 | `subscriptions_test.cc` and `boot_test.cc` | Stricter: pushes at once, and no delay from a clock that is behind |
 | The guide's Python take-over | Gone. Both of its races have tests in `TakeOverTest` |
 | `BlocklistTest` and its simulation, `failure_detector_test.cc`, `parameters_test.cc`, the C exports, the range of `channel` | As strict or stricter |
@@ -42,12 +43,12 @@ A changed test must be as strict as before, unless its mechanism is gone. A mode
 | Audit: a full disk may cause a refusal instead of an exit | Only a put during that fault may get `resource_exhausted`. The log is that of one process, so no earlier fault can verify a later one |
 | `NodeCluster` reserves no space. `DamagedRecordTest` empties the disk only with one monitor. A tmpfs has 128 MiB. `SyncFaultTest` expects both errors | The conditions are as before: only a sole voter writes checkpoints, and the leftover still fills the tmpfs |
 | `ReplacementTest`: a killed successor is impossible | Follows the fix of bug 921, and still covers each state |
-| `test_prometheus.py` exempts one series | `test_network_faults.py` requires it |
-| `TlsLibsslTest` refuses P-384, not P-256. Moved tests of the TCP sampler. Mutations that follow renamed code. Waits for a precondition in `ShardTest` and `HostProcessTest` | As strict |
+| `test_prometheus.py` and `ClusterMetricsTest` exempt one series | `test_network_faults.py` requires it |
+| `TlsLibsslTest` refuses P-384, not P-256. Moved tests of the TCP sampler. Mutations that follow renamed code. Waits for a precondition in `ShardTest`, `BlockedLoopTest` and `HostProcessTest` | As strict |
 
 ## Races in new tests of real processes
 
-These were found by reading. None failed in the runs below.
+These were found by reading. None was seen to fail, and the runs below came after the changes.
 
 | Test | Race | Action |
 | --- | --- | --- |
@@ -60,3 +61,4 @@ Wall-clock bounds remain in `HedgedAndQuorumWritesPassAPausedReplicaWithoutAVerd
 Each is what its test proves. No new check was found that cannot fail.
 
 The new tests of call groups, the drain, hung workers, forwards, take-overs and `seqlink bench` passed 12 to 64 times each in a release build, with 4 to 8 copies on two cores.
+Most also passed 4 to 8 times under ThreadSanitizer. Six pytest files of monitors and deployments passed twice in a release build. None was run under AddressSanitizer.
