@@ -57,6 +57,7 @@ The first guess was that the short retransmission timeout causes the loss. It he
 a replacement never sees an empty queue, so its own minimum includes the queue. The last row gains no more than the noise, and was left out.
 
 The simulator's replay over a shallow queue made about 70 replacements. A connection whose replay is limited now keeps the timeout of 3.5 s.
+One seed still replaced a connection that had finished its replay before the others. So that timeout lasts for the 2 minutes that any replay may take, in which a dead path costs as much as in 0.5.1.
 
 Replacements also hid an overloaded link from the failure detector. A new connection has little credit, and a wait for credit counted as the peer's application being slow, which restarts `confirmation_stall`.
 It no longer does while the socket has a backlog.
@@ -77,7 +78,36 @@ Without the free repetitions, a bad path that begins during an outage of many ot
 
 ## Results
 
-RESULTS
+The worst second's p99 in ms, with 24 daemons on four idle cores, fixed replicas, an MTU of 1,500 and BBR. Each range covers three alternating runs.
+
+| Fault | 0.5.1 | Now | Target |
+| --- | --- | --- | --- |
+| 1 path of 8 is dead | 5,906-6,040 | 22-23 | 50 |
+| The same with CUBIC; with client writes | | 22-23; 22-25 | 50 |
+| The same with `TCP_RTO_MIN_US` refused, and the manual's route setting | | 26-28 | 50 |
+| 1 of 4 is dead | | 26 | 50 |
+| 1 of 8 loses 5% | | 17-20 | 50 |
+| 1 of 8 loses 30%; with CUBIC | 4,563-6,174 | 41-**51**; 44-48 | 50 |
+| One of two uplinks is lost | 6,040-8,187 | 22-23 | 50 |
+| A firewall forgets | 3,624-3,758 | 22-23 | 50 |
+| 1% loss everywhere; then a host fails | | 20-21; 115-130 | 25; 150 |
+| Outages of up to 500 ms | 839-856 | 495-512 | 705 |
+| 200 peers answer through a shallow queue | 704-1,516 | **260-341** | 220 |
+| A paused host | 109-132 | 107-130 | No worse |
+| Delay spikes | 411-470 | 428-453 | No worse |
+
+No healthy daemon was flagged, against up to 6 with 0.5.1. The delay spikes replace 22 to 24 of 240 connections, which 0.5.1 keeps. The incast loses 47% of its packets, and only grants by the receiver would avoid that.
+The older kernel was imitated by refusing the socket option, so the route's effect on Linux 6.1 itself is not measured.
+
+With 400 daemons on 32 cores, `workloads/bad-paths.toml` flagged no daemon and refused nothing. Its four faults gave 9 to 44 ms in one run. A second run, whose machine often waited for its host's CPUs, gave **39 to 604 ms**.
+On the lossy path, single writes took 1.7 s in both, probably after several replacements in a row had met that path again.
+
+Single runs on busy cores gave these:
+
+- An outage of 1.5 s with 200 dialers: 1,711 ms. Without the socket option and the route setting, a dead path: 73 ms.
+- Saturated CPUs: 5,637 ms and 10 replacements, against 5,369 ms.
+- A dead path in a half-upgraded cluster: 3,557 ms, because two daemons of 0.5.1 still wait for each other.
+- An idle daemon used 1.8 to 2.0 ms of CPU time a second, against 1.7 to 2.0 before this change (three runs each).
 
 ## Keeping the fault visible
 

@@ -112,6 +112,7 @@ void Path::limit_replay_if_needed(std::size_t backlog_bytes, TimePoint now) {
       ReplayLimiter::has_congestion(base_round_trip_time_, sample)) {
     connection_.replay_limiter =
         std::make_unique<ReplayLimiter>(backlog_bytes, base_round_trip_time_, sample, now);
+    connection_.replays_end_at = now + ReplayLimiter::kMaxDuration;
   }
 }
 
@@ -131,7 +132,8 @@ PathCondition Path::get_condition() const {
           .queueing_delay = queueing_delay_,
           .recent_replacement_count = recent_replacement_count_ - expired_count,
           .ack_stall = connection_.watch.get_stall(),
-          .is_replay_limited = get_replay_limiter() != nullptr,
+          .shares_link_with_replays =
+              get_replay_limiter() != nullptr || (start_time && *start_time < connection_.replays_end_at),
           .is_rate_collapsed = connection_.is_rate_collapsed};
 }
 

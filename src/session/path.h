@@ -100,6 +100,7 @@ class Path {
     bool is_write_awaited = false;
     bool is_rate_collapsed = false;
     TimePoint write_check_at = TimePoint::max();
+    TimePoint replays_end_at;  // Of all that may share its link, if its own replay was limited.
     TimePoint progress_at;
     TimePoint progress_sampled_at;
     std::unique_ptr<ReplayLimiter> replay_limiter;

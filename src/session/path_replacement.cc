@@ -15,9 +15,9 @@ Duration get_silence_timeout(const PathCondition& condition) { return condition.
 }  // namespace
 
 Duration get_ack_timeout(const PathCondition& condition) {
-  // Such a connection shares a full link with other replays. Its replacement would lose as many packets.
+  // On that full link, a replacement would lose as many packets.
   const Duration max_timeout = get_silence_timeout(condition);
-  if (condition.is_replay_limited) return max_timeout;
+  if (condition.shares_link_with_replays) return max_timeout;
   // One lost segment is left to TCP, whose timer can be late by half of its minimum.
   Duration timeout = condition.peer_ack_delay +
                      std::max(kMinRetransmissionTimeout * 3 / 2, 2 * condition.round_trip_time) +

@@ -27,7 +27,8 @@ struct PathCondition {
   int recent_replacement_count = 0;
   Duration ack_stall{};  // For how long TCP has waited for an acknowledgement, without progress.
   Duration silence{};    // For how long an expected frame has been missing, while TCP delivered no backlog.
-  bool is_replay_limited = false;
+  // Its replay is limited, or was so recently that those of the other sessions may still fill the link.
+  bool shares_link_with_replays = false;
   bool is_rate_collapsed = false;
   bool is_rebound = false;
 };

@@ -37,7 +37,7 @@ TEST(PathReplacementTest, EachRecentReplacementQuadruplesTheAckTimeoutUpToTheSil
 
 TEST(PathReplacementTest, LimitedReplayHasTheSilenceTimeout) {
   PathCondition condition = kShortPath;
-  condition.is_replay_limited = true;
+  condition.shares_link_with_replays = true;
   EXPECT_EQ(get_ack_timeout(condition), 3500ms);
 }
 
@@ -260,6 +260,17 @@ TEST_F(PathTimerTest, QueuePostponesAStallOnlyWhileTcpStillShowsIt) {
   write_request();
   EXPECT_EQ(run_timers(), 20ms);
   EXPECT_TRUE(path.is_stalled());
+}
+
+TEST_F(PathTimerTest, LongTimeoutOutlastsTheConnectionsOwnLimitedReplay) {
+  path.limit_replay_if_needed(1 << 20, now);
+  path.end_replay_limit();
+  write_request();
+  EXPECT_EQ(run_timers(), 3500ms);
+  receive_answer();
+  now += ReplayLimiter::kMaxDuration;
+  write_request();
+  EXPECT_EQ(run_timers(), 20ms);
 }
 
 TEST_F(PathTimerTest, ReplacementThatHasNeverSeenAnEmptyQueueKeepsTheEarlierMinimum) {
