@@ -41,3 +41,29 @@ those 400 from running at once. `storm` on the same machine, `replication`/`peak
 
 Nothing waits for an idle session, because its first message connects at once. So the p99 decides. A kept connection is now reopened over a twelfth of the old
 spread, at the next tick. With 200 peers that takes up to 0.4 s on any machine, and misses the target of 0.1 s. Reopening at once took 37 ms on four cores.
+One run with that delay had 0.39 s and 12/27 ms, so it has not been shown to restore the p99.
+
+## What no pace solves
+
+A later series ran the chosen form (two slots, 25 waits, at most 40 ms) and slower ones, on the same kind of machine. One run each. `zone-loss` had an outage of 2 s, after which
+133 daemons restart. The slower forms also let a peer wait 7.6 s instead of 4 s before it dials an idle session itself. "Reacts at once" uses the latest wait instead of the mean.
+
+| Workload | Gap | Recovery, s | `replication` | `peak` | Refused | Writes over 5 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `zone-loss` | **25 waits, at most 40 ms** | 7.2 | 772 | 9,395 | 0 | 58,367 |
+| | 25 waits, at most 70 ms | 8.1 | 688 | Refused | 27,852 | 67,402 |
+| | 100 waits, at most 70 ms, reacts at once (two runs) | 8.1, 8.7 | 688, 755 | Refused | 13,770, 24,920 | 46,283, 56,397 |
+| | The same, with the connector at nice +4 | 10.0 | 738 | Refused | 38,651 | 32,988 |
+| | The same without nice, with `limit_wakeups` | 7.9 | 621 | Refused | 23,211 | 16,061 |
+| `failover` | **25 waits, at most 40 ms** | 2.8, 3.5 | 47, 46 | 247, 277 | 0 | 0 |
+| | 100 waits, at most 70 ms, reacts at once | 5.0, 5.9 | 46, 46 | 172, 105 | 0 | 0 |
+| | The same with `limit_wakeups` | 4.7, 5.5 | 29, 33 | 88, 109 | 0 | 0 |
+| `storm-full`, only its restart | 100 waits, at most 70 ms, reacts at once | 14.1 | 4,966 | Refused | 282,296 | 178,284 |
+
+The runs with nice and with `limit_wakeups` in `zone-loss` had one false flag each. So did `storm-full`, which also had 12,832 slow reconnects and a cold start of 43 s. It was not run with the chosen form.
+
+**`zone-loss` fails P3 with every variant,** as it did with the old rules once the handshake had returned to libssl. Release 0.5.1 has about 520/570 ms there. A slower pace only prolongs
+the saturation, until `peak` is refused.
+
+The estimate: 22,000 sessions at about 4.5 ms are 100 CPU-s, beside a load that leaves about 7 of 32 cores. That takes 14 s without a saturation, and a reconnect may take 10 s. This was not confirmed by a profile.
+What should help is a restart without certificate handshakes. A much lower priority for them was not measured, because the load daemons already run at nice 15.
