@@ -42,7 +42,7 @@ struct UnconfirmedMessage {
 
 struct ResetNotice {
   struct ChannelNotice {
-    SequenceNumber last_confirmed;  // Every message up to this one was delivered.
+    SequenceNumber last_confirmed;  // Every message up to this one was delivered, or is a rejected call.
     // Every later accepted or deferred message, in send order, except rejections, and the calls and replies
     // that the peer has confirmed.
     std::vector<UnconfirmedMessage> unconfirmed;
